@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`. Each forgery changes the record
-in one way, and the judge must then report its promise more often than before. Exits with 1 if one goes unnoticed."""
+"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`, `clients`, `repair-gap` or `rollback`.
+Each forgery for that mix changes the record in one way, and the judge must then report its promise more often than before. Exits with 1 if one goes unnoticed."""
 import itertools, pickle, sys
 sys.dont_write_bytecode = True
 import history, judge, rows
@@ -9,8 +9,8 @@ from history import marks
 FORGERIES = []
 
 
-def forges(promise):
-    def register(function): FORGERIES.append((promise, function)); return function
+def forges(promise, mix="sampler"):
+    def register(function): FORGERIES.append((mix, promise, function)); return function
     return register
 
 
@@ -233,10 +233,97 @@ def a_scan_skips_a_row(h, lines):
 def nothing_is_swept(h, lines): lines.append({"e": "bucket", "t": 100, "objects": 5000})
 
 
+def app_write(h, outcome, **fields):
+    calls = [c for c in h.all["app-write"] if c.row != "none" and c.outcome == outcome and all(getattr(c, k) == v for k, v in fields.items())]
+    return next(c for c in calls if sum(other.id == c.id for other in h.all["app-write"]) == 1 or c.resent)
+def app_counters(h, call): return h.final.rows["apps", call.row]["counters"]
+def late_view(h, e, client): return next(v for v in h.all[e] if v.client == client and v.found and v.t0 > 10)
+
+@forges("C1", "clients")
+def a_clients_write_is_doubled(h, lines): call = app_write(h, "saved", resent=False); app_counters(h, call)[f"w{call.id}"] = 2
+
+@forges("C1", "clients")
+def a_clients_write_is_dropped(h, lines): call = app_write(h, "saved", resent=False); del app_counters(h, call)[f"w{call.id}"]
+
+@forges("C1", "clients")
+def the_verbs_go_backward(h, lines): late_view(h, "app-read", "verbs").version["tide"] = 1
+
+@forges("C2", "clients")
+def a_client_calls_a_saved_write_refused(h, lines): line_of(lines, app_write(h, "saved"))["outcome"] = "refused"
+
+@forges("C2", "clients")
+def a_write_that_another_client_sent_again_is_doubled(h, lines): call = app_write(h, "saved", resent=True); app_counters(h, call)[f"w{call.id}"] = 2
+
+@forges("C2", "clients")
+def an_unknown_write_has_no_key(h, lines): line_of(lines, app_write(h, "saved")).update(outcome="unknown", key=None)
+
+@forges("C3", "clients")
+def a_client_does_not_fail_over(h, lines):
+    line_of(lines, next(r for r in h.all["app-read"] if r.retry_for == 15 and any(h.settled(n, r.t0, r.t1) for n in r.nodes)))["said"] = "forged"
+
+@forges("C5", "clients")
+def a_clients_watch_misses_a_row(h, lines):
+    last = [e for e in h.all["app-event"] if e.type == "change"][-1]
+    lines[:] = [l for l in lines if l["e"] != "app-event" or (l["session"], l.get("row")) != (last.session, last.row)]
+
+@forges("C6", "clients")
+def a_verb_crashes(h, lines): line_of(lines, app_write(h, "saved", client="verbs"))["outcome"] = "exit status 101"
+
+@forges("C7", "clients")
+def a_shared_client_misses_its_write(h, lines):
+    call = app_write(h, "saved", client="threads")
+    next(r for r in h.all["app-read"] if (r.session, r.row) == (call.session, call.row) and r.found and r.t0 > call.t1).found["counters"].pop(f"w{call.id}")
+
+@forges("C7", "clients")
+def a_call_outlasts_retry_for(h, lines): line_of(lines, app_write(h, "saved", client="asyncio", retry_for=2))["t1"] += 3.1
+
+@forges("C9", "clients")
+def an_event_is_older_than_its_session(h, lines): late_view(h, "app-event", "asyncio").version["tide"] = 1
+
+
+def drop_at_the_end(h, w):
+    for dump in h.dumps: [count(dump.rows[row(w.group)], w, 0) for row in (rows.ledger, rows.mirror)]
+
+@forges("O4", "repair-gap")
+def a_plan_changes_the_bucket(h, lines): line_of(lines, h.all["repair"][0])["changes"] = 1
+
+@forges("O4", "repair-gap")
+def a_repair_does_not_name_its_loss(h, lines):
+    next(w for w in h.writes.values() if w.fate == "saved" and w.id not in marks(h.final.rows[rows.ledger(w.group)]))
+    line_of(lines, h.all["repair"][-1])["said"] = "The database is repaired."
+
+@forges("O4", "repair-gap")
+def a_repair_loses_another_write(h, lines): drop_at_the_end(h, next(w for w in h.writes.values() if w.fate == "saved"))
+
+@forges("O4", "repair-gap")
+def a_repair_leaves_damage(h, lines): line_of(lines, h.all["verify"][-1])["status"] = 1
+
+@forges("O4", "repair-gap")
+def a_repair_gives_up_writes_needlessly(h, lines): lines[0]["gives_up"] = False
+
+@forges("O17", "repair-gap")
+def a_loss_is_not_stored(h, lines): line_of(lines, h.all["repair"][-1])["stored"] = ""
+
+@forges("O9", "rollback")
+def a_process_runs_on(h, lines): line_of(lines, next(e for e in h.all["exit"] if e.status and e.t < h.all["rollback"][0].t + 10))["status"] = None
+
+@forges("O9", "rollback")
+def a_write_from_before_the_backup_is_gone(h, lines): drop_at_the_end(h, next(w for w in h.writes.values() if w.fate == "saved"))
+
+@forges("O9", "rollback")
+def a_write_from_after_the_rollback_is_gone_in_silence(h, lines):
+    drop_at_the_end(h, next(w for w in h.writes.values() if w.fate == "saved" and w.sent > h.all["rollback"][0].t))
+    for l in lines:
+        if l["e"] in ("repair", "alarm"): l["said"] = ""
+
+
 def main(folder):
     genuine, missed = pickle.dumps(history.load(folder)), 0
+    recorded = pickle.loads(genuine)[0]["mix"]
     before = judge.Judge(pickle.loads(genuine)).broken
-    for promise, forge in FORGERIES:
+    forgeries = [(promise, forge) for mix, promise, forge in FORGERIES if mix == recorded]
+    assert forgeries, "there are no forgeries for this mix"
+    for promise, forge in forgeries:
         lines = pickle.loads(genuine)
         try:
             forge(history.History(lines), lines)

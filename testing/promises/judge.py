@@ -2,11 +2,9 @@
 """Checks a record against the promises in README.md: `judge.py FOLDER`. Each check calls `broke` with the id of a promise."""
 import bisect, collections, itertools, json, sys
 sys.dont_write_bytecode = True
-import history, rows
-from history import INF, STILL_REACHABLE, marks
+import history, judge_apps, judge_repairs, rows
+from history import DEADLINE, INF, SLACK, STILL_REACHABLE, covers, marks
 
-DEADLINE = 10   # seconds, for "within 10 seconds" and "within seconds"
-SLACK = 1       # added only to the timers that the documents give for one process: 1 s, 2 s and 5 s
 MENDED = 70     # the compactor looks for lost files once a minute
 CHECKS = []
 
@@ -31,7 +29,8 @@ class Judge:
         self.h = history.History(lines)
         self.broken, self.judged, self.worst = collections.defaultdict(list), collections.Counter(), {}
         self.states = {}  # (group, the writes to its contested row that a view includes) -> (that row, the view)
-        for each in CHECKS: each(self, self.h)
+        general = [same_version, sessions, strong, processes] if self.h.run.gives_up else CHECKS  # the others take every saved write to be there
+        for each in general + judge_apps.CHECKS + judge_repairs.CHECKS: each(self, self.h)
 
     def broke(self, promise, evidence, weight=0, how=""):
         """The report shows the weightiest cases of each `how`, so that a known way to break a promise cannot hide a new one."""
@@ -100,11 +99,6 @@ def ledgers(j, h):
             for w in h.groups.get(key[:-2], []) if key.endswith("/l") else []:
                 if w in first_shown and w.id not in marks(row) and covers(r.version, first_shown[w].version):
                     j.broke("D1", f"{name(r)} lacks write {w.id}, which {name(first_shown[w])} had at an older version")
-
-
-def covers(new, old):
-    def at(v, log): return v["logs"].get(str(log), INF) if log < v["next_log"] else -1
-    return new["next_log"] >= old["next_log"] and all(at(new, log) >= at(old, log) for log in range(old["next_log"]))
 
 
 def note_state(j, h, view, group, row, ledger):
@@ -288,7 +282,7 @@ def leases(j, h):
 @check
 def sessions(j, h):
     tides, unknowns = {}, collections.defaultdict(dict)
-    for r in h.reads:
+    for r in h.reads_before_a_loss:
         j.judged["B4"] += bool(r.session); j.judged["B3"] += bool(r.session); j.judged["D8"] += 1
         for promise, before, what in (("B3", r.had_written, "the session had written"), ("B4", r.had_read, "the session had read"), ("D8", r.had_shown, "this replica had shown")):
             lacking = [(log, seqs[have]) for log, seqs, have, had in zip(h.logs, h.seqs, r.front, before) if have < had]
@@ -304,9 +298,11 @@ def sessions(j, h):
 
 @check
 def strong(j, h):
-    for r in h.reads:
+    for r in h.reads_before_a_loss:
         j.judged["D6"] += r.pull == "strong"
-        if r.pull == "strong" and r.missing and r.missing.acked < r.t0: j.broke("D6", f"{name(r)} lacks write {r.missing.id}, saved at {r.missing.acked:.2f}")
+        if r.pull == "strong" and r.missing and r.missing.acked < r.t0:
+            j.broke("D6", f"{name(r)} lacks write {r.missing.id}, saved at {r.missing.acked:.2f}",
+                    how="the store had lost it with its carrier" * judge_repairs.is_given_up(h, r.missing))
 
 
 @check

@@ -4,7 +4,7 @@ import asyncio, contextlib
 from asyncio import sleep
 from dataclasses import dataclass
 from typing import Callable
-import objects
+import objects, repairs
 
 SHORT = {"retire-after": 5, "snapshot-every": 1, "keep": 2, "remember": 25}
 DEFAULT = {"retire-after": 60, "snapshot-every": 10, "keep": 300, "remember": 3600}
@@ -23,6 +23,8 @@ class Mix:
     front: bool = False
     expire: bool = False
     clocks: bool = False                               # every process runs with libfaketime
+    apps: bool = False                                 # the real clients run too
+    gives_up: bool = False                             # saved writes must be lost, so there is one round, and other checks
     sessions: int = 120
     watchers: int = 1
     active_groups: int = 40
@@ -366,7 +368,7 @@ async def lost_objects(run, c, dice):
 
 @mix(front=True, settings=(SHORT,), sessions=60)
 async def lost_log_ends(run, c, dice):
-    """The store loses the last segment of a replica that dies, or (with an even seed) the seal of a paused one's log. Both are known issues."""
+    """The store loses the last segment of a replica that dies, or (with an even seed) the seal of a paused one's log."""
     await sleep(5)
     victim = dice.choice(c.replicas)
     if run.seed % 2:
@@ -374,6 +376,50 @@ async def lost_log_ends(run, c, dice):
     else:
         async with c.frozen(victim): await sleep(3); await c.lose_next("log-seal", 1); await sleep(1)
     await sleep(18)
+
+
+@mix(front=True, sessions=60, keyed=0.7, strong=0.2)
+async def needless_repairs(run, c, dice):
+    """`repair` runs again and again, with and without `--accept-loss`, amid the single losses of `lost-objects`. None may cost a write."""
+    losses = asyncio.ensure_future(lost_objects(run, c, dice))
+    while not losses.done(): await sleep(dice.uniform(0.5, 3)); await repairs.repair(c, dice.random() < 0.7)
+    await losses
+
+
+@mix(front=True, gives_up=True, sessions=60)
+async def repair_gap(run, c, dice):
+    """The store loses several segments in a row, and their replica dies. `repair` then runs under load."""
+    await sleep(6)
+    gatherer = await c.gatherer()
+    victim = dice.choice([node for node in c.replicas if node is not gatherer])
+    async with contextlib.AsyncExitStack() as faults:
+        async with c.losing_segments(victim, dice.choice([4, 5, 7])):
+            await sleep(2.5); await faults.enter_async_context(c.down(victim, "kill", dice.choice(DISKS)))
+        await sleep(dice.choice([1, 8]))
+        await repairs.repair(c, False); await repairs.repair(c, True)
+    await sleep(10)
+
+
+@mix(gives_up=True, sessions=60)
+async def rollback(run, c, dice):
+    """The bucket goes back by some seconds under running processes. Once they have stopped, it is repaired as the runbook says."""
+    await sleep(8)
+    backup = await repairs.back_up(c)
+    await sleep(dice.choice([2, 6, 20]))
+    await repairs.roll_back(c, backup); await run.stop_writes()
+    await repairs.recover(c, backup)
+    run.load.highest_saved.clear()
+
+
+@mix(apps=True, sessions=30, settings=(DEFAULT, SHORT | {"remember": 3600}))
+async def clients(run, c, dice):
+    """The real clients write, read and watch while their replicas fail: first the same two, one or both at a time, and then all four."""
+    async def replica(): await sleep(dice.uniform(0, 2)); await hold(any_fault(c, dice, dice.choice(c.replicas[:2])), dice.choice([0.5, 2, 7]))
+    async def gatherer(): await sleep(dice.uniform(6, 12)); await hold(stopped(c, dice, await c.gatherer()), 3)
+    await sleep(10)
+    await in_turn(20, replica, replica, gatherer)
+    for _ in range(2):
+        await hold(together(any_fault(c, dice, node) for node in c.replicas[:4]), dice.choice([3, 8, 18])); await sleep(4)
 
 
 @mix(clocks=True, expire=True, settings=(SHORT, SHORT | {"snapshot-every": 3, "keep": 30}), sessions=60, keyed=0.8)

@@ -22,7 +22,7 @@ class Run:
     async def set_up(self):
         c, mix = self.cluster, self.mix
         self.record.add("run", mix=self.name, seed=self.seed, wall=self.record.wall, groups=self.groups, settings=self.settings,
-                        latency=self.latency, expire=mix.expire, sizes={f"r{n}": size for n, size in enumerate(mix.sizes)})
+                        latency=self.latency, expire=mix.expire, gives_up=mix.gives_up, sizes={f"r{n}": size for n, size in enumerate(mix.sizes)})
         c.store.command += ["--latency", self.latency]
         c.fake_clocks = mix.clocks
         c.start(c.store); assert await c.until_ok(c.store, "/_store/healthz", 10), "the store did not start"
@@ -40,6 +40,9 @@ class Run:
         self.load.spawn(c.supervise())
         assert all(await asyncio.gather(*(c.until_ok(node, "/readyz") for node in c.replicas))), "a replica never became ready"
         await self.load.start()
+        if mix.apps:
+            from apps import Apps  # only this mix needs the Python client, and its httptools
+            Apps(self.load).start()
 
     async def stop_writes(self):
         if not self.load.writing: return
@@ -82,7 +85,7 @@ class Run:
     async def scan(self, node):
         with self.dump(f"a scan of {node.name}", True) as (file, entry):
             entry["status"], end = 0, time.monotonic() + 90
-            for table in ("ballast", "leases", "mirror", "notes", "t"):
+            for table in ("apps", "ballast", "leases", "mirror", "notes", "t"):
                 query = {"limit": 1000, "pull": "strong", "timeout_ms": 20000}
                 while True:
                     got = await node.call("GET", f"/v1/tables/{table}/rows?{urllib.parse.urlencode(query)}", wait=22)
@@ -120,7 +123,7 @@ class Run:
             with open(f"{self.folder}/{node.name}.log", errors="replace") as log:
                 for line in log:
                     if "panicked" in line: self.record.add("crash", node=node.name, t=self.record.now(), why=line)
-                    if " ERROR " in line: self.record.add("alarm", node=node.name, said=line[:500])
+                    if " ERROR " in line: self.record.add("alarm", node=node.name, said=line[:20000])
 
     async def main(self):
         c = self.cluster
@@ -131,7 +134,7 @@ class Run:
                 if self.mix.partition: await lasting.enter_async_context(c.throttled())
                 await self.set_up()
                 operator = self.load.spawn(self.operator() if not self.mix.partition else asyncio.sleep(0))
-                while self.loaded < self.seconds:
+                while self.loaded < self.seconds and not (self.loaded and self.mix.gives_up):
                     self.load.writing, self.converged, self.round_began = True, False, self.record.now()
                     if not self.loaded:
                         await asyncio.sleep(2)
@@ -166,7 +169,7 @@ def one(args):
 
 def every(args):
     worst = 0
-    for name in [n for n in MIXES if n not in ("ten-minutes", "lost-log-ends", "sampler")] + ["contract"]:
+    for name in [n for n in MIXES if n not in ("ten-minutes", "sampler")] + ["contract"]:
         out = ["--out", f"{args.out}/{name}-{args.seed}"] if args.out else []
         worst = max(worst, subprocess.call([sys.executable, __file__, "--binary", args.binary, "--mix", name, "--seed", str(args.seed),
                                             "--seconds", str(args.seconds), *out]))
