@@ -163,8 +163,9 @@ def a_replica_shows_nothing_new_for_twelve_seconds(h, lines): set_back(h, [r for
 
 @forges("L2")
 def a_replica_saves_nothing_for_eleven_seconds(h, lines):
+    began = h.faults["r5"][0].t1  # the instant's freeze that copies its disk starts the clock anew
     for l in lines:
-        if l["e"] == "copy" and l["node"] == "r5" and 6 < l["t1"] < 17: l.update(status=503, answer={"code": "not_ready", "outcome": "refused"})
+        if l["e"] == "copy" and l["node"] == "r5" and began < l["t1"] < began + 11: l.update(status=503, answer={"code": "not_ready", "outcome": "refused"})
 
 @forges("B1")
 def a_write_is_saved_with_no_bucket(h, lines):
