@@ -777,7 +777,9 @@ stored twice, that takes damage to both objects. Their demands are unchanged, an
 It now waits 5 s after that step. The old form fails with `not_ready`, and is kept as an expected failure: `a_far_replica_refuses_no_write_just_after_its_clock_has_stepped`.
 Probing ahead at once after a suspend was tried. It passed with a distance of three slots and failed with fewer, so it would only have fitted the seeds.
 
-A second reader finds it as strict about the order, but **narrower**: no passing test checks the order just after the step. The old test was not wrong. The refusal is the system's fault, and an open bug.
+A second reader finds it as strict about the order, but **narrower**: no passing test checks the order just after the step. The old test was not wrong. The refusal is the system's fault.
+
+It is [fixed](bugs/clock_step_refuses_writes.md), and the test has its first form again, with no wait. `a_far_replica_refuses_no_write…` now writes all through several steps, and must pass.
 
 stored twice, that takes damage to both objects. Their demands are unchanged.
 
@@ -788,15 +790,105 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 | Test | Change | Reason |
 |---|---|---|
 | The oracle | Stricter: a saved write may be forfeited, and a strong read or a starting replica may miss one, only if two slots in a row were lost. A log may be retired only at two seals. A segment counts once its slot or the next has had it. | The causes of the excuses have gone. |
+| `a_hole_in_a_dead_owners_log_is_not_sealed…`, and the admin's tests of a bad carrier | They expect one more remedy, and the oracle lets `repair` store a segment again unchanged. | `repair` puts back a segment that the next one carries, so that `verify` finds nothing afterwards. |
 | The `loss` runs | A new target loses a segment with its carrier. | Otherwise `repair` would hardly be tried on segments. |
-| `lost_segments.rs`, `two_damaged_segments_stop_only_their_own_log…` (renamed), `a_damaged_segment_that_waits_for_repair…`, the admin's `after_a_repair_only_the_bad_segment_is_lost…` and `the_writes_after_a_lost_segment…`, the lab's two tests of a bad segment | They lose or damage the carrier too, or both seals. The checks are the same, except that the admin's tests let `verify` still name the bad carrier, as not needed. | One object no longer has those effects. `overlap.rs` has the single losses. |
+| `lost_segments.rs`, `two_damaged_segments_stop_only_their_own_log…` (renamed), `a_damaged_segment_that_waits_for_repair…`, the admin's `after_a_repair_only_the_bad_segment_is_lost…` and `the_writes_after_a_lost_segment…`, the lab's two tests of a bad segment | They lose or damage the carrier too, or both seals. The checks are the same. | One object no longer has those effects. `overlap.rs` has the single losses. |
 | `verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed`, `verify_names_any_lost_segment_of_a_retired_log…` | They lose the log's last slot, and not the one before it. | Weaker for that one slot: nothing shows that it was ever filled, and its carrier has its writes. |
 | `a_false_seal_in_a_…_log_refuses_no_write`, `a_replica_paused_for_ten_minutes…` | They pause at the third PUT, and the second test allows two seals. | The second PUT is now the first write's carrier. |
 | `a_write_that_took_the_slot_of_a_lost_seal…`, `a_segment_whose_floor_is_in_the_future…` | The first free slot is one further. | The same. |
 | `gatherers_that_die_during_a_long_upload…` | The compactors download twice as fast, and the allowance for a copy's download is halved. | They download the large write twice. On the old link that took 5 s, and the gatherer offered its place before it was killed. |
-| `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal` | A carrier for each segment, and two seals for a log. | The format. |
+| `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal`, the compactor's `late_garbage_is_found_and_seals_stay` | A carrier for each segment, and two seals for a log. | The format. |
+
+A second reader's verdicts on these changes:
+
+| Test | Verdict |
+|---|---|
+| The oracle | Stricter, but for one gap, now closed. It let a retirement drop a saved write after one loss, and objected only in runs that call `nothing_was_lost_silently`. Now it objects at once, in every run. |
+| The `loss` runs | Stricter. They still run `repair` for any lost segment that no tide has, so only the scenarios show that one loss needs none. |
+| The tests that also lose or damage the carrier | As strict. The single fault had lost its case with a truncated segment, which `a_damaged_segment_is_read_from_the_next` now has. |
+| The admin's two tests of a bad segment | They were weaker while they let `verify` name the carrier. They are as strict as before now that `repair` puts it back. |
+| The two `verify_names_…` | Weaker for one slot, and rightly so: a replica that is killed between its two PUTs leaves the same bucket. The second test still loses a write's own segment. |
+| The false seals, the paused replica, the first free slot, the format | As strict. `TestDb::push` stores no carriers, so most of the admin's tests use logs that no replica writes any more. |
+| `gatherers_that_die_during_a_long_upload…` | As strict about the takeover: the download takes as long as before, and the limit is the same. But it is **easier on the system**. The old form still fails, also with a longer wait before the kill. A gatherer on a slow link now offers its place at half the size of write. That is a cost of the overlap, and no test shows it. |
+
+## A log that ends at a damaged object
+
+| Change | Reason |
+|---|---|
+| A damaged object may stand in for one of a retired log's two seals. No saved write may lie there or behind. | [The fix](bugs/one_fault_at_log_end_needs_repair.md). |
+| `verify` need not name a lost segment whose only witness is lost too. | Nothing in the bucket shows it (`loss` 8102007). |
+| `repair` may empty a slot that was never filled, and whose carrier is lost. It must report that, as for any other. | The oracle took `repair` for a second owner (`loss` 8101034). |
+| A live log's `copies/saved-LOG` may stay in the bucket. | [The fix](bugs/strong_read_misses_behind_long_hole.md). |
+
+A second reader's verdicts:
+
+| Change | Verdict |
+|---|---|
+| A damaged object for a seal | Weaker, and safe: the same check demands that no saved write lies there. It rejected [a real bug](bugs/damaged_segment_is_skipped.md) that no run had tried. |
+| The lost witness, the slot that was never filled, the mark | As strict about saved writes. Each excuses only what the bucket cannot show, and the mark of a retired log must still go. |
+| The check of a starting replica | It was **weaker than stated above**: any damage, or any loss outside the logs, switched it off. Now that takes two slots in a row, two objects outside the logs, or damaged answers. |
+| `a_hole_in_a_dead_owners_log_is_not_sealed…` | As strict. It still demands an exact count of remedies, and one forfeited write. |
+| The compactor's `LogWriter::seal` | As strict: both seals must stay, and nothing else. Its segments carry nothing, which a fold does not look at. |
+
+`a_dead_owners_log_ends_although_its_last_segment_is_damaged` is now expected to fail, with its demands unchanged. No rule can pass it and also [refuse to skip a saved write](bugs/damaged_segment_is_skipped.md).
 
 ## The benchmark's checker and a write that fails over
 
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
 It now demands what D12 does: all that the replica had shown, and all that the token covers.
+
+Second reader: as strict as D12. The token's tide, the tide that the replica had shown, the tides of the session's earlier segments, and the token's log up to its segment all still count as seen.
+Only the rest of the tide that brought that segment has become uncertain, and no promise covers it. As before, the token's segment is not used for a write that is saved in a tide.
+
+## The oracle and overlapping segments
+
+| Check | Change | Reason |
+|---|---|---|
+| A segment that no snapshot covers must not be deleted | It may be if its slot had a seal and was deleted before, its log is retired, and its carrier has not been deleted. | `restore` 1000000312, `faults` 1000004079: the owner's PUT and its DELETE of the seal both landed twice. The log was read without that object. |
+| `verify` must name a lost segment that the bucket proves, and no log may end there | If the carrier is lost too, the proof must be a tide, or a segment that is still in the bucket. | `loss` 1000004123, `keyed-mixed` 1000005619: the only evidence was the lost carrier. |
+
+A second reader finds both weaker only where they were wrong. The first needs a retired log and a carrier that is still there, and the second two losses.
+
+## Takeovers
+
+| Test | Change | Reason |
+|---|---|---|
+| `sydney_follows_a_takeover_without_needless_round_trips` | It is an ordinary test again, with its 2 s, and has 48 seeds in place of 6. Its sibling with 2.4 s is deleted. | [The round trips are gone](bugs/far_replica_follows_a_takeover_late.md). The sibling differed only in its limit. |
+| The lab's `paused_replica` | It allowed any one missed object to stay. It now allows only objects of a seal's size: two in the paused log, and those among the tides and their copies. | The test was wrong. A takeover leaves a seal and its copy for good (rule L5), and a replica's log ends at two seals. No other object may stay now. |
+| `gatherers_that_die_during_a_long_upload…` | If a large tide is in its slot, and the standby has not read it, the 2 s grow by the time of one download. Such a round does not count as one that was held to 2 s. | In seed 47 the upload ends 0.2 s before the kill. The standby needs 0.7 s to download that tide before it can find the end of the log, and then 1.5 s of silence, since the last tide is empty. |
+
+A second reader's verdicts on these, and on the new tests of handovers and throttling:
+
+| Test | Verdict |
+|---|---|
+| `sydney_follows_a_takeover…` | Stricter: the tighter limit, on eight times the seeds. |
+| The lab's `paused_replica` | Stricter about all but seals. Slightly **weaker** about those: it allows any number among the tides, and does not compare that with the takeovers. Read, and not run. |
+| `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as an expected failure, `…_after_a_slow_download_…`. |
+| The same, the time for an unread tide | Weaker only in rounds in which the standby cannot know the end of the log without that download. Some round of every seed is still held to 2 s. Accepted. |
+| `a_handover_in_an_idle_database…` | It bounds the pause at 1.9 s on 24 seeds. Despite its name, it compares with no busy handover. |
+| `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. |
+| `strong_reads_on_a_throttled_store…`, from 35 listings to 80 | **Weaker** than when it was written. The seeds need 39 to 58. No promise sets that number. |
+| The two expected failures in `throttled_recovery.rs` | They accepted any violation, even a wrong answer. They now accept only lateness. |
+
+## Wrong clocks
+
+| Test | Change | Why |
+|---|---|---|
+| `one_replica_that_runs_slow_does_not_delay_expiry` | It is expected to fail. A new scenario demands that the delay is at most that replica's lag, and ends when it stops. **That is weaker.** | No rule can pass it and also [keep rows while one replica is right](bugs/store_and_most_machines_run_fast.md). |
+| The oracle's check for a large step by a correct gatherer | A reaper that gathers has its compactor's clock. | It counted as correct whatever that clock showed. |
+| The check of the order in `clocks` runs | It first waits, for at most 1.5 s, until the later replica's age is under 1.5 s. | It then withholds tides for 1.5 s, and at an age of 3 s a replica must refuse writes (rule W7). The demands on the order and on the write are the same. |
+
+Second reader: the first is weaker, and its old form is rightly kept as an expected failure, since the two cases give every process the same readings. The second is as strict as the check's
+own rule, which concerns a gatherer whose clock is correct. The third is as strict: the wait is bounded, and a replica that stays stale fails the run.
+
+## Tables of streams, and the lineage
+
+| Test | Change | Reason |
+|---|---|---|
+| `connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory` | It demanded that the last connection be closed. It now demands that the tables of those still open fit in the room. | [Closing the last was the bug](bugs/writer_closes_other_writers.md). The bound on memory is the same. |
+| `a_table_is_charged_for_its_largest_size_until_it_is_dropped` | Ported to the new interface, with the same demands. | The same. |
+| `nothing_is_claimed_about_tides_older_than_the_lineage` | Its tidemark now moves. The demands are the same. | [A tidemark that stands still keeps the lineage](bugs/foreign_segment_is_accepted_after_16_terms.md). |
+
+**Second reading.** The first is as strict: at most 33 of its 40 connections may stay open, where it used to demand only that one be closed. The second is as strict.
+The third is as strict wherever the tidemark moves. Its old form demanded that a header forget terms after the tidemark, which was the bug, so it is not kept as an expected failure.
+Nothing now limits the lineage while the tidemark stands still.

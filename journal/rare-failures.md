@@ -178,7 +178,7 @@ Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2%
 
 ## After the copy of a tide was stored first
 
-At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more is open. In `partial` 800000609 the gatherer's reads of the logs
+At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more had [another](bugs/far_standby_misses_each_offer.md). In `partial` 800000609 the gatherer's reads of the logs
 are throttled, so it makes an offer only every few seconds. The only standby is in Sydney, and finishes its check of each offer too late to seal the free slot. No answer is wrong.
 `restore` 800010271 is open too, and was not traced: a replica that starts as the faults end takes no writes in time.
 
@@ -189,7 +189,42 @@ At `5cfcc28`, 2,500 new runs of `clocks` and 800 of `keyed`, from seed 900000000
 | Run | What the trace shows |
 |---|---|
 | `clocks` 900000089 | An old copy of a tide [replaced a seal](bugs/damaged_copy_replaces_a_seal.md). Fixed. |
-| `clocks` 900001175 | **Open.** A tide's clock is 1,353 ms ahead, where 1,000 are allowed. The gatherer's timer runs twice as fast, its wall clock jumps forward, and at that moment it gets a date that is 4 s ahead. By the code, a date that is not yet believed counts as far as the wall clock shows time to have passed. |
+| `clocks` 900001175 | [Fixed later](bugs/wrong_date_frees_fast_timer.md). A tide's clock is 1,353 ms ahead, where 1,000 are allowed. The gatherer's timer runs twice as fast, its wall clock jumps forward, and at that moment it gets a date that is 4 s ahead. By the code, a date that is not yet believed counts as far as the wall clock shows time to have passed. |
 
 `clocks` 700001420 (two writes resolve in the wrong order), 700000986 (the oracle takes a skewed gatherer for a correct one) and 700002563 (`NotReady` just after a takeover) failed near `0c91c40`.
 They were never traced. At `5cfcc28` they take another course and pass, which is no fix.
+
+## The open runs of `clocks`
+
+Over 10,000 runs from the seeds 910000000 and 920000000, on several versions of the code, showed two of those three failures again.
+
+| Run | What the trace shows |
+|---|---|
+| 910004643, like 700000986 | A reaper was the gatherer, and the oracle did not know that it has its compactor's clock. [The oracle was wrong](changed-tests.md#wrong-clocks). |
+| 910000969, 910001498 and 910003274, like 700002563 | The check of the order began a second after a handover, at a replica that was still stale. It then kept tides from that replica until it had to refuse writes. [The check was wrong](changed-tests.md#wrong-clocks). |
+| 700001420 | **Not reproduced**, neither by these runs nor by 100 seeds of `a_write_by_a_fast_timer_loses_to_a_later_one_at_a_slow_replica_that_gathers`, which follows its description. |
+| 910001569 | [Fixed](bugs/clock_step_refuses_writes.md). |
+| 910000000, 910004648 and 920001032 | **Open**, and not about clocks as far as traced. No compactor takes over, and a replica gathers only 8 to 10 s after the faults have ended. In the first, two takeovers are needed. |
+| 910000572 | **Open**, and not about clocks. An owner deletes a false seal of its retired log, and that request lands twice. In between, its own late segment fills the slot, and the oracle takes that for one that is still needed. |
+
+`a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp` once failed with a lead of 1,099 ms. It passes 300 seeds, also without these fixes. By the code, a late answer [raised the lower bound](bugs/wrong_date_frees_fast_timer.md)
+on the store's clock that far, and timestamps followed it [until `0c91c40`](bugs/lone_fast_timer_stamps_ahead.md).
+
+## After segments overlapped
+
+Of 61,000 runs from seed 1000000000, on the first code with overlap, 56 failed.
+
+| Runs | What the traces show |
+|---|---|
+| 12 of `restore` and `keyed-mixed` | An age was too low [after the manifest's repair](bugs/age_too_low_after_manifest_repair.md). Fixed. |
+| 3 of `loss` | An age was too low after a lost tide, on a store that throttled. Fixed by reporting only an age that is confirmed. |
+| 13 of several kinds | Only far replicas were left, behind a seal that had reached only its copy. Fixed. |
+| 6 of several kinds | [A slow handover](bugs/slow_handover.md). Shortened. |
+| 5 of several kinds | [The oracle was wrong](changed-tests.md#the-oracle-and-overlapping-segments) about carriers. |
+| `keyed` 1000005840 | A replica stopped because a seal had been replaced. Probably [a damaged copy](bugs/damaged_copy_replaces_a_seal.md), but that is not confirmed. |
+| `loss` 1000001488 and 1000004409 | A carrier behind a seal was lost, and strong reads failed until `repair`. A gatherer no longer seals so early, but the simulator's stray seals still do. |
+| `clocks` 1000005572 | **Open.** Two writes resolved in the wrong order. It was not traced, and its seed has shifted. |
+| The others | **Open.** A half-working gatherer gives way late, or a lone far replica needs over 10 s to take over and start. Two were not traced. |
+
+At `6ae2bc7`, 17,000 runs from seed 1100000000 had 20 failures: 18 missed a deadline for reads or writes, and two one for compaction. In `loss` 1200002864 a strong read missed a write whose segment and carrier were both lost.
+That is [a limit](../docs/lost-objects.md#limits), but why the oracle did not excuse it is not known.

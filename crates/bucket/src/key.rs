@@ -65,6 +65,9 @@ pub enum ObjectKey {
     /// One of [`ObjectKey::MAILBOXES`] objects that each name a join request, for a gatherer whose
     /// LIST fails.
     Mailbox(u64),
+    /// A replica's request that no tide or snapshot file be swept for a while, since a long read
+    /// needs them. It is stored among the join requests, which the sweeper lists anyway.
+    Lease,
     /// A slot in a replica's log.
     Segment(Position),
     /// A slot in a term's log.
@@ -83,6 +86,9 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
+    /// A slot up to which this log is saved, for a gatherer whose LIST fails. Its replica stores
+    /// this among the copies, while many segments are waiting for a tide.
+    SavedMark(LogId),
     /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
     /// may write, and is never swept.
     LossReport(Nonce),
@@ -102,6 +108,7 @@ impl ObjectKey {
     pub fn parse(path: &str) -> Option<Self> {
         let key = match path.split('/').collect::<Vec<_>>()[..] {
             ["manifest"] => Self::Manifest,
+            ["joins", "lease"] => Self::Lease,
             ["joins", name] => match name.split_once('-') {
                 Some(("handover", term)) => Self::Handover(Nonce::parse(term)?),
                 Some(("mailbox", number)) => Self::Mailbox(number.parse().ok()?),
@@ -116,6 +123,7 @@ impl ObjectKey {
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["saved", log] => Self::SavedMark(log.parse().ok()?),
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
@@ -170,6 +178,7 @@ impl fmt::Display for ObjectKey {
             Self::Join(nonce) => write!(f, "joins/{nonce}"),
             Self::Handover(term) => write!(f, "joins/handover-{term}"),
             Self::Mailbox(number) => write!(f, "joins/mailbox-{number}"),
+            Self::Lease => write!(f, "joins/lease"),
             Self::Segment(Position { log, seq }) => write!(f, "logs/{log}/{seq:012}"),
             Self::Tide(term, tide) => {
                 write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
@@ -179,6 +188,7 @@ impl fmt::Display for ObjectKey {
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::SavedMark(log) => write!(f, "copies/saved-{log}"),
             Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
@@ -192,7 +202,7 @@ impl fmt::Display for ObjectKey {
 /// A part of the bucket that can be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prefix {
-    /// Join requests, mailboxes and handover requests.
+    /// Join requests, mailboxes, handover requests and the lease.
     Joins,
     /// Every replica's log.
     Logs,

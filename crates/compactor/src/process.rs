@@ -58,6 +58,8 @@ impl Compactor {
         let name = if name.is_empty() { "compactor".into() } else { name };
         let manifest = gather_bucket.open_manifest().await?;
         let background_bucket = background_bucket.sharing_database_with(&gather_bucket);
+        // A merge that one 503 ended would have to read all its input again.
+        let background_bucket = background_bucket.persistent();
         let (status, tide_buffer) =
             (StatusTracker::new(name.clone(), &manifest), TideBuffer::new(&manifest.header));
         let env = gather_bucket.env().clone();
@@ -73,7 +75,10 @@ impl Compactor {
             env.spawn_background(background_bucket.clone().restore_reported_files());
         // A standby that has listed the copies now can sweep later, even if LIST fails by then.
         let bucket = gather_bucket.clone();
-        let listing_copies = env.spawn(async move { _ = bucket.require_listed_copies().await });
+        let listing_copies = env.spawn(async move {
+            bucket.require_listed_copies().await.ok();
+            bucket.make_requested_listings().await;
+        });
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),

@@ -142,14 +142,18 @@ impl StatusTracker {
         let (total, kind) = match keys.first() {
             Some(ObjectKey::Segment(_)) => (&mut swept.segments, "segment"),
             Some(ObjectKey::Tide(..)) => (&mut swept.tides, "tide"),
-            Some(ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_)) => {
-                (&mut swept.joins, "join")
-            }
+            Some(
+                ObjectKey::Join(_)
+                | ObjectKey::Mailbox(_)
+                | ObjectKey::Handover(_)
+                | ObjectKey::Lease,
+            ) => (&mut swept.joins, "join"),
             Some(ObjectKey::File(_) | ObjectKey::FileTwin(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
+                | ObjectKey::SavedMark(_)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
             Some(

@@ -102,17 +102,25 @@ struct Poll {
     slowest_ms: u64,
     /// The end of a step that waits for this poll.
     target_ms: Option<u64>,
+    /// Whether it lasts until the deadline even if every live log has reported.
+    is_full: bool,
 }
 
 impl Poll {
     fn start(header: &TideHeader, timeout: Duration, target_ms: Option<u64>) -> Self {
         let deadline = header.keys.uptime + timeout;
-        Self { after: header.tide, deadline, slowest_ms: u64::MAX, target_ms }
+        Self { after: header.tide, deadline, slowest_ms: u64::MAX, target_ms, is_full: false }
+    }
+
+    /// A replica that holds the agreed time back may be the only correct one. So it keeps its say
+    /// for the whole timeout, although it restarts or is slow to follow a takeover.
+    fn start_full(header: &TideHeader, target_ms: Option<u64>) -> Self {
+        Self { is_full: true, ..Self::start(header, REPORT_TIMEOUT, target_ms) }
     }
 
     fn is_over(&self, header: &TideHeader) -> bool {
         // The tidemark is the lowest floor, so it shows that every live log has reported.
-        header.tidemark >= self.after || header.keys.uptime >= self.deadline
+        header.tidemark >= self.after && !self.is_full || header.keys.uptime >= self.deadline
     }
 }
 
@@ -144,7 +152,7 @@ impl DatabaseClock {
         Self {
             time: Duration::from_millis(last.clock_ms),
             confirmed: Duration::from_millis(confirmed_ms),
-            agreed: AgreedTime::new(agreed_ms),
+            agreed: AgreedTime::new(last),
             stopwatch: Stopwatch::start(now),
             reports: Vec::new(),
             poll: None,
@@ -160,6 +168,13 @@ impl DatabaseClock {
         self.reports.push(Report { wall_ms, after });
     }
 
+    /// Notes the wall clock in a join request that tide `after` admits. It may be of any age, so it
+    /// does not lower the agreed time.
+    pub fn report_join(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
+        self.agreed.note(log, wall_ms, after);
+        self.reports.push(Report { wall_ms, after });
+    }
+
     /// Advances the clock for the tide with `header`, whose tidemark is set, and writes it there.
     pub fn advance(&mut self, now: Readings, header: &mut TideHeader) {
         self.run(now);
@@ -170,12 +185,16 @@ impl DatabaseClock {
         if !self.try_step_to(target_ms) {
             self.poll_for_step(target_ms, now, header);
         }
-        let poll = self.poll.take().unwrap_or_else(|| Poll::start(header, REPORT_TIMEOUT, None));
+        let poll =
+            self.poll.take().unwrap_or_else(|| match self.agreed.is_held_back(self.confirmed) {
+                true => Poll::start_full(header, None),
+                false => Poll::start(header, REPORT_TIMEOUT, None),
+            });
         self.poll = self.continue_poll(poll, &reports, now, header);
         self.confirmed = self.confirmed.min(self.time);
 
         header.clock_ms = self.ms();
-        header.clock_unconfirmed_ms = self.ms() - self.agreed.cut(header.tide, self.confirmed);
+        self.agreed.cut(header, self.confirmed);
         self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
         // This machine may be behind by the length of an outage, so it outweighs only the store alone.
         let is_store_alone = now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS
@@ -197,12 +216,16 @@ impl DatabaseClock {
             return;
         }
         let is_large = target_ms > self.ms() + MAX_SMALL_STEP_MS;
-        let is_after_outage = is_large && !self.is_current && !self.has_tried_step;
+        // A takeover is a short outage. After several, the next may come before a long poll ends.
+        let is_after_outage = !self.is_current && !self.has_tried_step;
         self.has_tried_step |= is_large;
         // If this machine's clock has jumped too, all machines may have been suspended.
         self.is_current &= now.wall_ms <= self.ms() + MAX_SMALL_STEP_MS;
         let timeout = if is_after_outage { REPORT_TIMEOUT_AFTER_OUTAGE } else { REPORT_TIMEOUT };
-        self.poll = Some(Poll::start(header, timeout, Some(target_ms)));
+        self.poll = Some(match self.agreed.is_held_back(self.confirmed) && !is_large {
+            true => Poll::start_full(header, Some(target_ms)),
+            false => Poll::start(header, timeout, Some(target_ms)),
+        });
     }
 
     /// Adds `reports` to `poll`, and makes its step once that is allowed. Returns the poll unless
@@ -225,7 +248,8 @@ impl DatabaseClock {
             let step = Duration::from_millis(slowest_ms).saturating_sub(self.confirmed);
             self.confirmed += step;
             // Without a credible wall clock, nothing has confirmed any time.
-            self.agreed.end_poll(if slowest_ms == u64::MAX { Duration::ZERO } else { step });
+            let step = if slowest_ms == u64::MAX { Duration::ZERO } else { step };
+            self.agreed.end_poll(poll.after, step);
         }
         let may_step = |ms: &u64| *ms <= self.confirmed_ms().saturating_add(MAX_SMALL_STEP_MS);
         poll.target_ms = target_ms;
@@ -298,3 +322,6 @@ impl DatabaseClock {
         self.time.as_millis() as u64
     }
 }
+
+#[cfg(test)]
+mod tests;

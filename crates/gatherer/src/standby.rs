@@ -42,12 +42,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_bucket::format::{Role, Seal, SendTiming, Slot, Tide, TideId, invariants};
-use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
+use tidemark_bucket::log::{
+    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
+};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
+use tidemark_crdt::LogId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
@@ -70,6 +73,10 @@ const PREPARATION_ROUND_TRIPS: u32 = 8;
 /// large fleet does not take over all at once, and a small one does not wait needlessly.
 const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
 const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
+/// While the store throttles, it serves the checks of only a few standbys at a time. The range then
+/// grows by this for each live log, up to [`MAX_THROTTLED_STAGGER`].
+const THROTTLED_STAGGER_PER_LOG: Duration = Duration::from_millis(250);
+const MAX_THROTTLED_STAGGER: Duration = Duration::from_secs(6);
 /// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a compactor repeats its request that a gathering replica step down.
@@ -80,10 +87,11 @@ const MAX_DISTANCE: Duration = Duration::from_millis(500);
 const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
 /// A replica leaves an offer to the compactors for this long.
 const OFFER_HEAD_START: Duration = Duration::from_millis(300);
-/// The result of a standby's check of its own reads is used for this long.
+/// A standby whose check of its own reads has failed repeats it after this long.
 const READ_CHECK_TTL: Duration = Duration::from_secs(2);
-/// The offers of a term belong together while they are at most this far apart.
-const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(6);
+/// The offers of a term belong together while they are at most this far apart. A check that has
+/// passed is used for as long.
+const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A process that is ready to gather.
 pub(crate) struct Standby {
@@ -99,16 +107,25 @@ pub(crate) struct Standby {
 /// What a standby remembers from one attempt to take over to the next.
 #[derive(Default)]
 struct Watch {
-    /// The term of a series of offers, and when the series was first and last seen.
-    offers: Option<(Nonce, Instant, Instant)>,
-    /// The result of [`can_read`] for those offers, and when it came.
-    read_check: Option<(bool, Instant)>,
+    offers: Option<Offers>,
     /// The last offer that this process has tried to accept.
     tried: Option<TideId>,
     /// The term that this process has asked to stop.
     asked: Option<Nonce>,
     /// The term that this process has tried to begin, without success.
     not_begun: Option<Nonce>,
+}
+
+/// A series of offers in one term.
+struct Offers {
+    term: Nonce,
+    /// The logs that the latest offer named.
+    logs: Vec<LogId>,
+    /// When the series was first and last seen.
+    first: Instant,
+    last: Instant,
+    /// The result of [`can_read`] for these offers, and when it came.
+    read_check: Option<(bool, Instant)>,
 }
 
 /// Why a standby tries to take over.
@@ -223,6 +240,7 @@ impl Standby {
             // Silence lasts from the first probe that found the slot free to the last. So a
             // standby that is cut off from the bucket sees no silence.
             if let Some((first, last)) = at.silence
+                && let first = self.start_of_wait(&at, first)
                 && last - first >= self.silence_before_preparing(usual_timeout)
             {
                 return Occasion::Silence(Silence { at, since: first, stagger, has_asked });
@@ -230,8 +248,8 @@ impl Standby {
             if self.accepts_offer(&at, stagger, watch).await {
                 return Occasion::Offer(at);
             }
-            // A standby that died between its seal's two PUTs has left the seal in the copy. The wait
-            // for the term that it names begins only once the seal is in its slot.
+            // A standby that died between its seal's two PUTs has left the seal in the copy. The term
+            // that it names can be sealed only once the seal is in its slot.
             if self.finds_seal_in_copy(&at).await {
                 self.find_end(at.clone()).await;
             }
@@ -278,31 +296,36 @@ impl Standby {
     /// read what the gatherer cannot.
     async fn accepts_offer(&self, at: &Progress, stagger: Duration, watch: &mut Watch) -> bool {
         let now = Instant::now();
-        watch
-            .offers
-            .take_if(|(term, _, last)| *term != at.term || now - *last > MAX_OFFER_INTERVAL);
-        let Some(logs) = &at.offer else { return false };
-        let (_, first, last) = watch.offers.get_or_insert((at.term, now, now));
-        *last = now;
+        watch.offers.take_if(|it| it.term != at.term || now - it.last > MAX_OFFER_INTERVAL);
+        if let Some(logs) = at.offer.clone() {
+            let (first, read_check) = watch.offers.take().map_or((now, None), |it| {
+                let is_recent = |&(is_able, checked): &(bool, Instant)| {
+                    now - checked <= if is_able { MAX_OFFER_INTERVAL } else { READ_CHECK_TTL }
+                };
+                (it.first, it.read_check.filter(is_recent))
+            });
+            watch.offers = Some(Offers { term: at.term, logs, first, last: now, read_check });
+        }
+        let Some(offers) = &mut watch.offers else { return false };
         let goes_first = self.is_compactor() && !self.stay_out.is_in_force();
-        let is_early = !goes_first && now - *first < OFFER_HEAD_START + stagger;
+        let is_early = !goes_first && now - offers.first < OFFER_HEAD_START + stagger;
         if is_early || watch.tried == Some(at.header.id()) {
             return false;
         }
-        watch
-            .read_check
-            .take_if(|(_, checked)| *checked < *first || now - *checked > READ_CHECK_TTL);
-        if watch.read_check.is_none() {
-            let is_able = can_read(&self.bucket, &at.header, logs).await;
-            watch.read_check = Some((is_able, Instant::now()));
+        // An offer is too short for a far standby to check its reads and then seal. So the check
+        // does not wait for the next offer, and its result is kept for that one.
+        let Some((is_able, _)) = offers.read_check else {
+            let is_able = can_read(&self.bucket, &at.header, &offers.logs).await;
+            offers.read_check = Some((is_able, Instant::now()));
             // A later tide may have come meanwhile.
             return false;
-        }
+        };
         // A seal that comes too late would also keep this process from the next offer.
         let is_in_time = at.silence.is_none_or(|(free_since, _)| {
             now - free_since + 2 * self.bucket.round_trip() < HEARTBEAT_TIDE_INTERVAL
         });
-        let accepts = is_in_time && watch.read_check.is_some_and(|(is_able, _)| is_able);
+        let accepts =
+            at.offer.is_some() && is_in_time && is_able && !self.bucket.has_read_trouble();
         watch.tried = accepts.then(|| at.header.id());
         accepts
     }
@@ -406,18 +429,28 @@ impl Standby {
         loop {
             // Many standbys may be at this work. Once one has sealed the term, the others stop.
             let mut progress = self.progress.clone();
+            // A compactor has little time to prepare, and is one of few.
+            let hurries =
+                self.is_compactor() && at.send_timing.steady && !self.bucket.limits_reads();
+            let examine = async {
+                match hurries {
+                    true => examine_busy_slot(&self.bucket, &at.header, at.term).await,
+                    false => examine_free_slot(&self.bucket, &at.header, at.term).await,
+                }
+            };
             let found = tokio::select! {
                 biased;
-                found = examine_free_slot(&self.bucket, &at.header, at.term) => found.ok()?,
+                found = examine => found.ok()?,
                 _ = progress.wait_for(|now| now.term != at.term) => return None,
             };
             match found {
                 FreeSlot::End => return Some(at),
                 // These slots have copies, so nothing else may be put in them.
                 FreeSlot::Unconfirmed(slots) => {
-                    let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+                    let store = store_from_copies(&self.bucket, &slots);
+                    let (held, free_for) = futures::join!(store, self.still_free_after(&at));
                     let first = at.header.tide + 1;
-                    at = self.pass_tides(at, slots.iter().zip(held))?;
+                    at = self.pass_tides(at, slots.iter().zip(held.ok()?), free_for)?;
                     // Later copies may show that the bucket has lost the slot between.
                     let passed = (at.header.tide + 1 - first) as usize;
                     if passed == 0 || passed == slots.len() {
@@ -436,16 +469,27 @@ impl Standby {
     async fn find_end_beyond(&self, at: Progress) -> Option<Progress> {
         let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
         let held = store_from_copies(&self.bucket, &slots).await.ok()?;
-        let at = self.pass_tides(at, slots.iter().zip(held))?;
+        let at = self.pass_tides(at, slots.iter().zip(held), Duration::ZERO)?;
         if at.header.id() == slots[0] { self.find_end(at).await } else { None }
     }
 
-    /// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if
-    /// the term is sealed there, or its gatherer is alive.
+    /// The length of an idle gatherer's silence, if the slot after `at` is still free. Otherwise zero.
+    async fn still_free_after(&self, at: &Progress) -> Duration {
+        let key = ObjectKey::Tide(at.term, at.header.tide + 1);
+        let is_free = self.rank() == Role::Compactor
+            && !at.send_timing.steady
+            && matches!(self.bucket.head(key).await, Ok(None));
+        at.silence.filter(|_| is_free).map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+
+    /// Moves `at` over the tides that follow it without a gap in these `slots`, the first of which
+    /// has been `free_for` so long. Returns `None` if the term is sealed there, or its gatherer is
+    /// alive.
     fn pass_tides<'a>(
         &self,
         mut at: Progress,
         slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+        free_for: Duration,
     ) -> Option<Progress> {
         let silent_after = at.header.tide;
         for (id, held) in slots {
@@ -454,12 +498,14 @@ impl Standby {
             invariants::check_monotonic(&at.header, &header).ok()?;
             let send_timing = announcements.send_timing;
             // A compactor prepares so early that it can meet the next tide of an idle gatherer
-            // between its two PUTs.
+            // between its two PUTs. But if the second is overdue, the gatherer has died there.
             let pause =
                 Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
             let was_idle = self.rank() == Role::Compactor
+                && !stops_at_once(&at, self.wants_handover(&at))
                 && !at.send_timing.steady
-                && pause > HEARTBEAT_TIDE_INTERVAL / 2;
+                && pause > HEARTBEAT_TIDE_INTERVAL / 2
+                && pause + MIN_TIDE_GAP > free_for;
             // A tide that was cut after the free slot was filled also shows that it is alive.
             if was_idle || header.acknowledged > silent_after {
                 return None;
@@ -533,8 +579,8 @@ impl Standby {
         let timeout =
             if self.wants_handover(at) { usual } else { signals.false_takeovers.lengthen(usual) };
         // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
-        let idle_time =
-            if steady || signals.has_heartbeat { Duration::ZERO } else { HEARTBEAT_TIDE_INTERVAL };
+        let may_be_idle = !steady && !signals.has_heartbeat && !stops_at_once(at, has_asked);
+        let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };
         match self.rank() {
             Role::Compactor if never_gathered => Duration::ZERO,
             Role::Compactor => timeout + idle_time,
@@ -542,10 +588,22 @@ impl Standby {
         }
     }
 
+    /// When the wait for a tide began, if the slot after `at` was `first` found free then.
+    ///
+    /// A standby that died halfway through its seal has been silent since it stored the copy. A
+    /// replica has no time for a second timeout, but it still waits for its stagger.
+    fn start_of_wait(&self, at: &Progress, first: Instant) -> Instant {
+        let counts = self.rank() == Role::Replica && !self.bucket.limits_reads();
+        let begun_at = at.seal_begun_at.filter(|_| counts).unwrap_or(first);
+        first - (first - begun_at).min(REPLICA_TAKEOVER_TIMEOUT)
+    }
+
     /// How long a silence must last before this process prepares to take over at `timeout`.
     fn silence_before_preparing(&self, timeout: Duration) -> Duration {
         match self.rank() {
             Role::Compactor => timeout.saturating_sub(PREPARATION_TIME),
+            // On a throttled store, preparing early would undo the stagger.
+            Role::Replica if self.bucket.limits_reads() => timeout.saturating_sub(PREPARATION_TIME),
             Role::Replica => {
                 let needed =
                     PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.bucket.round_trip());
@@ -557,11 +615,19 @@ impl Standby {
     /// How long a replica lets other replicas go first. `jitter` is random, from 0 to 1. A replica
     /// near the bucket is the better gatherer, so it waits less.
     fn stagger(&self, at: &Progress, jitter: f64) -> Duration {
-        let range = STAGGER_PER_LOG * at.header.vector.logs.len() as u32;
-        let range = range.clamp(MIN_TAKEOVER_STAGGER, MAX_TAKEOVER_STAGGER);
+        let (per_log, max) = match self.bucket.limits_reads() {
+            true => (THROTTLED_STAGGER_PER_LOG, MAX_THROTTLED_STAGGER),
+            false => (STAGGER_PER_LOG, MAX_TAKEOVER_STAGGER),
+        };
+        let range = (per_log * at.header.vector.logs.len() as u32).clamp(MIN_TAKEOVER_STAGGER, max);
         match self.stay_out.is_in_force() {
             true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
             false => self.bucket.round_trip().min(MAX_DISTANCE) + range.mul_f64(jitter),
         }
     }
+}
+
+/// Whether the gatherer of `at` has been asked to stop, and has no backlog to finish first.
+fn stops_at_once(at: &Progress, is_asked: bool) -> bool {
+    is_asked && at.header.takeovers_since(at.header.caught_up) == 0
 }

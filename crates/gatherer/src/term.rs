@@ -22,6 +22,7 @@
 //! replica's log, but sealing is safe for anyone (rule L4).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -80,6 +81,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// A refused tide is held up after this long, which is time for two more rounds of attempts.
 const HELD_UP_AFTER: Duration = Duration::from_millis(800);
+/// While the store throttles, a silent log is sealed later by a time in this range. Its owner may only
+/// be slow to start, and the probes before a seal must not come for many logs at once.
+const THROTTLED_RETIRE_DELAY: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(20);
 
 /// The state of the active gatherer.
 pub(crate) struct Term<'a> {
@@ -274,7 +278,10 @@ impl<'a> Term<'a> {
             Some(Ending::voluntary("a compactor asked for a handover"))
         } else if self.read_silence() > READ_TIMEOUT {
             Some(Ending::voluntary("the bucket cannot be read"))
-        } else if self.is_held_up() {
+        } else if self.is_refused()
+            && (self.is_held_up() || self.fitness.has_held_up_tide())
+            && !self.fitness.may_be_shared()
+        {
             // Each tide that got through by luck would make the standbys wait anew.
             Some(Ending { has_failed: true, ..Ending::voluntary("most PUTs of tides fail") })
         } else {
@@ -294,7 +301,7 @@ impl<'a> Term<'a> {
         let has_run = |oldest: &Upload| self.fitness.running_since <= oldest.began;
         let is_uploading = self.has_given_up && self.uploads.front().is_some_and(has_run);
         let has_failed =
-            has_offered || (is_uploading || self.is_stuck()) && !self.fitness.is_fleet_throttled();
+            (has_offered || is_uploading || self.is_stuck()) && !self.fitness.may_be_shared();
         // A gatherer that gave up and stays out gives the standbys no reason to wait longer.
         let is_silence = !(is_uploading && has_failed);
         let cause = Cause { is_silence, is_computing: self.fitness.was_busy(), is_uploading };
@@ -331,6 +338,11 @@ impl<'a> Term<'a> {
         if self.schedule.backpressure.are_most_replicas_throttled() {
             self.fitness.note_throttled_fleet();
         }
+        // A store that takes tides and serves reads would also pass segments on, if there were any.
+        let is_quiet = self.last_stored.elapsed() < HEARTBEAT_TIDE_INTERVAL
+            && !self.standby.bucket.limits_reads();
+        let are_others_served = self.schedule.backpressure.has_reports() || is_quiet;
+        self.fitness.on_throttling(self.standby.bucket.was_write_throttled(), are_others_served);
         // The whole store may be out of reach, or large tides may be filling the link.
         let is_outage = self.has_failed_put() && self.read_silence() > SLOW_READ;
         if is_outage || self.is_overdue() || self.bytes_in_flight() > LARGE_TIDE {
@@ -340,6 +352,9 @@ impl<'a> Term<'a> {
         self.fitness.on_writes(self.is_refused(), self.standby.bucket.last_write());
         if self.is_refused() {
             self.heartbeats = None;
+        }
+        if self.is_held_up() {
+            self.fitness.note_held_up_tide();
         }
     }
 
@@ -528,8 +543,13 @@ impl<'a> Term<'a> {
         }
         let quiet_interval = self.schedule.quiet_probe_interval();
         let retire_after = self.standby.config.settings.retire_after;
+        let is_throttled = self.standby.bucket.is_throttled();
+        // A new replica answers nothing until a drain is over, so that drain does not wait.
+        let may_wait = is_throttled && !self.schedule.backpressure.has_admissions();
         for (&log, reader) in &self.readers.by_log {
-            reader.set_command(self.header_builder.is_overdue(log, retire_after), quiet_interval);
+            let delay = if is_throttled { throttled_retire_delay(log) } else { Duration::ZERO };
+            let is_overdue = self.header_builder.is_overdue(log, retire_after + delay);
+            reader.set_command(is_overdue, quiet_interval, may_wait);
         }
         input
     }
@@ -620,6 +640,12 @@ fn encode(
         }
     };
     bytes.boxed()
+}
+
+/// An irrational step spreads the delays of consecutive logs evenly.
+fn throttled_retire_delay(log: LogId) -> Duration {
+    let Range { start, end } = THROTTLED_RETIRE_DELAY;
+    start + (end - start).mul_f64((log as f64 * std::f64::consts::FRAC_1_PI).fract())
 }
 
 fn max_tide_size(gap: Duration) -> usize {

@@ -54,7 +54,7 @@ impl StoreClock {
         *state = Some(new);
         drop(state);
 
-        let bounds = new.range_ms(now, wall_clock_ms);
+        let bounds = new.range_ms(now);
         let nearest_ms = wall_clock_ms.max(*bounds.start()).min(*bounds.end());
         self.skew.set((wall_clock_ms as f64 - nearest_ms as f64) / 1000.0);
     }
@@ -62,12 +62,20 @@ impl StoreClock {
     /// The lower and upper bounds on the store's clock now, or `None` until an answer has had a
     /// date.
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
-        self.state.lock().map(|state| state.range_ms(self.env.timer(), self.env.wall_clock_ms()))
+        self.state.lock().map(|state| state.range_ms(self.env.timer()))
     }
 
     /// See [`crate::Bucket::sure_store_time_ms`].
     pub(super) fn sure_ms(&self) -> Option<u64> {
         self.state.lock().map(|state| state.believed.sure_ms(self.env.timer()))
+    }
+
+    /// See [`crate::Bucket::store_time_during_jump_ms`].
+    pub(super) fn during_jump_ms(&self) -> Option<u64> {
+        let State { believed, jump } = (*self.state.lock())?;
+        let passed_ms = self.env.wall_clock_ms().saturating_sub(believed.wall_ms);
+        let date_ms = jump?.1.date_ms.min(believed.date_ms + passed_ms);
+        Some(believed.earliest_ms(self.env.timer()).min(date_ms + 1000))
     }
 
     /// See [`crate::Bucket::credible_wall_clock_ms`].
@@ -117,20 +125,23 @@ impl State {
         }
         let continued =
             self.jump.and_then(|(from_ms, it)| Some((from_ms, it.followed_by(answer, now)?)));
-        let restarted = (answer.date_ms + JUMP_CONFIRMATION_MS, answer);
+        // The time since the first date of a jump is added to the last believed date. An answer
+        // that was overtaken may be older than that date, so it cannot be the first.
+        let is_newer = answer.latest.1 >= self.believed.sure.1;
+        let restarted = is_newer.then_some((answer.date_ms + JUMP_CONFIRMATION_MS, answer));
         match continued.filter(|(from_ms, it)| it.date_ms + JUMP_CONFIRMATION_MS >= *from_ms) {
             Some((from_ms, bounds)) if bounds.date_ms >= from_ms => Self::believing(bounds),
-            jump => Self { jump: jump.or(Some(restarted)), ..self },
+            jump => Self { jump: jump.or(restarted).or(self.jump), ..self },
         }
     }
 
-    fn range_ms(&self, now: Instant, wall_ms: u64) -> RangeInclusive<u64> {
+    fn range_ms(&self, now: Instant) -> RangeInclusive<u64> {
         // Dates that have jumped are not believed yet, so they show only how much time has passed.
-        // The wall clock also covers the time before the first of them.
+        // The time that has surely passed also covers the gap before the first of them.
         let date_ms = self.jump.map_or(self.believed.date_ms, |(from_ms, jumped)| {
             let by_dates_ms = (jumped.date_ms + JUMP_CONFIRMATION_MS).saturating_sub(from_ms);
-            let passed_ms = by_dates_ms.max(wall_ms.saturating_sub(self.believed.wall_ms));
-            jumped.date_ms.min(self.believed.date_ms + passed_ms)
+            let reached_ms = self.believed.sure_ms(now).max(self.believed.date_ms + by_dates_ms);
+            jumped.date_ms.min(reached_ms)
         });
         let earliest_ms = self.believed.earliest_ms(now).min(date_ms + 1000);
         earliest_ms..=self.believed.latest_ms(now)
@@ -272,6 +283,29 @@ mod tests {
             clock.observe(Instant::now(), store.now_ms() / 1000 + 86_400);
             assert!(clock.now_ms().unwrap().contains(&store.now_ms()));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_late_answer_a_wrong_date_lets_a_doubled_timer_add_only_a_second() {
+        let (clock, sent) = (StoreClock::new(Env::system(0)), Instant::now());
+        sleep(Duration::from_secs(6)).await;
+        clock.observe(sent, 1_000);
+        clock.observe(Instant::now(), 1_055);
+        sleep(Duration::from_millis(2 * 1_900)).await;
+        assert!(*clock.now_ms().unwrap().start() <= 1_001_900 + 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wrong_date_that_was_overtaken_does_not_count_a_second_twice() {
+        let (clock, sent) = (StoreClock::new(Env::system(0)), Instant::now());
+        sleep(Duration::from_millis(100)).await;
+        clock.observe(Instant::now(), 1_000);
+        clock.observe(sent, 999 + 55);
+        clock.observe(Instant::now(), 1_000 + 55);
+        sleep(Duration::from_millis(2 * 1_000)).await;
+        clock.observe(Instant::now(), 1_001 + 55);
+        sleep(Duration::from_millis(2 * 400)).await;
+        assert!(*clock.now_ms().unwrap().start() <= 1_001_400 + 1_000);
     }
 
     #[tokio::test(start_paused = true)]

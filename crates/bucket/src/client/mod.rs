@@ -19,6 +19,7 @@
 mod class;
 mod clock;
 mod connect;
+mod copy_listing;
 mod credentials;
 mod database;
 mod date;
@@ -181,6 +182,12 @@ impl Bucket {
         clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.sure_ms().unwrap_or(0))
     }
 
+    /// While the store's dates have jumped and are not believed yet, its time by this machine's timer
+    /// and wall clock. This is no bound, since both may be wrong.
+    pub fn store_time_during_jump_ms(&self) -> Option<u64> {
+        self.shared.clock.as_ref()?.during_jump_ms()
+    }
+
     /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when
     /// a tide shows it to be far behind until it agrees with the store. After an outage, the
     /// gatherer could not tell such a clock from the only correct one.
@@ -304,6 +311,11 @@ impl Bucket {
     /// Whether the store is rejecting a large share of this process's writes.
     pub fn is_overloaded_with_writes(&self) -> bool {
         self.shared.sender.monitor().throttling(Direction::Writes).is_overloaded(Instant::now())
+    }
+
+    /// Whether the store has just throttled any of this process's writes.
+    pub fn was_write_throttled(&self) -> bool {
+        self.shared.sender.monitor().throttling(Direction::Writes).has_recent_503(Instant::now())
     }
 
     /// Whether the store has been throttling tides or segments for more than about a second.

@@ -13,16 +13,20 @@
 //! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term.
 
 mod chain;
+mod confirmed;
 mod copies;
 mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
 mod log_end;
+mod old_seals;
 mod overdue;
 mod overlap;
 mod prefetch;
+mod recheck;
 mod rollback;
+mod saved_mark;
 mod schedule;
 mod seal;
 mod tail;
@@ -38,11 +42,13 @@ pub use self::copies::{
     store_from_copies,
 };
 pub use self::evidence::{Witness, last_stored};
-pub use self::holes::{FreeSlot, examine_free_slot};
-pub use self::log_end::{Examined, LogEnd, Search, examine_log_end};
+pub use self::holes::{FreeSlot, examine_busy_slot, examine_free_slot};
+pub use self::log_end::{Examined, LogEnd, NoSegment, Search, examine_log_end};
+pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
+pub use self::saved_mark::{SAVED_MARK_INTERVAL, store_saved_mark};
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};

@@ -17,7 +17,8 @@
 //! - One slot in eight also gets a *calibration probe*, a HEAD near the median. Half of those miss,
 //!   which delays no entry and keeps the estimate right.
 //! - While the median is unknown, every slot in the window is due. That is how a reader catches up.
-//! - When the log is not steady, or has stopped, only the head is probed, once in each gap.
+//! - When the log is not steady, or has stopped, only the head is probed, once in each gap. A far
+//!   reader of tides that have just stopped also probes the slots in which the seal may come.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,9 @@ const READER_JITTER: Ms = 6.0;
 /// The limit on the GETs in flight for one slot.
 const MAX_PROBES_IN_FLIGHT: usize = 6;
 const MIN_CONGESTION_WINDOW: f64 = 2.0;
+/// A reader that finds the store throttling narrows its window to this many slots, besides those
+/// that it needs to keep up.
+const THROTTLED_WINDOW: f64 = 6.0;
 const SLOTS_PER_CALIBRATION: u64 = 8;
 /// From this gap on, one more gap of age can make a far reader stale.
 const LONG_GAP: Ms = 200.0;
@@ -42,6 +46,11 @@ const HITS_BEFORE_LAG_CHECK: u32 = 3;
 /// readahead. As a lower bound of the delay, it would make a reader that is up to date believe that
 /// it is seconds behind.
 const MAX_MISS_AGE: Ms = 500.0;
+/// A near gatherer that stops leaves up to two tides that have only a copy. Its successor stores
+/// those first, so the seal comes in one of this many slots.
+const SEAL_SLOTS: u64 = 3;
+/// A compactor has sealed a steady log when its next tide is this long overdue.
+const SEAL_EXPECTED_FOR: Ms = 1000.0;
 
 /// A request to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,10 +126,12 @@ pub(super) struct Schedule {
     /// Whether GETs are hedged: each slot gets a second GET soon after the first, without waiting
     /// for an answer.
     pub hedges: bool,
+    /// Whether to look for a seal behind the head too, which saves a round trip in a takeover.
+    pub looks_for_seal: bool,
     /// Whether a slot gets only one GET at a time, because each GET that hits downloads the entry.
     pub expects_large_entries: bool,
     /// Whether the store throttles this reader, so that requests matter more than timing.
-    pub is_throttled: bool,
+    is_throttled: bool,
     /// Failures do not narrow the window below the slots that are filled in this time.
     pub fetch_time: Ms,
 }
@@ -145,6 +156,7 @@ impl Schedule {
             end_seen_at: Ms::NEG_INFINITY,
             min_interval: 0.0,
             hedges: false,
+            looks_for_seal: false,
             expects_large_entries: false,
             is_throttled: false,
             fetch_time: 0.0,
@@ -185,6 +197,15 @@ impl Schedule {
 
     pub fn set_max_window(&mut self, slots: u64) {
         (self.max_window, self.window) = (slots, self.window.min(slots));
+    }
+
+    /// Says whether the store throttles this reader.
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        if is_throttled && !self.is_throttled {
+            let window = THROTTLED_WINDOW + self.fetch_time / self.gap();
+            self.congestion_window = self.congestion_window.min(window);
+        }
+        self.is_throttled = is_throttled;
     }
 
     /// Requests extra probes, so that `end_seen_at` reaches `now` as soon as possible.
@@ -228,12 +249,23 @@ impl Schedule {
             return Some(self.paused_until);
         }
         let mut wake = Ms::INFINITY;
-        let window = if self.has_stopped() { 1 } else { self.window };
+        let window = if self.has_stopped() { self.polled_slots() } else { self.window };
         let mut allowed = self.congestion_window as u64;
+        // Behind a slot that was found free, the log grows by about one slot in each gap. A
+        // throttled reader asks for no slot before it can be there.
+        let mut earliest = Ms::NEG_INFINITY;
         for slot in self.head..self.head + window {
-            if self.slots.get(&slot).is_some_and(|probes| probes.is_fetched) {
+            let probes = self.slots.get(&slot);
+            if probes.is_some_and(|probes| probes.is_fetched) {
+                earliest = Ms::NEG_INFINITY;
                 continue;
             }
+            if self.is_throttled && earliest > now {
+                wake = wake.min(earliest);
+                break;
+            }
+            earliest = probes.and_then(|it| it.last_miss).map_or(earliest, |at| at.max(earliest));
+            earliest += self.gap();
             let Some(left) = allowed.checked_sub(1) else { break };
             allowed = left;
             match self.next_calibration(slot, now) {
@@ -295,6 +327,15 @@ impl Schedule {
         let overdue = self.due(self.head).map_or(Ms::NEG_INFINITY, |due| due + self.gap());
         let head = self.slots.get(&self.head).filter(|head| self.is_awaited(head));
         head.is_some_and(|head| !head.is_fetched && head.last_miss >= Some(overdue))
+    }
+
+    /// How many slots, from `head` on, are probed in each gap once the log has stopped.
+    fn polled_slots(&self) -> u64 {
+        let missed = self.slots.get(&self.head).and_then(|head| head.last_miss);
+        let overdue_by = missed.zip(self.due(self.head)).map(|(missed, due)| missed - due);
+        let is_cheap = self.is_steady() && !self.is_throttled && !self.expects_large_entries;
+        let expects_seal = overdue_by.is_some_and(|by| by < SEAL_EXPECTED_FOR);
+        if self.looks_for_seal && is_cheap && expects_seal { SEAL_SLOTS } else { 1 }
     }
 
     /// When to send a calibration probe for `slot`, if it should get one and it is not too late.
@@ -359,6 +400,7 @@ impl Schedule {
         let [last, earlier] = probes.sent.map(|at| at.filter(|&at| at >= oldest));
         let Some(last) = last else { return Some(due) };
         let interval = self.gap().max(self.min_interval);
+        let is_polled = slot < self.head + self.polled_slots();
         let is_predictable = self.is_steady() && due.is_finite();
         if is_predictable && !self.has_stopped() {
             return if self.hedges && earlier.is_none() && last < due + self.gap() {
@@ -367,22 +409,21 @@ impl Schedule {
             } else {
                 // Two free slots in a row suggest that the log has stopped, and that a seal is
                 // coming.
+                let since = self.due(self.head).map(|due| due - self.jitter());
                 let has_missed = |slot| {
-                    self.slots
-                        .get(&slot)
-                        .is_some_and(|it| !it.is_fetched && it.last_miss >= Some(due))
+                    self.slots.get(&slot).is_some_and(|it| !it.is_fetched && it.last_miss >= since)
                 };
-                let is_urgent = slot == self.head && has_missed(slot) && has_missed(slot + 1);
+                let is_urgent = is_polled && has_missed(self.head) && has_missed(self.head + 1);
                 // The interval doubles with each miss, up to one gap.
                 (probes.in_flight == 0 || is_urgent)
                     .then(|| last + (last - due).clamp(MIN_GAP, interval))
             };
         }
-        // The log is not steady or has stopped, so only the head is probed again. Until a probe has
-        // missed, the reader is probably behind, and the GET in flight is enough.
+        // The log is not steady or has stopped, so only the first slots are probed again. Until a
+        // probe has missed, the reader is probably behind, and the GET in flight is enough.
         let may_repeat = probes.last_miss.is_some() || probes.in_flight == 0;
         let is_recently_due = due.is_finite() && last < due + interval;
-        (slot == self.head && (may_repeat || is_recently_due)).then_some(last + interval)
+        (is_polled && (may_repeat || is_recently_due)).then_some(last + interval)
     }
 
     /// Records the answer to `probe`, which was sent at `sent`. For a hit, the caller should move

@@ -75,6 +75,8 @@ pub struct Tail<T> {
     requests: FuturesUnordered<BoxFuture<'static, (Ms, Answer<T>)>>,
     /// The slots that were fetched and have not been delivered.
     fetched: BTreeMap<u64, Slot<T>>,
+    /// The slots beyond the head that were found free, each with the time of the latest such probe.
+    free: BTreeMap<u64, Ms>,
     /// The time in the last [`Found::Nothing`].
     reported_end_at: Ms,
     /// See [`Self::set_quiet_interval`].
@@ -104,6 +106,7 @@ impl<T: Entry> Tail<T> {
             schedule: Schedule::new(head, max_window),
             requests: FuturesUnordered::new(),
             fetched: BTreeMap::new(),
+            free: BTreeMap::new(),
             reported_end_at: Ms::NEG_INFINITY,
             quiet_interval: Duration::ZERO,
             last_entry_at: Instant::now(),
@@ -141,6 +144,11 @@ impl<T: Entry> Tail<T> {
     /// The first slot not yet returned.
     pub fn head(&self) -> u64 {
         self.schedule.head()
+    }
+
+    /// When a probe was sent that found the slot after the head free, if any did.
+    pub fn next_free_at(&self) -> Option<Instant> {
+        self.instant(*self.free.get(&(self.head() + 1))?)
     }
 
     /// The most entries of this `size` that the tail can read in one round trip.
@@ -233,11 +241,12 @@ impl<T: Entry> Tail<T> {
                 let sent = self.schedule.advance(entry.send_timing());
                 // A write is visible everywhere only once the last replica has its tide. For a far
                 // replica, a GET that is early, slow or lost would add a long round trip, so it
-                // hedges.
-                self.schedule.hedges = matches!(self.log, Log::Term(_))
+                // hedges, and looks for a seal in several slots at once.
+                let saves_round_trips = matches!(self.log, Log::Term(_))
                     && self.bucket.is_far()
-                    && self.bucket.is_erratic()
                     && entry.send_timing().pressure == 0;
+                self.schedule.hedges = saves_round_trips && self.bucket.is_erratic();
+                self.schedule.looks_for_seal = saves_round_trips;
                 let absent_until = self.schedule.head_absent_until();
                 let last_until = absent_until.and_then(|until| self.instant(until.min(sent)));
                 Some(Found::Entry(entry, last_until))
@@ -265,9 +274,9 @@ impl<T: Entry> Tail<T> {
 
     /// Sends the probes that are due, and returns when to call this again.
     fn send_due(&mut self) -> Instant {
-        self.schedule.is_throttled = self.bucket.limits_reads();
+        self.schedule.set_throttled(self.bucket.limits_reads());
         let floor =
-            if self.schedule.is_throttled { self.throttled_interval() } else { Duration::ZERO };
+            if self.bucket.limits_reads() { self.throttled_interval() } else { Duration::ZERO };
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let (sent, head) = (self.now(), self.head());
         let wake = self.schedule.poll(sent, |probe| {
@@ -334,6 +343,13 @@ impl<T: Entry> Tail<T> {
     }
 
     fn record_presence(&mut self, probe: Probe, sent: Ms, is_present: bool) {
+        if is_present {
+            self.free.remove(&probe.slot());
+        } else {
+            self.free.insert(probe.slot(), sent);
+        }
+        let head = self.head();
+        self.free.retain(|&slot, _| slot > head);
         // A request that was unusually slow may have reached the store late, for example after
         // opening a connection. Its hit does not show that the entry was stored when the request
         // was sent.

@@ -23,9 +23,11 @@ use tidemark_crdt::{LogId, TideNo};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::confirmed::Confirmed;
 use super::cut_time::CutTimeBound;
 use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
 use super::overdue::OverdueCheck;
+use super::recheck::recheck_tides;
 use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, PrefetchBudget, Tail, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
@@ -50,7 +52,10 @@ const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The reader looks for a free slot when its age would come this close to stale.
 const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
-/// It does that at most this often.
+/// While it limits its reads, it looks only when its age would come that close to this. Its answers
+/// may then be stale, but it goes on taking writes.
+const MAX_THROTTLED_AGE: Duration = Duration::from_secs(2);
+/// It looks at most this often.
 const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
 /// A throttled store may take this many tides at once, which have waited for it.
 const LATE_TIDES: u64 = 4;
@@ -94,6 +99,8 @@ pub struct Progress {
     pub offer: Option<Vec<LogId>>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
+    /// About when that seal was found in its copy, if its slot was still free then.
+    pub seal_begun_at: Option<Instant>,
 }
 
 /// How a [`TideReader`] that is behind catches up. It may resync although its next tides are still
@@ -112,6 +119,11 @@ pub struct CatchUp {
 enum ManifestCheck {
     /// The 404 is verified: the next slot had never been filled at this time.
     NotYet(Instant),
+    /// As `NotYet`, but `slot` has been filled since, so it may have been lost and put back. The
+    /// slot `free_later` was still free after that.
+    Filled { slot: TideId, free_at: Instant, free_later: Option<TideId> },
+    /// As `NotYet`, but this slot has a copy.
+    OnlyCopy(TideId, Instant),
     /// The next slot has been filled, and the snapshot already covers this many tides from it on.
     /// That leaves the 404 unverified, since the slot may have been filled at any time.
     Overtaken(u64),
@@ -142,11 +154,10 @@ pub struct TideReader {
     /// The latest time at which the reader is known to have been at the end of the log. It is
     /// `None` until a 404 has been verified.
     verified_at: Option<Instant>,
-    /// When the machine was last suspended. A 404 from before then proves nothing.
-    suspended_at: Option<Instant>,
     /// How long the last probe that found a free slot took.
     last_miss_took: Duration,
     cut_time: CutTimeBound,
+    confirmed: Confirmed,
     /// A free slot that the reader has not reached yet.
     free_ahead: Option<VerifiedFreeSlot>,
     /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
@@ -156,6 +167,8 @@ pub struct TideReader {
     check: Option<BoxFuture<'static, ManifestCheck>>,
     /// If that check examines a free slot, the slot and when it was found free.
     examined: Option<(TideId, Instant)>,
+    /// The latest free slot that had a copy, and when it was first found so.
+    only_copy: Option<(TideId, Instant)>,
     next_check: Instant,
     /// When the reader may next look for a free slot, if it is [keeping fresh](Self::keeping_fresh).
     next_probe_ahead: Option<Instant>,
@@ -164,6 +177,7 @@ pub struct TideReader {
     fence_check: Option<(Instant, Task<()>)>,
     catch_up: CatchUp,
     prefetch_budget: Arc<PrefetchBudget>,
+    _rechecking: Task<()>,
 }
 
 impl TideReader {
@@ -179,28 +193,33 @@ impl TideReader {
     /// Starts after the tide with `header`.
     pub fn catching_up(bucket: Bucket, header: Arc<TideHeader>, catch_up: CatchUp) -> Self {
         let (term, prefetch_budget) = (header.term, PrefetchBudget::new(catch_up.memory));
+        let tail = tail(&bucket, term, header.tide + 1, &prefetch_budget);
+        let progress = watch::Sender::new(Progress {
+            header,
+            term,
+            send_timing: SendTiming::default(),
+            current_at: None,
+            silence: None,
+            offer: None,
+            sealed_term: None,
+            seal_begun_at: None,
+        });
         Self {
-            tail: tail(&bucket, term, header.tide + 1, &prefetch_budget),
+            tail,
             prefetch_budget,
+            _rechecking: bucket.env().spawn(recheck_tides(bucket.clone(), progress.subscribe())),
             bucket,
-            progress: watch::Sender::new(Progress {
-                header,
-                term,
-                send_timing: SendTiming::default(),
-                current_at: None,
-                silence: None,
-                offer: None,
-                sealed_term: None,
-            }),
+            progress,
             verified_at: None,
-            suspended_at: None,
             last_miss_took: Duration::ZERO,
             cut_time: CutTimeBound::default(),
+            confirmed: Confirmed::default(),
             free_ahead: None,
             lost: None,
             overdue: OverdueCheck::default(),
             check: None,
             examined: None,
+            only_copy: None,
             next_check: Instant::now(),
             next_probe_ahead: None,
             fence_check: None,
@@ -218,21 +237,35 @@ impl TideReader {
         self.on_check_done(ManifestCheck::Resync(manifest))
     }
 
+    /// As [`Progress::current_at`], but a 404 counts without the search for a lost tide. In a series
+    /// of takeovers, each slot is filled before a far reader's search has ended.
+    pub fn pulled_at(&self) -> Option<Instant> {
+        self.progress.borrow().current_at.max(self.overdue.doubted_at)
+    }
+
+    /// As [`Progress::current_at`], but without the 404s that a lost tide or seal may have caused.
+    pub fn confirmed_at(&self) -> Option<Instant> {
+        self.confirmed.at()
+    }
+
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
     }
 
-    /// Tells the reader when the machine was last suspended. Its timer stood still then, so the
-    /// next tides may have been swept however recently a 404 seems to have been verified.
-    pub fn note_suspend(&mut self, at: Option<Instant>) {
-        if at > self.suspended_at {
-            (self.suspended_at, self.cut_time) = (at, CutTimeBound::default());
-            (self.verified_at, self.free_ahead) = (None, None);
-            self.overdue = OverdueCheck::default();
-            (self.check, self.examined) = (None, None);
-            self.progress.send_modify(|progress| progress.current_at = progress.current_at.min(at));
-        }
+    /// Tells the reader that the machine has just been suspended, and that its timer has `missed`
+    /// that time. All that the reader knows is that much older, as after a pause.
+    pub fn note_suspend(&mut self, missed: Duration) {
+        let earlier = |at: Option<Instant>| at?.checked_sub(missed);
+        self.cut_time.move_back(missed);
+        self.confirmed.move_back(missed);
+        self.verified_at = earlier(self.verified_at);
+        self.progress.send_modify(|progress| progress.current_at = earlier(progress.current_at));
+        // The requests in flight, and the estimate that times them, are from before the suspend.
+        let term = self.progress.borrow().term;
+        let restarted = tail(&self.bucket, term, self.tail.head(), &self.prefetch_budget);
+        (self.tail, self.overdue) = (restarted.with_window_of(&self.tail), OverdueCheck::default());
+        (self.check, self.examined, self.free_ahead) = (None, None, None);
     }
 
     /// Waits for the next step. Safe to cancel.
@@ -254,6 +287,10 @@ impl TideReader {
 
     fn next_slot(&self) -> ObjectKey {
         ObjectKey::Tide(self.progress.borrow().term, self.tail.head())
+    }
+
+    fn head(&self) -> TideId {
+        TideId { term: self.progress.borrow().term, tide: self.tail.head() }
     }
 
     fn is_behind(&self) -> bool {
@@ -326,8 +363,13 @@ impl TideReader {
                 self.check_invariants(&tide.header)?;
                 let sent_ms = tide.announcements.send_timing.at_ms;
                 let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
+                self.confirmed.on_tide(&tide.header, sent_ms, Instant::now());
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);
+                // A throttled reader calibrates rarely, and would wait seconds for a 404 to verify.
+                if self.verified_at.is_none() && self.bucket.limits_reads() {
+                    self.tail.find_end();
+                }
                 if let Some(slot) = self.slot_to_probe_ahead(&tide, newest_until) {
                     self.start_check(probe_ahead(self.bucket.clone(), tide.header.term, slot));
                 }
@@ -350,6 +392,9 @@ impl TideReader {
             }
             // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
             Found::Seal(seal) => {
+                self.confirmed.on_new_term(self.tail.head());
+                let slot = self.next_slot();
+                let begun_at = self.only_copy.filter(|it| it.0.key() == slot).map(|it| it.1);
                 let next =
                     tail(&self.bucket, seal.successor, self.tail.head(), &self.prefetch_budget);
                 self.tail = match self.is_behind() {
@@ -359,11 +404,10 @@ impl TideReader {
                 self.progress.send_modify(|progress| {
                     (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.send_timing.steady) = (seal.successor, false);
-                    progress.offer = None;
+                    (progress.offer, progress.seal_begun_at) = (None, begun_at);
                 });
                 None
             }
-            Found::Nothing(sent_at) if Some(sent_at) <= self.suspended_at => None,
             Found::Nothing(sent_at) => {
                 let unverified_for = (self.verified_at.filter(|_| !self.may_next_be_swept()))
                     .map_or(Duration::MAX, |at| sent_at - at);
@@ -381,6 +425,10 @@ impl TideReader {
                 let trusted = unverified_for <= TRUST_404_FOR && self.counts_at_once(sent_at);
                 if trusted {
                     self.cut_time.on_free_slot(self.tail.head(), sent_at);
+                    let send_timing = self.progress.borrow().send_timing;
+                    if self.overdue.is_on_time(sent_at, self.verified_at, send_timing) {
+                        self.confirmed.on_free_slot(self.head(), sent_at, self.head());
+                    }
                 }
                 // A pause or an outage delays only the probes before it. A slow store delays all.
                 let took = sent_at.elapsed();
@@ -396,7 +444,7 @@ impl TideReader {
                     );
                     progress.current_at = progress.current_at.max(trusted.then_some(sent_at));
                 });
-                trusted.then_some(Step::Current)
+                (unverified_for <= TRUST_404_FOR).then_some(Step::Current)
             }
             Found::Corrupt(_) => {
                 let slot = TideId { term: self.progress.borrow().term, tide: self.tail.head() };
@@ -420,6 +468,7 @@ impl TideReader {
     /// Counts a 404 for `slot`, now that nothing has shown that the slot was ever filled.
     fn on_cleared(&mut self, slot: TideId, free_at: Instant) -> Option<Step> {
         self.cut_time.on_free_slot(slot.tide, free_at);
+        self.confirmed.on_free_slot(slot, free_at, self.head());
         self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(free_at)));
         Some(Step::Current)
     }
@@ -438,12 +487,14 @@ impl TideReader {
     fn keep_fresh(&mut self, send_timing: SendTiming) {
         let (now, gap) = (Instant::now(), Duration::from_millis(send_timing.gap_ms.into()));
         let oldest = |at: Instant| now - at + gap + FRESHNESS_MARGIN;
-        let stays_fresh = self.cut_time.cut_after().is_some_and(|at| oldest(at) <= MAX_FRESH_AGE);
+        let max_age = if self.bucket.limits_reads() { MAX_THROTTLED_AGE } else { MAX_FRESH_AGE };
+        let stays_fresh = self.cut_time.cut_after().is_some_and(|at| oldest(at) <= max_age);
         // If the log skips ticks, the usual probes find a free slot between its tides.
         let since_ms = send_timing.at_ms.saturating_sub(self.progress.borrow().send_timing.at_ms);
         let is_quiet = !send_timing.steady && since_ms >= 2 * u64::from(send_timing.gap_ms);
-        let may_probe =
-            self.verified_at.is_some() && self.next_probe_ahead.is_some_and(|at| at <= now);
+        // Not `verified_at`: a reader that has dropped its estimate needs the 404 most.
+        let was_current = self.progress.borrow().current_at.is_some();
+        let may_probe = was_current && self.next_probe_ahead.is_some_and(|at| at <= now);
         if may_probe && !stays_fresh && !is_quiet {
             self.next_probe_ahead = Some(now + MIN_PROBE_AHEAD_INTERVAL);
             self.tail.probe_ahead();
@@ -541,12 +592,22 @@ impl TideReader {
 
     fn on_check_done(&mut self, result: ManifestCheck) -> Option<Step> {
         (self.check, self.examined) = (None, None);
+        let head = self.head();
         match result {
-            ManifestCheck::NotYet(sent_at) => {
-                self.cut_time.on_free_slot(self.tail.head(), sent_at);
-                self.verified_at = self.verified_at.max(Some(sent_at));
-                self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(sent_at)));
-                Some(Step::Current)
+            ManifestCheck::NotYet(free_at) => {
+                self.confirmed.on_free_slot(head, free_at, head);
+                self.on_verified(free_at)
+            }
+            ManifestCheck::Filled { slot, free_at, free_later } => {
+                self.confirmed.on_filled(slot);
+                if let Some(later) = free_later {
+                    self.confirmed.on_free_slot(later, free_at, head);
+                }
+                self.on_verified(free_at)
+            }
+            ManifestCheck::OnlyCopy(slot, free_at) => {
+                self.only_copy = self.only_copy.filter(|it| it.0 == slot).or(Some((slot, free_at)));
+                self.on_check_done(ManifestCheck::NotYet(free_at))
             }
             // If snapshots are published about once in a round trip, every check can be overtaken.
             // So probe a slot that is far enough ahead that the snapshot will not have reached it.
@@ -559,6 +620,8 @@ impl TideReader {
             }
             ManifestCheck::FreeAhead(free) => {
                 self.cut_time.on_free_slot(free.slot, free.free_at);
+                let slot = TideId { term: free.term, tide: free.slot };
+                self.confirmed.on_free_slot(slot, free.free_at, head);
                 self.free_ahead = Some(free);
                 None
             }
@@ -572,6 +635,9 @@ impl TideReader {
                     (self.progress.borrow().header.clone(), manifest.header.clone());
                 self.check_history(&last)?;
                 self.overdue.cancel();
+                if header.term != head.term {
+                    self.confirmed.on_new_term(head.tide);
+                }
                 if header.term == self.progress.borrow().term && self.verified_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
@@ -587,6 +653,14 @@ impl TideReader {
         }
     }
 
+    /// Counts a 404 for the next slot, or for an earlier one, that a check has verified.
+    fn on_verified(&mut self, free_at: Instant) -> Option<Step> {
+        self.cut_time.on_free_slot(self.tail.head(), free_at);
+        self.verified_at = self.verified_at.max(Some(free_at));
+        self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(free_at)));
+        Some(Step::Current)
+    }
+
     fn move_to(
         &self,
         header: Arc<TideHeader>,
@@ -597,9 +671,16 @@ impl TideReader {
         self.bucket.observe_tide_clock(header.confirmed_clock_ms());
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let (silence, offer, sealed_term) = (None, None, None);
-            *progress =
-                Progress { header, term, send_timing, current_at, silence, offer, sealed_term };
+            *progress = Progress {
+                header,
+                term,
+                send_timing,
+                current_at,
+                silence: None,
+                offer: None,
+                sealed_term: None,
+                seal_begun_at: None,
+            };
         });
     }
 }
@@ -610,15 +691,29 @@ fn tail(bucket: &Bucket, term: Nonce, head: TideNo, budget: &Arc<PrefetchBudget>
 
 /// Finds out why the next slot of a reader that is `at` some tide was free at `free_at`.
 async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<ManifestCheck> {
-    let Progress { header: last, term, send_timing, .. } = at;
+    let Progress { header: last, term, send_timing, current_at, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
-    match examine_as_reader(&bucket.in_background(), &last, term).await? {
+    // The search for a lost tide is slow on a throttled store, and needless for a covered slot.
+    let is_covered = bucket.known_manifest().is_some_and(|(known, _)| known.header.tide >= tide);
+    if is_covered && bucket.limits_reads() {
+        let bucket = bucket.persistent();
+        return explain_covered(&bucket, slot, tide, bucket.manifest().await?.value).await;
+    }
+    let (found, free_later) = examine_as_reader(&bucket.in_background(), &last, term).await?;
+    match found {
         FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
         }
-        FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
-            Ok(ManifestCheck::NotYet(free_at))
+        // After an old manifest, a swept slot looks like the end. A process that has just started
+        // answers nothing before a tide has admitted it.
+        FreeSlot::End if current_at.is_some() => {
+            bucket.confirm_manifest().await.map(|()| ManifestCheck::NotYet(free_at))
         }
+        FreeSlot::End => Ok(ManifestCheck::NotYet(free_at)),
+        FreeSlot::Filled => {
+            Ok(ManifestCheck::Filled { slot: TideId { term, tide }, free_at, free_later })
+        }
+        FreeSlot::Unconfirmed(_) => Ok(ManifestCheck::OnlyCopy(TideId { term, tide }, free_at)),
         FreeSlot::Restored => Ok(ManifestCheck::Inconclusive),
         FreeSlot::Lost => Ok(ManifestCheck::Lost(slot)),
         FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,
@@ -639,13 +734,15 @@ async fn explain_filled(
 ) -> Result<ManifestCheck> {
     let elapsed_ms = (free_at.elapsed() + bucket.round_trip()).as_millis() as u64;
     let grown = elapsed_ms.checked_div(gap_ms.into()).unwrap_or(0);
-    let beyond = ObjectKey::Tide(term, slot.tide + grown + LATE_TIDES);
+    let beyond = TideId { term, tide: slot.tide + grown + LATE_TIDES };
     let patient = bucket.persistent();
-    let (size_beyond, manifest) = futures::try_join!(patient.head(beyond), patient.manifest())?;
+    let (size_beyond, manifest) =
+        futures::try_join!(patient.head(beyond.key()), patient.manifest())?;
     if manifest.value.header.tide >= slot.tide {
         return explain_covered(&bucket, slot.key(), slot.tide, manifest.value).await;
     }
-    Ok(size_beyond.map_or(ManifestCheck::NotYet(free_at), |_| ManifestCheck::Inconclusive))
+    let filled = ManifestCheck::Filled { slot, free_at, free_later: Some(beyond) };
+    Ok(size_beyond.map_or(filled, |_| ManifestCheck::Inconclusive))
 }
 
 /// Restores the damaged `slot` from its copy, or else resyncs if the snapshot covers the slot.

@@ -64,6 +64,8 @@ impl<'a> SweepRules<'a> {
                 Verdict::Needed
             }
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
+            ObjectKey::SavedMark(log) if header.vector.is_retired(log) => Verdict::Garbage,
+            ObjectKey::SavedMark(_) => Verdict::Needed,
             // A later epoch may be about to publish its file.
             ObjectKey::File(name) | ObjectKey::FileTwin(name)
                 if name.epoch > *epoch || self.files.contains(&name) =>
@@ -71,6 +73,8 @@ impl<'a> SweepRules<'a> {
                 Verdict::Needed
             }
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
+            // The sweeper remembers it, and a reader that still needs it stores it again.
+            ObjectKey::Lease => Verdict::Garbage,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
             ObjectKey::Manifest

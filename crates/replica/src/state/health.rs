@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::timing::CUT_OFF_TIMEOUT;
+use tidemark_bucket::timing::{CUT_OFF_TIMEOUT, MAX_AGE_FOR_WRITES};
 use tokio::time::Instant;
 
 /// More than this between two ticks means that the process was paused.
@@ -20,13 +20,15 @@ const SOCKET_BACKLOG_TIME: Duration = Duration::from_millis(750);
 pub(super) struct Health {
     /// The last time at which the tides applied were all that existed.
     current_at: Option<Instant>,
+    /// The same, unless the bucket has just lost the next tide.
+    pub pulled_at: Option<Instant>,
     started: Instant,
     last_tick: Instant,
     /// The wall clock at the last tick.
     last_wall_ms: Option<u64>,
     /// When the machine was last suspended, by the timer, which stood still meanwhile.
     suspended_at: Option<Instant>,
-    /// The time since `current_at` that the timer has missed.
+    /// The time that the timer has missed since `current_at` was recorded.
     missed: Duration,
     /// When the last pause ended.
     resumed_at: Option<Instant>,
@@ -36,6 +38,7 @@ impl Health {
     pub fn new(now: Instant) -> Self {
         Self {
             current_at: None,
+            pulled_at: None,
             started: now,
             last_tick: now,
             last_wall_ms: None,
@@ -45,17 +48,26 @@ impl Health {
         }
     }
 
-    /// Records that the tides applied were all that existed at `current_at`.
+    /// Records that the tides applied were all that existed at `current_at`, which must allow for
+    /// [`Self::missed_by_timer`].
     pub fn record_pull(&mut self, current_at: Option<Instant>) {
-        self.current_at = current_at;
-        if current_at > self.suspended_at {
-            self.missed = Duration::ZERO;
-        }
+        (self.current_at, self.missed) = (current_at, Duration::ZERO);
+    }
+
+    /// For how long the machine has been suspended since the last pull was recorded, if at all.
+    pub fn missed_by_timer(&self) -> Option<Duration> {
+        Some(self.missed).filter(|it| !it.is_zero())
     }
 
     /// The time since the last pull, or `None` before the replica has first had the newest tide.
     pub fn age(&self, now: Instant) -> Option<Duration> {
         self.current_at.map(|at| now - at + self.missed)
+    }
+
+    /// Whether the replica has looked for the next tide recently enough to take writes (rule W7).
+    pub fn has_pulled_lately(&self, now: Instant) -> bool {
+        let pulled_at = self.current_at.max(self.pulled_at);
+        pulled_at.is_some_and(|at| now - at + self.missed <= MAX_AGE_FOR_WRITES)
     }
 
     /// Whether the bucket has stopped answering, given when it last answered a read. The time in

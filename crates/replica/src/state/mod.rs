@@ -28,6 +28,8 @@ mod log_steps;
 mod overlay;
 mod own_log;
 mod recent_keys;
+mod recent_rows;
+mod reported_age;
 mod row_cache;
 mod stamp_clock;
 mod tide_steps;
@@ -54,6 +56,8 @@ pub(crate) use self::overlay::OwnOp;
 use self::own_log::EndedSegments;
 pub(crate) use self::own_log::{CutSegment, OwnLog, Stamped, StoredSegment, WriteOutcome};
 use self::recent_keys::RecentKeys;
+use self::recent_rows::RecentRows;
+use self::reported_age::ReportedAge;
 pub(crate) use self::row_cache::CachedRow;
 use self::row_cache::RowCache;
 pub(crate) use self::stamp_clock::ClockReadings;
@@ -67,6 +71,8 @@ use crate::{RequestOptions, Version};
 pub(crate) struct State {
     /// The header of the last tide applied.
     header: Arc<TideHeader>,
+    /// The last tide applied that `repair` had deduced.
+    deduced_tide: Option<TideNo>,
     layers: Layers,
     /// The memory that the tides in `layers` may take.
     tide_budget: usize,
@@ -91,7 +97,9 @@ pub(crate) struct State {
     last_stamped_arrival: u64,
     drain_marks: DrainMarks,
     keys: RecentKeys,
+    recent_rows: RecentRows,
     health: Health,
+    reported_age: ReportedAge,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
     manifest: Arc<Manifest>,
     manifest_read_at: Instant,
@@ -124,6 +132,7 @@ impl State {
     ) -> Self {
         Self {
             header: manifest.header.clone(),
+            deduced_tide: None,
             layers: Layers::new(snapshot, env.clone(), budget.key_lists),
             tide_budget: budget.tides,
             rows: RowCache::new(budget.rows),
@@ -139,7 +148,9 @@ impl State {
             last_stamped_arrival: 0,
             drain_marks: DrainMarks::default(),
             keys: RecentKeys::default(),
+            recent_rows: RecentRows::default(),
             health: Health::new(now),
+            reported_age: ReportedAge::default(),
             manifest,
             manifest_read_at: now,
             overruled_writes: 0,
@@ -240,6 +251,22 @@ impl State {
             .filter(|_| self.admitted_in.is_some_and(|it| self.header.caught_up >= it))
     }
 
+    /// The age that an answer reports: [`Self::age`], or more if that is not confirmed.
+    pub fn reported_age(&self, now: Instant) -> Option<Duration> {
+        let missed = self.health.missed_by_timer().unwrap_or_default();
+        let confirmed = self.reported_age.at(now).unwrap_or_default() + missed;
+        Some(self.age(now)?.max(confirmed))
+    }
+
+    pub fn reported_age_mut(&mut self) -> &mut ReportedAge {
+        &mut self.reported_age
+    }
+
+    /// See [`Health::has_pulled_lately`].
+    pub fn has_pulled_lately(&self, now: Instant) -> bool {
+        self.health.has_pulled_lately(now)
+    }
+
     /// See [`Health::is_cut_off`].
     pub fn is_cut_off(&self, last_read: Option<Instant>, now: Instant) -> bool {
         self.health.is_cut_off(last_read, now)
@@ -253,6 +280,11 @@ impl State {
     /// See [`Health::resumed_at`].
     pub fn resumed_at(&self) -> Option<Instant> {
         self.health.resumed_at()
+    }
+
+    /// See [`Health::missed_by_timer`].
+    pub fn missed_by_timer(&self) -> Option<Duration> {
+        self.health.missed_by_timer()
     }
 
     /// See [`Health::suspended_at`].
@@ -296,9 +328,13 @@ impl State {
         // `rules_out` is true of a tide that is not applied yet, or is in another chain. A tide
         // that is too old for the header's lineage is accepted.
         let has = |position| self.has_saved(position);
-        options
-            .sessions()
-            .all(|it| !self.header.rules_out(it.tide) && it.own_segment.is_none_or(has))
+        // A session may have seen more in the lost tide than is in the one that `repair` deduced.
+        let in_doubt = self.deduced_tide.filter(|&tide| tide == self.header.tide);
+        options.sessions().all(|it| {
+            !self.header.rules_out(it.tide)
+                && Some(it.tide.tide) != in_doubt
+                && it.own_segment.is_none_or(has)
+        })
     }
 
     /// Whether reads show the segment at `position`, if there is one.

@@ -45,7 +45,9 @@ impl ClockReadings {
     pub fn now(bucket: &Bucket) -> Self {
         let wall_ms = bucket.env().wall_clock_ms();
         let (store_earliest_ms, latest_ms) = bucket.store_time_ms().into_inner();
-        let store_latest_ms = latest_ms.min(store_earliest_ms + MAX_STORE_UNCERTAINTY_MS);
+        // While the dates have jumped, the lower bound may be old although answers are recent.
+        let reached_ms = store_earliest_ms.max(bucket.store_time_during_jump_ms().unwrap_or(0));
+        let store_latest_ms = latest_ms.min(reached_ms + MAX_STORE_UNCERTAINTY_MS);
         let store_sure_ms = bucket.sure_store_time_ms();
         Self { wall_ms, store_earliest_ms, store_latest_ms, store_sure_ms }
     }
@@ -120,7 +122,7 @@ impl StampClock {
 
     /// Whether the gatherer may be waiting for this machine's wall clock, to make up an outage.
     pub fn is_report_due(&self, header: &TideHeader) -> bool {
-        !header.clock_is_current
+        (!header.clock_is_current || header.clock_step_ms > 0)
             && self.awaited_segment.is_none()
             && self.env.timer() - self.tide_cut_after >= REPORT_INTERVAL
     }

@@ -52,6 +52,9 @@ impl State {
             // With nothing cached, a read of these rows decodes the tide and gets the error.
             TideRows::Undecodable => self.clear_caches(),
         }
+        if tide.announcements.is_deduced {
+            self.deduced_tide = Some(tide.header.tide);
+        }
         self.set_header(tide.header.clone(), now);
     }
 
@@ -136,9 +139,11 @@ impl State {
     }
 
     /// Ends one step of the tide reader: a tide, a resync, or a probe that found no new tide.
-    /// `current_at` is the last time at which the tides applied were all that existed.
-    pub fn record_pull(&mut self, current_at: Option<Instant>) {
+    /// `current_at` is the last time at which the tides applied were all that existed, and
+    /// `pulled_at` the last at which they seemed to be.
+    pub fn record_pull(&mut self, current_at: Option<Instant>, pulled_at: Option<Instant>) {
         self.health.record_pull(current_at);
+        self.health.pulled_at = pulled_at;
         self.wake.waiters = true;
         // The pusher must close a log that was retired, and push at once for one that is awaited.
         self.wake.pusher |= self.own.as_ref().is_none_or(OwnLog::is_awaited);

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use object_store::memory::InMemory;
+use tidemark_bucket::Prefix;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
-use tidemark_replica::{Bookmark, Config, Event, Replica, RequestOptions, Scan, Watch};
+use tidemark_replica::{Bookmark, Config, Error, Event, Replica, RequestOptions, Scan, Watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::{Database, Link, SECOND, hot, key};
@@ -201,6 +202,135 @@ async fn a_scan_and_a_digest_end_although_their_files_are_swept_sooner_than_they
         () = read => {}
         () = write => {}
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_ends_although_the_files_that_are_swept_do_not_fit_in_its_memory() {
+    let settings =
+        Settings { snapshot_every: SECOND / 5, keep: Duration::ZERO, ..Settings::default() };
+    let database = Database::start(settings, true).await;
+    let row = |number: u64| key(format!("{:04}", number % 3000));
+    for first in (0..3000).step_by(300) {
+        database.set((first..first + 300).map(row), 6000).await;
+    }
+    let config = Config { answer_memory: 1 << 20, ..hot(64 << 10) };
+    let (replica, link) = database.replica(Arc::new(InMemory::new()), config).await;
+    *link.range_delay.lock() = 2 * SECOND;
+    let write = async {
+        loop {
+            database.set((0..50).map(|_| row(database.env.random())), 6000).await;
+        }
+    };
+    let read = async {
+        sleep(8 * SECOND).await;
+        let options = RequestOptions { timeout: 90 * SECOND, ..RequestOptions::default() };
+        assert_eq!(replica.digest(&options).await.unwrap().value.rows, 3000);
+        let held_back = database.count(Prefix::Tides).await;
+        sleep(20 * SECOND).await;
+        let left = database.count(Prefix::Tides).await;
+        assert!(left < held_back / 2, "the sweeper has left {left} of {held_back} tides");
+    };
+    tokio::select! {
+        biased;
+        () = read => {}
+        () = write => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_keeps_its_version_and_its_work_when_a_get_fails() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    add_tides(&database, 20, 10_000).await;
+    let before = replica.digest(&RequestOptions::default()).await.unwrap();
+    add_tides(&database, 20, 10_000).await;
+    *link.range_delay.lock() = 3600 * SECOND;
+    let options = RequestOptions { timeout: 90 * SECOND, ..RequestOptions::default() };
+    let heal = async {
+        sleep(SECOND).await;
+        database.set([key("later")], 16).await;
+        sleep(30 * SECOND).await;
+        *link.range_delay.lock() = Duration::ZERO;
+    };
+    let (after, ()) = tokio::join!(replica.digest(&options), heal);
+    assert_eq!(after.unwrap().value.rows, before.value.rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_pauses_between_failed_gets_although_there_is_a_newer_snapshot() {
+    let settings = Settings { snapshot_every: SECOND, keep: 3600 * SECOND, ..Settings::default() };
+    let database = Database::start(settings, true).await;
+    add_tides(&database, 20, 10_000).await;
+    let (replica, link) = database.replica(Arc::new(InMemory::new()), hot(64 << 10)).await;
+    *link.range_delay.lock() = SECOND / 1000;
+    link.refuses_ranges.store(true, Relaxed);
+    let options = RequestOptions { timeout: 90 * SECOND, ..RequestOptions::default() };
+    let count_gets = async {
+        add_tides(&database, 100, 16).await;
+        let before = link.range_gets.load(Relaxed);
+        sleep(10 * SECOND).await;
+        link.refuses_ranges.store(false, Relaxed);
+        link.range_gets.load(Relaxed) - before
+    };
+    let (digest, gets) = tokio::join!(replica.digest(&options), count_gets);
+    assert_eq!(digest.unwrap().value.rows, 2);
+    assert!((1..1000).contains(&gets), "{gets} GETs in 10 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_scans_leave_room_for_short_ones_that_need_many_tides() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    for tide in 0..800 {
+        database.set((0..4).map(|row| key(format!("{row}/{tide:03}"))), 12_000).await;
+        sleep(SECOND / 5).await;
+    }
+    *link.range_delay.lock() = SECOND / 4;
+    let options = RequestOptions { timeout: 30 * SECOND, ..RequestOptions::default() };
+    let (long, short) = (page(1000), page(6));
+    let long_scans = join_all((0..4).map(async |_| {
+        loop {
+            replica.scan(&long, &options).await.ok();
+        }
+    }));
+    let short_scans = async {
+        for _ in 0..5 {
+            sleep(SECOND / 3).await;
+            assert_eq!(replica.scan(&short, &options).await.unwrap().value.rows.len(), 6);
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = long_scans => {}
+        () = short_scans => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_saw_a_lost_tide_is_not_answered_from_the_deduced_one() {
+    let (database, first, _) = unfolded(hot(1 << 20)).await;
+    let (second, link) = database.replica(Arc::new(InMemory::new()), hot(1 << 20)).await;
+    link.last_tide.store(second.status().tide, Relaxed);
+    sleep(SECOND).await;
+    let (keys, no_session) = ([key("a")], RequestOptions::default());
+    database.set(keys.clone(), 16).await;
+    let seen = loop {
+        match first.read(&keys, &no_session).await.unwrap() {
+            seen if seen.value[0].is_some() => break seen,
+            _ => sleep(SECOND / 1000).await,
+        }
+    };
+    let lost = seen.version.tide();
+    database.set(keys.clone(), 16).await;
+    database.replace_by_deduced(lost).await;
+    link.last_tide.store(lost, Relaxed);
+    sleep(5 * SECOND).await;
+    let rebuilt = second.read(&keys, &no_session).await.unwrap();
+    assert_eq!((rebuilt.version.tide(), rebuilt.value), (lost, vec![None]));
+
+    let session = RequestOptions { session: Some(seen.session), ..no_session };
+    assert_eq!(second.read(&keys, &session).await.map(|it| it.value), Err(Error::BehindSession));
+    link.last_tide.store(u64::MAX, Relaxed);
+    sleep(5 * SECOND).await;
+    assert!(second.read(&keys, &session).await.unwrap().value[0].is_some());
 }
 
 /// A client may have read the row in between, and have shown that in place of the first event.

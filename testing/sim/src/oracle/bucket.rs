@@ -31,6 +31,8 @@ pub(super) struct Log {
     pub retired_at: Option<Seq>,
     /// The slots whose objects the bucket has ever lost.
     pub lost: BTreeSet<Seq>,
+    /// The slots whose objects have ever been damaged.
+    pub damaged: BTreeSet<Seq>,
     pub owner: Option<Arc<Process>>,
     /// For each slot, when a segment first said that it was filled.
     pub attested_at: Vec<Instant>,
@@ -59,6 +61,22 @@ impl Log {
     fn segment(&self, at: Position) -> Result<Option<Segment>, tidemark_bucket::Error> {
         let bytes = self.first.get(&at.seq).cloned();
         bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
+    }
+
+    /// Whether the slot `at` has been given `segment`, apart from what that carries.
+    fn was_given(&self, at: Position, segment: &Segment) -> bool {
+        let Ok(Some(first)) = self.segment(at) else { return false };
+        *segment == Segment { carried: segment.carried.clone(), ..first }
+    }
+
+    /// Whether a segment that is still among `objects` says that the slot `at` was filled.
+    pub fn shows_filled(&self, at: Position, objects: &Objects) -> bool {
+        let later = self.first.range(at.seq + 1..).map(|(&seq, _)| Position { seq, ..at });
+        later
+            .filter(|it| {
+                objects.contains(ObjectKey::Segment(*it)) && !self.sealed.contains(&it.seq)
+            })
+            .any(|it| matches!(self.segment(it), Ok(Some(later)) if later.acknowledged >= at.seq))
     }
 
     /// Whether the segment at `at` carries exactly the one before it, as far as both are known.
@@ -169,15 +187,22 @@ impl Oracle {
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
         let was_lost = self.losses.missing.remove(&key);
         if was_lost {
-            self.refilled(key, bytes)?;
+            self.refilled(key, bytes, objects)?;
         }
         if let ObjectKey::Segment(at) = key
             && &*sender.name == OPERATOR
             && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
-            && segment.writes.is_empty()
-            && (self.logs.entry(at.log).or_default().sealed.remove(&at.seq) || was_lost)
         {
-            return self.skipped(at);
+            let log = self.logs.entry(at.log).or_default();
+            let was_sealed = log.sealed.remove(&at.seq);
+            if log.was_given(at, &segment) {
+                return Ok(());
+            }
+            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
+            let was_free = was_lost || !log.first.contains_key(&at.seq);
+            if segment.writes.is_empty() && (was_sealed || was_free) {
+                return self.skipped(at);
+            }
         }
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
@@ -302,14 +327,24 @@ impl Oracle {
     fn retired(&mut self, end: Position, tide: TideNo) -> Result<(), Violation> {
         let Position { log: id, seq } = end;
         let log = self.logs.entry(id).or_default();
-        let has_second =
-            log.seals.contains_key(&(seq + 1)) || self.losses.skipped.contains(&end.next());
-        let is_sealed = log.seals.get(&seq).is_some_and(|&it| has_second || it == Seal::BY_REPAIR);
+        // One of the two slots may hold a damaged segment in place of a seal.
+        let [first, second] = [seq, seq + 1].map(|slot| log.seals.get(&slot));
+        let is_sealed = match (first, second) {
+            (Some(_), Some(_)) | (Some(&Seal::BY_REPAIR), None) => true,
+            (Some(_), None) => {
+                log.damaged.contains(&(seq + 1)) || self.losses.skipped.contains(&end.next())
+            }
+            (None, second) => second.is_some() && log.damaged.contains(&seq),
+        };
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
-        let is_whole = seq >= log.next_slot() || log.lost.range(seq..=seq + 1).next().is_some();
+        let has_fault = |slot| log.lost.contains(slot) || log.damaged.contains(slot);
+        let is_whole = seq >= log.next_slot() || [seq, seq + 1].iter().any(has_fault);
+        let lost_both = log.lost_both(seq);
         ensure!(is_whole, Tides, "tide {tide} retires log {id} before its end");
         log.retired_at = Some(seq);
         for write in log.segments[seq as usize - 1..].concat() {
+            let is_allowed = lost_both || !self.saved().contains(write);
+            ensure!(is_allowed, Saved, "one fault in log {id} has cost the saved write {write}");
             self.forfeit(write);
         }
         self.tally.retired_logs += 1;
@@ -355,7 +390,7 @@ impl Oracle {
 
     /// Records that `key` was deleted. Says whether it is a slot that its owner once filled.
     pub fn deleted(&mut self, key: ObjectKey) -> Result<bool, Violation> {
-        self.swept.insert(key);
+        let is_repeated = !self.swept.insert(key);
         self.losses.missing.remove(&key);
         let Manifest { header, .. } = &**self.manifest();
         let (needed, was_filled) = match key {
@@ -364,8 +399,19 @@ impl Oracle {
                 let is_seal = log.is_some_and(|log| log.sealed.contains(&position.seq));
                 let counts = !is_seal && log.is_some_and(|log| position.seq < log.end());
                 let is_end = is_seal && log.is_some_and(|log| position.seq >= log.end());
-                let unread = is_end && !self.newest_tide().vector.is_retired(position.log);
-                (unread || counts && !header.vector.includes(position), counts)
+                let is_retired = self.newest_tide().vector.is_retired(position.log);
+                // The owner's PUT can land again where the owner has deleted a seal, and so can that
+                // DELETE. The log was read without this object, and the carrier still has its writes.
+                let carrier = ObjectKey::Segment(position.next());
+                let is_spare = is_repeated
+                    && is_retired
+                    && log.is_some_and(|log| {
+                        log.seals.contains_key(&position.seq)
+                            && log.first.contains_key(&(position.seq + 1))
+                    })
+                    && !self.swept.contains(&carrier);
+                let is_unfolded = counts && !is_spare && !header.vector.includes(position);
+                (is_end && !is_retired || is_unfolded, counts)
             }
             ObjectKey::Tide(_, tide) => match self.tide_slots.get(&key) {
                 Some(TideSlot::Filled(..)) => (tide > header.tide, true),

@@ -36,6 +36,8 @@ use crate::store::Objects;
 pub(super) struct Losses {
     /// The objects that are lost, and have not been stored again.
     pub missing: BTreeSet<ObjectKey>,
+    /// The objects that have ever been lost or damaged.
+    struck: BTreeSet<ObjectKey>,
     /// The slots of the tides whose copies have ever been lost.
     pub lost_copies: BTreeSet<ObjectKey>,
     /// Every lost segment that no tide included, and when it was stored again.
@@ -58,17 +60,15 @@ impl Oracle {
     /// Records that the bucket has lost `key`.
     pub fn lost(&mut self, key: ObjectKey) {
         self.losses.missing.insert(key);
-        let mut is_single = false;
         if let ObjectKey::Segment(at) = key {
             let is_included = self.newest_tide().vector.includes(at);
             let log = self.logs.entry(at.log).or_default();
             log.lost.insert(at.seq);
-            is_single = !log.lost_both(at.seq) && !log.lost_both(at.seq - 1);
             if !is_included && log.first.contains_key(&at.seq) {
                 self.losses.holes.insert(at, None);
             }
         }
-        self.may_hide_writes |= !is_single;
+        self.note_fault(key);
         if let ObjectKey::TideCopy(tide, term) = key {
             self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
         }
@@ -81,6 +81,27 @@ impl Oracle {
     /// Records that objects, or the answers that have them, may be damaged from now on.
     pub fn damaged(&mut self) {
         (self.damage_done, self.may_hide_writes) = (true, true);
+    }
+
+    /// Records that the object at `key` is damaged.
+    pub fn damaged_object(&mut self, key: ObjectKey) {
+        self.damage_done = true;
+        self.note_fault(key);
+        if let ObjectKey::Segment(at) = key {
+            self.logs.entry(at.log).or_default().damaged.insert(at.seq);
+        }
+    }
+
+    /// A starting replica may miss a saved write only once two slots in a row have been lost or
+    /// damaged, or two objects outside the logs.
+    fn note_fault(&mut self, key: ObjectKey) {
+        let is_pair = |other: &ObjectKey| match (key, *other) {
+            (ObjectKey::Segment(a), ObjectKey::Segment(b)) => a.next() == b || b.next() == a,
+            (ObjectKey::Segment(_), _) | (_, ObjectKey::Segment(_)) => false,
+            (a, b) => a != b,
+        };
+        self.may_hide_writes |= self.losses.struck.iter().any(is_pair);
+        self.losses.struck.insert(key);
     }
 
     /// Records that an operator has put `key` back as it was.
@@ -169,6 +190,11 @@ impl Oracle {
                         && !is_passed
                         && self.is_attested(key, objects)
                 }
+                // The only segment that said so may have been lost with it.
+                ObjectKey::Segment(at) => {
+                    self.newest_tide().vector.includes(at)
+                        || self.logs[&at.log].shows_filled(at, objects)
+                }
                 _ => self.is_attested(key, objects),
             },
         }
@@ -230,7 +256,12 @@ impl Oracle {
     }
 
     /// Records that `bytes` were stored in place of the lost object `key`.
-    pub(super) fn refilled(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+    pub(super) fn refilled(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        objects: &Objects,
+    ) -> Result<(), Violation> {
         ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
         if let ObjectKey::Tide(term, number) = key
             && let Ok(Slot::Filled(new)) = Slot::<Tide>::decode(key, bytes.clone())
@@ -240,7 +271,7 @@ impl Oracle {
             tide.rebuilt = Some(new.header);
         }
         if let ObjectKey::Segment(at) = key {
-            self.refilled_segment(at, bytes);
+            self.refilled_segment(at, bytes, objects);
         }
         Ok(())
     }
@@ -260,8 +291,11 @@ impl Oracle {
         Ok(())
     }
 
-    fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
-        let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged() >= at.seq);
+    fn refilled_segment(&mut self, at: Position, bytes: &Bytes, objects: &Objects) {
+        let is_attested = self.logs.get(&at.log).is_some_and(|log| {
+            log.acknowledged() >= at.seq
+                && (!log.lost_both(at.seq) || log.shows_filled(at, objects))
+        });
         if bytes.len() as u64 != Seal::SIZE {
             self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
         } else if is_attested && !self.newest_tide().vector.includes(at) {

@@ -3,7 +3,9 @@
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
-use tidemark_sim::{Client, Damage, Failure, Node, Plan, Request, RequestKind, Workload, World};
+use tidemark_sim::{
+    Client, Damage, Failure, Node, Plan, Request, RequestKind, Violation, Workload, World,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -437,7 +439,211 @@ fn most_replicas_keep_a_store_and_compactors_that_run_fast_from_expiring_anythin
     }
 }
 
+/// Lets the store and all machines but Sydney gain `percent` of the time, timers included. Calls
+/// `check` every 100 ms until `end_ms`.
+async fn run_fast_except_in_sydney(
+    world: &World,
+    percent: i64,
+    end_ms: u64,
+    mut check: impl AsyncFnMut(i64),
+) {
+    let [_, _, sydney] = regions(world);
+    let wrong = || world.nodes().filter(|it| it.name() != sydney.name());
+    wrong().for_each(|node| node.disturb_timer(secs(0), 1.0 + percent as f64 / 100.0));
+    let began_ms = world.true_time_ms();
+    for round in 1.. {
+        let lead_ms = (world.true_time_ms() - began_ms) as i64 * percent / 100;
+        wrong().for_each(|node| node.skew_clock(lead_ms));
+        world.skew_store_clock(lead_ms);
+        sleep(crate::millis(100)).await;
+        if world.true_time_ms() >= end_ms {
+            return;
+        }
+        check(round).await;
+    }
+}
+
+/// The uptime may gain for the time between two reports, which the margin of a receipt covers. The
+/// oracle allows it no lead, so this outage first takes that much from it.
+async fn lose_ten_seconds_of_uptime(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.nodes().for_each(Node::pause);
+    sleep(secs(11)).await;
+    world.heal();
+    sleep(secs(30)).await;
+    Ok(())
+}
+
 #[test]
+fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early() {
+    for (percent, takeovers) in [(10, false), (50, false), (50, true), (90, false)] {
+        run_scenario(expiring(), async |world| {
+            lose_ten_seconds_of_uptime(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            // A row is due in every second, so that a short lead is noticed too.
+            let first = world.true_time_ms() / 1000 + 30;
+            let rows = (first..first + 150).flat_map(|at| expires_at(&format!("S{at}"), at));
+            world.client().write(us_east, rows.collect()).await.unwrap();
+            sleep(secs(2)).await;
+            let check = async |round| {
+                if takeovers && round == 400 {
+                    crate::gatherer(world).restart();
+                }
+                let next = (world.true_time_ms() / 1000 + 1).max(first);
+                let row = vec![crate::key(&format!("S{next}"))];
+                let answer = world.client().read(sydney, row, Pull::None).await.unwrap();
+                assert!(answer.value[0].is_some() || world.true_time_ms() >= next * 1000);
+            };
+            run_fast_except_in_sydney(world, percent, (first + 148) * 1000, check).await;
+            assert!(!shows(world, sydney, &format!("S{}", first + 60)).await);
+            Ok(())
+        });
+    }
+}
+
+/// Runs all else fast for 100 s, and checks that `fault` does not make the time of expiry leap.
+fn assert_sydney_holds_expiry_back_through(fault: impl AsyncFn(&World) + Sync) {
+    for is_busy in [false, true] {
+        run_scenario(expiring(), async |world| {
+            lose_ten_seconds_of_uptime(world).await?;
+            let _writers = is_busy.then(|| keep_writing(world, set("busy", "booked")));
+            let first = world.true_time_ms() / 1000 + 90;
+            let rows = (first..first + 90).flat_map(|at| expires_at(&format!("S{at}"), at));
+            // The oracle checks when they are deleted.
+            world.client().write(&world.replicas[0], rows.collect()).await.unwrap();
+            let check = async |_| {
+                let lead_ms =
+                    world.newest_tide().confirmed_clock_ms().saturating_sub(world.true_time_ms());
+                assert!(lead_ms < 12_000, "the time of expiry is {lead_ms} ms ahead");
+            };
+            let end_ms = world.true_time_ms() + 170_000;
+            tokio::join!(run_fast_except_in_sydney(world, 30, end_ms, check), async {
+                sleep(secs(100) + world.rng().millis(0..=20_000)).await;
+                fault(world).await;
+            });
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_only_correct_replica_holds_expiry_back_through_its_restart() {
+    assert_sydney_holds_expiry_back_through(async |world| {
+        let [_, _, sydney] = regions(world);
+        sydney.shut_down().await;
+        sleep(secs(3)).await;
+        sydney.start();
+    });
+}
+
+#[test]
+fn the_only_correct_replica_holds_expiry_back_although_it_is_paused_during_a_takeover() {
+    assert_sydney_holds_expiry_back_through(async |world| {
+        let [_, _, sydney] = regions(world);
+        sydney.pause();
+        crate::gatherer(world).restart();
+        sleep(secs(9)).await;
+        sydney.resume();
+    });
+}
+
+#[test]
+fn a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_lag() {
+    for (lag_ms, is_busy) in [(500, false), (1_500, true), (4_000, true), (10_000, false)] {
+        run_scenario(expiring(), async |world| {
+            let [us_east, london, sydney] = regions(world);
+            us_east.skew_clock(-lag_ms);
+            all_ready(world).await?;
+            let _clients = is_busy.then(|| Workload::default().start(world));
+            sleep(secs(50)).await;
+            let before = world.newest_tide().keys.uptime;
+            for round in 0..2 {
+                let ops = expires_at("due", world.true_time_ms() / 1000);
+                world.client().write(sydney, ops).await.unwrap();
+                let paused = [london, us_east][round];
+                paused.pause();
+                sleep(secs(8)).await;
+                paused.resume();
+                sleep(secs(52)).await;
+                assert!(!shows(world, sydney, "due").await);
+                let behind_ms = world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+                assert!(behind_ms < lag_ms as u64 + 2_500, "{behind_ms} ms");
+            }
+            let uptime = world.newest_tide().keys.uptime - before;
+            // The first report after a pause looks as much later, so the time rises and falls once.
+            let least = secs(if lag_ms < 8_000 { 116 } else { 116 - 8 });
+            assert!(uptime > least, "{uptime:?} in two minutes, at a lag of {lag_ms} ms");
+            Ok(())
+        });
+    }
+}
+
+/// A known issue: the horizon runs with the gatherer between two reports of the correct replica.
+#[test]
+#[should_panic(expected = "a key has expired early")]
+fn one_correct_replica_keeps_all_else_that_runs_fast_from_rejecting_a_key_early() {
+    assert_keys_expire_early_by_at_most(0);
+}
+
+#[test]
+fn a_key_is_rejected_early_by_at_most_the_drift_between_two_reports_of_a_correct_replica() {
+    assert_keys_expire_early_by_at_most(7);
+}
+
+fn assert_keys_expire_early_by_at_most(seconds: u64) {
+    run_scenario(expiring(), async |world| {
+        lose_ten_seconds_of_uptime(world).await?;
+        let check = async |_| {
+            let (keys, now) = (world.newest_tide().keys, world.true_time_ms() / 1000);
+            let last_expired = keys.horizon - 1 + keys.remember.as_secs();
+            assert!(last_expired <= now + seconds, "a key has expired early");
+        };
+        run_fast_except_in_sydney(world, 50, world.true_time_ms() + 200_000, check).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_runs_slow_delays_expiry_only_by_its_lag_and_only_while_it_runs() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [_, london, _] = regions(world);
+        let lag_ms = || world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+        london.disturb_timer(secs(0), 0.9);
+        for second in 1..400 {
+            london.skew_clock(-100 * second);
+            sleep(secs(1)).await;
+            assert!(lag_ms() < 3_000 + 100 * second as u64);
+        }
+        london.kill();
+        sleep(secs(45)).await;
+        assert!(lag_ms() < 3_000);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_whose_wall_clock_stands_still_does_not_stop_expiry() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [_, london, _] = regions(world);
+        let lag_ms = || world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+        // Frequent reports keep the agreed time close to that clock.
+        let _writers = keep_writing(world, set("busy", "booked"));
+        for tenth in 1..900 {
+            london.skew_clock(-100 * tenth);
+            sleep(crate::millis(100)).await;
+            assert!(lag_ms() < 30_000);
+        }
+        assert!(lag_ms() < 3_000);
+        Ok(())
+    });
+}
+
+/// A known issue that no rule can cure without deleting rows early: every process sees the same as
+/// if London were right and all else ran fast.
+#[test]
+#[should_panic(expected = "confirmed_clock_ms() + 3_000 > world.true_time_ms()")]
 fn one_replica_that_runs_slow_does_not_delay_expiry() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;

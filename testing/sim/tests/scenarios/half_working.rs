@@ -8,8 +8,8 @@ use tidemark_bucket::format::Role;
 use tidemark_bucket::log::may_be_seal;
 use tidemark_replica::Hold;
 use tidemark_sim::{
-    Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload,
-    World, large_write, simulate,
+    Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Violation,
+    Workload, World, large_write, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -78,6 +78,41 @@ fn compactors_that_cannot_read_the_logs_give_way_to_a_far_replica_and_leave_it_a
             expect(world, secs(20), "a compactor gathers again", is_back).await
         });
     }
+}
+
+#[test]
+fn compactors_that_alone_get_503s_for_most_requests_stop_neither_writes_nor_sweeping() {
+    let denied = PartialFault::denying(RequestKind::Get, "");
+    for kind in [RequestKind::Get, RequestKind::Put] {
+        for share in [0.7, 0.9] {
+            run_scenario(short_timers(), async |world| {
+                let clients = Workload::default().start(world);
+                all_ready(world).await?;
+                sleep(secs(3)).await;
+                let fault =
+                    PartialFault { kind: Some(kind), share, effect: Effect::Unavailable, ..denied };
+                compacting(world).impair(fault);
+                for _ in 0..30 {
+                    world.flows_within(secs(10)).await?;
+                }
+                drop(clients);
+                world.converge().await?;
+                world.sweep().await
+            });
+        }
+    }
+}
+
+#[test]
+fn a_gatherer_that_alone_gets_503s_gives_way_although_no_replica_reports_anything() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let (sick, denied) = (&world.compactors[0], PartialFault::denying(RequestKind::Put, ""));
+        sick.impair(PartialFault { share: 0.85, effect: Effect::Unavailable, ..denied });
+        expect(world, secs(15), "it has given way", || !is_gathering(&sick)).await?;
+        world.flows_within(secs(10)).await
+    });
 }
 
 #[test]
@@ -264,6 +299,49 @@ fn a_handover_takes_no_longer_because_the_gaps_are_long() {
             Ok(())
         },
     );
+}
+
+/// The replica may stop between the two PUTs of a tide, depending on when it is asked.
+#[test]
+fn a_handover_in_an_idle_database_takes_no_longer_than_in_a_busy_one() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    let plan = Plan { replicas, compactors: 1, ..Plan::default() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        world.compactors[0].kill();
+        sleep(world.rng().millis(20_000..=21_000)).await;
+        world.compactors[0].start();
+        let (began, mut last, mut stored_at) =
+            (Instant::now(), world.newest_tide(), Instant::now());
+        while last.gatherer.role == Role::Replica {
+            sleep(millis(10)).await;
+            let pause = stored_at.elapsed();
+            assert!(pause < millis(1_900), "no tide for {pause:?}");
+            assert!(began.elapsed() < secs(10), "the replica still gathers");
+            if world.newest_tide().tide > last.tide {
+                (last, stored_at) = (world.newest_tide(), Instant::now());
+            }
+        }
+        world.converge().await
+    };
+    check_each(0..24, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+#[test]
+fn a_compactor_that_rarely_reaches_the_manifest_asks_for_no_handover() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let (compactor, denied) =
+            (&world.compactors[0], PartialFault::denying(RequestKind::Get, "manifest"));
+        compactor.pause();
+        sleep(secs(10)).await;
+        compactor.impair(PartialFault { kind: None, share: 0.8, effect: Effect::Lost, ..denied });
+        let term = world.newest_tide().term;
+        compactor.resume();
+        sleep(secs(90)).await;
+        assert_eq!(world.newest_tide().term, term, "the replica was replaced");
+        Ok(())
+    });
 }
 
 #[test]
@@ -485,4 +563,54 @@ fn a_gatherer_with_a_few_lucky_reads_goes_on_making_offers_until_a_far_replica_a
         expect(world, secs(90), "a replica gathers", is_replaced).await
     };
     check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+/// By then the gatherer makes an offer only every few seconds.
+#[test]
+fn a_far_replica_that_could_not_read_at_first_accepts_one_of_the_next_two_offers() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    let plan = Plan { replicas, compactors: 1, tide_gap: Some(millis(300)), ..Plan::default() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let logs = PartialFault::denying(RequestKind::Get, "logs/");
+        world.nodes().for_each(|node| node.impair(logs));
+        sleep(world.rng().millis(15_000..=20_000)).await;
+        world.replicas[0].reconnect();
+        let is_replaced = || world.newest_tide().gatherer.role == Role::Replica;
+        expect(world, secs(13), "the replica gathers", is_replaced).await
+    };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+/// Kills the gatherer of a fleet in which nobody may swap the manifest, and saves a write.
+async fn lose_gatherer_while_no_swap_is_allowed(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.nodes().for_each(|it| it.impair(PartialFault::denying(RequestKind::Put, "manifest")));
+    gatherer(world).kill();
+    sleep(secs(1)).await;
+    world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
+    Ok(())
+}
+
+/// Still open. A term that began without that swap could be replaced after a rollback (rule X6).
+#[test]
+#[should_panic(expected = "lacks write")]
+fn a_fleet_that_cannot_swap_the_manifest_takes_over() {
+    run_scenario(Plan::default(), async |world| {
+        lose_gatherer_while_no_swap_is_allowed(world).await?;
+        world.catches_up_within(secs(10)).await
+    });
+}
+
+#[test]
+fn a_fleet_that_cannot_swap_the_manifest_saves_writes_and_spreads_them_once_it_can() {
+    run_scenario(Plan::default(), async |world| {
+        lose_gatherer_while_no_swap_is_allowed(world).await?;
+        for replica in world.replicas.iter().cycle().take(60) {
+            world.client().write(replica, set("S2", "booked")).await.unwrap();
+            sleep(millis(500)).await;
+        }
+        world.nodes().for_each(Node::reconnect);
+        world.catches_up_within(secs(10)).await
+    });
 }

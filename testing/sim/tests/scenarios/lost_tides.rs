@@ -1,9 +1,9 @@
 //! The bucket loses a tide, a term's seal or the manifest. The same history must go on.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Settings;
+use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Damage, Node, Plan, Request, Violation, Workload, World};
+use tidemark_sim::{Damage, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -133,6 +133,62 @@ fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
         assert!(shows(world, london, "S1").await);
         world.is_intact().await
     });
+}
+
+/// Each simulated write also adds to a counter, so `repair` finds exactly where the lost tide ended.
+/// A rebuilt tide that lacks a write is tested in `crates/replica/tests/stalls`.
+#[test]
+fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
+    const LOST: u64 = 20;
+    fn is_from<const FIRST: u64>(request: &Request) -> bool {
+        let (Request::Get { key, .. } | Request::Put { key, .. }) = request else { return false };
+        matches!(*key, ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) if tide >= FIRST)
+    }
+    let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::All); 3];
+    run_scenario(
+        Plan { replicas, tide_gap: Some(millis(800)), ..rare_snapshots() },
+        async |world| {
+            let [writer, first, second] = regions(world);
+            all_ready(world).await?;
+            // A write hides an earlier one completely only if both had seen the same tide.
+            writer.lose_requests(is_from::<{ LOST - 1 }>);
+            first.lose_requests(is_from::<{ LOST + 1 }>);
+            second.lose_requests(is_from::<LOST>);
+            let began = Instant::now();
+            let write = async |client: u64| {
+                sleep(millis(30 * client)).await;
+                while world.newest_tide().tide < LOST + 3 {
+                    let value = format!("{client} at {:?}", began.elapsed());
+                    let mut session = world.client();
+                    session.write_pull = Pull::None;
+                    session.write(writer, set("S1", &value)).await.ok();
+                    sleep(millis(10 + 7 * client)).await;
+                }
+            };
+            futures::future::join_all((0..20).map(write)).await;
+            writer.reconnect();
+            let mut session = world.client();
+            let seen = session.read(first, vec![key("S1")], Pull::None).await.unwrap();
+            let lost = TideId { tide: seen.version.tide(), ..world.newest_tide().id() };
+            assert_eq!(lost.tide, LOST);
+            first.kill();
+            world.lose(lost.key());
+            world.lose(lost.copy_key());
+            world.repair().await.unwrap();
+
+            second.lose_requests(is_from::<{ LOST + 1 }>);
+            sleep(secs(10)).await;
+            let rebuilt = world.client().read(second, vec![key("S1")], Pull::None).await.unwrap();
+            assert_eq!(rebuilt.version.tide(), LOST);
+            if let Ok(again) = session.read(second, vec![key("S1")], Pull::None).await {
+                assert_eq!(again.value, seen.value);
+            }
+            second.reconnect();
+            sleep(secs(10)).await;
+            session.read(second, vec![key("S1")], Pull::None).await.unwrap();
+            Ok(())
+        },
+    );
 }
 
 #[test]
@@ -406,6 +462,22 @@ fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
     });
 }
 
+/// There is no time for one timeout in the sealed term, and another in the term that the seal names.
+#[test]
+fn a_far_replica_that_starts_behind_half_a_seal_takes_writes_within_ten_seconds() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    run_scenario(Plan { replicas, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        [first, &world.replicas[0]].into_iter().for_each(Node::kill);
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        world.replicas[0].start();
+        all_ready(world).await
+    });
+}
+
 #[test]
 fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
     run_scenario(rare_snapshots(), async |world| {
@@ -538,4 +610,53 @@ fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
             tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
         });
     }
+}
+
+#[test]
+fn a_lost_last_tide_of_a_dead_gatherer_does_not_make_old_answers_fresh() {
+    for is_busy in [false, true] {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            let [us_east, london, sydney] = regions(world);
+            all_ready(world).await?;
+            let clients = is_busy.then(|| Workload::default().start(world));
+            sleep(secs(3)).await;
+            // No other replica is left to put the tide back.
+            [london, sydney].into_iter().for_each(Node::kill);
+            let last = world.newest_tide().tide + 3;
+            let is_last = move |it: &Request| matches!(it, Request::Put { key: ObjectKey::Tide(_, tide), .. } if *tide == last);
+            world.compactors[0].pause_at(true, is_last).await;
+            world.compactors[0].kill();
+            us_east.pause();
+            sleep(millis(100)).await;
+            let (lost, stored) = (world.newest_tide(), Instant::now());
+            world.lose(lost.id().key());
+            us_east.resume();
+            drop(clients);
+
+            loop {
+                sleep(millis(20)).await;
+                let behind = stored.elapsed();
+                assert!(behind < secs(10), "the tide is not put back");
+                let read = world.client().read(us_east, Vec::new(), Pull::None).await.unwrap();
+                if read.version.tide() >= lost.tide {
+                    return Ok(());
+                }
+                assert!(read.stale || behind <= secs(1), "{behind:?} behind, says {:?}", read.age);
+            }
+        });
+    }
+}
+
+#[test]
+fn no_answer_of_a_healthy_idle_database_is_stale() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(10)).await;
+        for replica in regions(world).iter().cycle().take(3_000) {
+            sleep(millis(10)).await;
+            let read = world.client().read(replica, Vec::new(), Pull::Recent).await.unwrap();
+            assert!(!read.stale, "{} says {:?}", replica.name(), read.age);
+        }
+        Ok(())
+    });
 }

@@ -4,6 +4,7 @@
 //! to it.
 
 mod absences;
+mod ages;
 mod clocks;
 mod cold_reads;
 mod compactors;
@@ -17,6 +18,7 @@ mod histories;
 mod holes;
 mod keyed;
 mod large_tides;
+mod log_ends;
 mod lost_segments;
 mod lost_tides;
 mod outages;
@@ -29,10 +31,14 @@ mod proposals;
 mod random_runs;
 mod replay;
 mod restarts;
+mod rollbacks;
 mod scans;
+mod scrubbing;
 mod sessions;
 mod slowness;
 mod takeovers;
+mod takeovers_in_a_row;
+mod throttled_recovery;
 mod throttling;
 mod twins;
 mod waiting_writes;

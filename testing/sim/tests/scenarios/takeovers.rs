@@ -71,6 +71,22 @@ fn gatherers_on_slow_links_do_not_keep_replacing_each_other() {
 }
 
 /// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
+/// Still open. The link carries each large segment several times, so that other reads time out.
+/// And a gatherer may claim time for an upload only as if it stored 500 kB a second.
+#[test]
+#[should_panic(expected = "needless takeovers")]
+fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
+    run_large(3, async |world| {
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(200_000)));
+        let terms = world.tally().terms;
+        save(world, &world.replicas[0], 4_000_000).await;
+        world.replicas.iter().for_each(|node| node.set_bandwidth(Some(200_000)));
+        sleep(secs(200)).await;
+        assert!(world.tally().terms == terms, "{} needless takeovers", world.tally().terms - terms);
+        Ok(())
+    });
+}
+
 #[test]
 fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones() {
     run_large(5, async |world| {
@@ -123,10 +139,22 @@ fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in
 
 #[test]
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
+    // Each write is downloaded twice: in its segment, and in the next.
+    gatherers_die_during_a_long_upload(3_000);
+}
+
+/// Still open. Both downloads together take so long that the gatherer offers its place.
+#[test]
+#[should_panic(expected = "a compactor gathers")]
+fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
+    gatherers_die_during_a_long_upload(1_500);
+}
+
+/// The compactors `download` so many bytes in a millisecond.
+fn gatherers_die_during_a_long_upload(download: u64) {
     run_large_with_seeds(48, 2, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
-        // Each write is downloaded twice: in its segment, and in the next.
-        world.compactors.iter().for_each(|node| node.set_download_bandwidth(3_000_000));
+        world.compactors.iter().for_each(|node| node.set_download_bandwidth(1_000 * download));
         let _clients = Workload::default().start(world);
         save(world, &world.replicas[0], 4_000_000).await;
         world.catches_up_within(secs(60)).await?;
@@ -139,7 +167,9 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let is_gathering =
                 |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
             let terms = world.tally().terms;
-            world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
+            let victim = world.compactors.iter().find(is_gathering).expect("a compactor gathers");
+            let standby = world.compactors.iter().find(|it| it.name() != victim.name()).unwrap();
+            victim.restart();
             let is_sealed = || world.tally().terms > terms;
             // No seal may take a slot that has a copy. So if a large copy is stored already, a standby
             // must first download it and store it in its slot.
@@ -148,9 +178,14 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let last = world.newest_tide();
             let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
             let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
-            let transfers = millis(large / 3_000 + large / 1_500);
+            // If the upload had just ended, the standby must download that tide to find the end.
+            let read = standby.compactor_status().expect("the standby runs").tide;
+            let size = |tide| world.size_of(ObjectKey::Tide(last.term, tide));
+            let unread: u64 =
+                (read + 1..=last.tide).filter_map(size).filter(|&it| it > 1 << 20).sum();
+            let transfers = millis((large + unread) / download + large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
-            rounds_without_copy += u32::from(large == 0);
+            rounds_without_copy += u32::from(large + unread == 0);
             if large > 0 {
                 // The next round needs another long upload, and standbys that are not replaying this one.
                 world.catches_up_within(secs(60)).await?;
@@ -164,6 +199,20 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
         }
         assert!(rounds_without_copy > 0, "no round was held to 2 s");
         world.catches_up_within(secs(60)).await
+    });
+}
+
+#[test]
+fn an_idle_gatherer_that_dies_between_the_copy_of_a_tide_and_its_slot_is_replaced_as_fast_as_any() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(5)).await;
+        let (idle, terms) = (gatherer(world), world.tally().terms);
+        let is_copy =
+            |it: &Request| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. });
+        idle.pause_at(true, is_copy).await;
+        idle.kill();
+        expect(world, secs(2), "the term is sealed", || world.tally().terms > terms).await
     });
 }
 
@@ -248,28 +297,15 @@ fn a_log_that_waits_for_repair_does_not_make_takeovers_slower() {
     }
 }
 
-/// Still open. The standby stores the old term's last tides from their copies, so Sydney finds a
-/// tide in the slot that it is probing, and asks for the seal only one round trip of 300 ms later.
-#[test]
-#[should_panic(expected = "to show")]
-fn sydney_follows_a_takeover_without_needless_round_trips() {
-    sydney_follows_a_takeover_within(secs(2));
-}
-
-/// The limit allows for that round trip, and for the PUT of the copy of the last write's tide.
-#[test]
-fn sydney_follows_a_takeover_with_at_most_one_needless_round_trip() {
-    sydney_follows_a_takeover_within(millis(2_400));
-}
-
 /// The slowest write is that of a session which moves to another replica during the takeover. It
 /// waits there for the session's previous write, and only then is stamped and pushed.
-fn sydney_follows_a_takeover_within(limit: Duration) {
+#[test]
+fn sydney_follows_a_takeover_without_needless_round_trips() {
     let regions = [Region::UsEast, Region::London, Region::Sydney, Region::Sydney];
     let replicas = regions.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
     let mut plan = Plan { replicas, ..Plan::default() };
     plan.compaction.file_size = 4 << 20;
-    run_scenario(plan, async |world| {
+    let scenario = async |world: &World| {
         all_ready(world).await?;
         let session = async |number: usize| {
             sleep(millis(10 * number as u64)).await;
@@ -286,9 +322,10 @@ fn sydney_follows_a_takeover_within(limit: Duration) {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        assert!(slowest < limit, "a write took {slowest:?} to show");
+        assert!(slowest < secs(2), "a write took {slowest:?} to show");
         Ok(())
-    });
+    };
+    check_each(0..48, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
 
 #[test]
