@@ -227,4 +227,13 @@ Of 61,000 runs from seed 1000000000, on the first code with overlap, 56 failed.
 | The others | **Open.** A half-working gatherer gives way late, or a lone far replica needs over 10 s to take over and start. Two were not traced. |
 
 At `6ae2bc7`, 17,000 runs from seed 1100000000 had 20 failures: 18 missed a deadline for reads or writes, and two one for compaction. In `loss` 1200002864 a strong read missed a write whose segment and carrier were both lost.
-That is [a limit](../docs/lost-objects.md#limits), but why the oracle did not excuse it is not known.
+That is [a limit](../docs/lost-objects.md#limits), which the oracle failed to excuse, as below.
+
+At `a5cbff8`, 15,500 runs from seed 1300000000 had eight failures.
+
+| Runs | What the traces show |
+|---|---|
+| `keyed-mixed` 1300000030 | [Fixed](bugs/corrected_wall_clock_stamps_early.md). |
+| `loss` 1300001434, and by its faults 1300001280 | A strong read missed a write whose segment and carrier were lost, with nothing behind them. **Open**: the oracle's `behind_double_holes` seems to count the lost carrier as evidence. |
+| `loss` 1300001085 | **Open**, and not traced: after a lost tide, a replica that had been cut off and paused said 221 ms, and was 1.5 s behind. |
+| Four of `faults`, `keyed` and `partial` | **Open.** A strong read timed out. |

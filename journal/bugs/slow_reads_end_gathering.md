@@ -10,3 +10,9 @@ a request's timeout. A standby allows a longer gap between two probes if both we
 **The test** is `gathering_goes_on_and_can_be_taken_over_while_every_read_is_slow`.
 
 **The cost.** None on a healthy store. In the script the writes show after 12 s, which is about five of its round trips.
+
+## Since segments overlap, it shows again
+
+**Open.** The script, now `slow_reads_delay_writes`, ran out of its 45 s in 3 of 10 runs, and the others took 19 to 25 s. Four runs of `05b88af` took 15 to 18 s.
+It began with overlap itself, which doubles the segments of such a slow writer. In one failing run the gatherer went on offering its place every 4 s, and half of the writes had shown.
+In another it gave up with "most PUTs of tides fail", just as its compactor lost its epoch, and nobody had succeeded it 25 s later. Neither was traced further.
