@@ -75,7 +75,7 @@ class Apps:
         return client
 
     def start(self):
-        self.helpers = [self.client(f"again-{kind}", kind, 4) for kind in ("threads", "asyncio")]
+        self.resenders = [self.client(f"again-{kind}", kind, 4) for kind in ("threads", "asyncio")]
         for kind in ("threads", "asyncio", "verbs"):
             for n, retry_for in enumerate([15, 15, 2, 0]):
                 client = self.client(f"{kind}{n}", kind, retry_for)
@@ -102,7 +102,7 @@ class Apps:
             try: result = await self.call("app-write", client, client.write(row, f"w{number}", key, if_exists), id=number, row=row, resent=attempt > 0)
             finally: self.load.writes_in_hand -= 1
             if result["outcome"] != "unknown" or not result["key"] or not self.load.writing or dice.random() < 0.2: break
-            key, client = result["key"], dice.choice(self.helpers + [self.client(f"again-{number}", "verbs", 4)])
+            key, client = result["key"], dice.choice(self.resenders + [self.client(f"again-{number}", "verbs", 4)])
         return row
 
     async def user(self, client, dice):
