@@ -834,6 +834,11 @@ A second reader's verdicts:
 A second reader finds that weaker, and justified. Its case of a truncation is now a test of its own, since the first case ended it.
 The same reader finds the oracle's check of a starting replica stricter than before, although one pair of faults turns it off for the rest of a run.
 
+## The check of the promises: clients, `repair` and rollbacks
+
+These have had no second reader. The forged record for L2 was moved, because it overlapped a freeze that restarts its clock. The new judge of `rollback` at first demanded writes
+that had been rolled back, and no longer does. `repair-gap` loses more segments than it first did.
+
 ## The benchmark's checker and a write that fails over
 
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
