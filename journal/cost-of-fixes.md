@@ -64,6 +64,7 @@ This compares `05b88af` with `89e2a15`, with the same command as [the peak](#the
 
 Two runs of the later commit were overloaded from the warm-up on. [Late pushes doubled the PUTs](bugs/late_pushes_double_the_puts.md), which was fixed afterwards.
 In six shorter runs, all three of that commit collapsed, and none of three in which no carrier was ever sent at once.
+With the fix, at `e79119d`, three such runs refused no write. Their visible p99 was 1,753 to 2,212 ms, and 574 to 3,299 reads failed.
 
 The last run of the earlier commit reported one wrong answer: a much-written row had a member that the checker took to be removed.
 That commit has the old checker, and [its mistake](bugs/benchmark_checker_blames_waiting_write.md) would look like this.

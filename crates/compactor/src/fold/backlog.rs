@@ -194,14 +194,13 @@ mod tests {
     #[test]
     fn a_batch_does_not_end_at_a_deduced_tide() {
         let first = Arc::new(TideHeader::first(Nonce(1)));
-        let buffer = TideBuffer::new(&first);
+        let limits = BatchLimits { memory: MAX_BATCH_MEMORY, tides: MAX_BATCH_TIDES };
+        let mut batch = Batch::after(first.clone(), limits);
         for (tide, is_deduced, end) in [(2, false, 2), (3, true, 2), (4, true, 2), (5, false, 5)] {
             let header = TideHeader { tide, ..TideHeader::clone(&first) };
             let announcements = Announcements { is_deduced, ..SendTiming::default().into() };
             let bytes = Tide::encode(&header, announcements, std::iter::empty());
-            buffer.push(Tide::decode(header.id().key(), bytes).unwrap());
-            let mut batch = Batch::after(first.clone(), buffer.1);
-            assert!(buffer.fill(&mut batch));
+            batch.push(&Tide::decode(header.id().key(), bytes).unwrap());
             assert_eq!(batch.header.tide, end);
         }
     }
