@@ -92,7 +92,11 @@ def parse_options():
     parser.add_argument("--jobs", type=int, default=7, help="how many clusters run at once")
     parser.add_argument("--seconds", type=int, default=60, help="of load and faults; 30 or more")
     parser.add_argument("--far-rate", type=int, default=0, help="writes a second, per far replica")
+    # Saves time, which was not measured. Off because it skips checks. Turn it on to repeat a fault
+    # round. See journal/audit.md.
     parser.add_argument("--no-claims", action="store_true", help="run only the fault rounds")
+    # Allows `--recheck`; there is no gain to measure. Off to spare the disk. Turn it on to work on
+    # the checker. See journal/audit.md.
     parser.add_argument("--keep", action="store_true", help="keep the records even if all is well")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record again")
     return parser.parse_args()

@@ -55,6 +55,8 @@ class Rig:
         assert until(lambda: call(s.port, "GET", "/_store/healthz")[0] == 200, 10)
     def close(s):
         for n in s.nodes: n.kill()
+        # Keeps the logs; no gain to measure. Off to spare the disk. Set it to trace a failure. It
+        # has no journal entry.
         if os.environ.get("KEEP"): print("kept", s.dir, file=sys.stderr)
         else: shutil.rmtree(s.dir)
     def env(s, who):

@@ -14,6 +14,8 @@ protocol.py shows them to be, and once.py has what keyed writes do with their cl
 import random, sys
 from collections import Counter, namedtuple as nt
 
+# Switches are off because they change the design. They gain nothing that was measured: name one on
+# the command line to see why its rule is needed. See journal/planted-bugs.md.
 MUST_FAIL = {
     "latest_from_answer": "the upper bound runs from the answer, not from the request",
     "last_answer_only": "each answer replaces the bounds",

@@ -20,6 +20,8 @@ import random, sys
 from collections import namedtuple as nt
 from multiprocessing import Pool
 
+# Switches are off because they change the design. They gain nothing that was measured: name one on
+# the command line to see why its rule is needed. See journal/planted-bugs.md.
 MUST_FAIL = {
     "no_own_log": "causal past is `seen` alone",
     "no_hlc": "timestamps are wall clock",

@@ -21,6 +21,8 @@ from collections import Counter, namedtuple as nt
 from multiprocessing import Pool
 from data import EMPTY, Broken, Layer, Op, fold, join, join_row, oracle, value
 
+# Switches are off because they change the design. They gain nothing that was measured: name one on
+# the command line to see why its rule is needed. See journal/planted-bugs.md.
 MUST_FAIL = {
     "clock_goes_back": "a tide's clock may be less than the last",
     "clock_of_gatherer": "a tide's clock is its gatherer's wall clock",

@@ -14,6 +14,8 @@ from collections import namedtuple as nt
 from multiprocessing import Pool
 
 # Switch -> what is built instead. Each of these must make the model fail.
+# Switches are off because they change the design. They gain nothing that was measured: name one on
+# the command line to see why its rule is needed. See journal/planted-bugs.md.
 MUST_FAIL = {
     "ack_any_order": "acknowledge a slot before the earlier ones",
     "sweep_seals": 'a retired log is "wholly covered", so its seal is swept too',

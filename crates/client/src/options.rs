@@ -18,10 +18,17 @@ pub struct Options {
     pub retry_for: Duration,
     /// Use HTTP/1.1, with a connection for each call in flight. By default all calls to a replica
     /// share one HTTP/2 connection. Set this for an `http://` proxy that does not support HTTP/2.
+    // With HTTP/2, a replica used 9 to 12% more CPU. This is still off because many calls in flight
+    // would each need a connection. Turn it on for such a proxy, or for few calls at a time. See
+    // journal/http-server.md.
     pub http1: bool,
     /// Name no home in the first write's key. That write then takes one more round trip to the
     /// bucket, but never the 3 s that a wrong home costs behind a load balancer. Set this for a
     /// client that makes only one write.
+    // The 3 s that this saves follow from the protocol, and were not measured. Off because the
+    // write then takes 0.7 to 0.9 s in an idle fleet, and a client that lives on learns of wrong
+    // homes by itself. Turn it on as the shell does, for one write. See
+    // journal/bugs/shell_names_wrong_home.md.
     pub single_write: bool,
 }
 

@@ -16,6 +16,9 @@ use crate::{Client, Code, Error, Op, Pull, Saved, WriteError};
 pub struct WriteOptions {
     /// Refuse the write with [`Code::NoSuchRow`] unless every row that it names exists. It can then
     /// never bring a deleted row back.
+    // The gain is that a deleted row stays deleted, which has no figure. Off because such a write
+    // cannot create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
+    // bucket. Turn it on to update a row that someone else may delete. See journal/keyed-writes.md.
     pub if_exists: bool,
     /// The write's idempotency key, if the client should not make one: a message's id or any other
     /// text of 1 to 255 bytes without control characters, or the key of a [`WriteError::Unknown`].

@@ -29,11 +29,15 @@ pub struct Config {
 
     /// Make each bucket one partition that takes this many writes and reads a second, as a new S3
     /// bucket is (3500,5500). Each deleted key counts as a write
+    // This shows how a fleet behaves when it is throttled; there is no gain to measure. Off because
+    // it makes requests fail. Set it to test throttling. See journal/cloud-profile.md.
     #[arg(long, env = "TIDEMARK_PARTITION", value_name = "WRITES,READS")]
     pub partition: Option<Partition>,
 
     /// Keep no objects: delay and count each request, and pass it on unsigned to the S3 server at
     /// this address. For benchmarks on several machines
+    // This let a benchmark run 1,000 replicas with a delay in front of their caches. Off because it
+    // needs another store. Set it only for benchmarks on several machines. See journal/scale.md.
     #[arg(long, env = "TIDEMARK_UPSTREAM", value_name = "ADDR")]
     pub upstream: Option<SocketAddr>,
 }

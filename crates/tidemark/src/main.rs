@@ -57,6 +57,8 @@ fn main() -> ExitCode {
     #[cfg(feature = "dev")]
     commands::exit_with_parent();
     // For tests of `upgrade`, which need two versions of this program. See docs/format.md.
+    // It gains nothing else, and was not measured. Off because an `upgrade` with it stops every
+    // process that lacks it. Set it only in those tests. See journal/upgrade.md.
     if std::env::var_os("TIDEMARK_TEST_FEATURE").is_some() {
         tidemark_bucket::format::Features::understand_test_feature();
     }

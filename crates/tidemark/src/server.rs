@@ -26,16 +26,25 @@ pub struct ServerFlags {
     dollars_per_gb: f64,
 
     /// Ask for a token under /v1/. Each line of the file is `read|write|admin TOKEN`
+    // Tokens keep strangers out, and let a reader be given no right to write. Off because the
+    // operator must make the file, and loopback needs none. Set it for any address beyond loopback.
+    // Its cost was not measured. See journal/hostile-clients.md.
     #[arg(long, env = "TIDEMARK_TOKEN_FILE", value_name = "FILE", help_heading = "Security")]
     token_file: Option<PathBuf>,
 
     /// Answer beyond loopback, and to any host name, with no tokens, so that anyone who can connect
     /// may do anything
+    // This only saves handing out tokens; no gain was measured. Off because anyone who can connect
+    // could then delete every row. Turn it on only where the network or a proxy already admits
+    // trusted callers alone. See journal/hostile-clients.md.
     #[arg(long, env = "TIDEMARK_INSECURE", help_heading = "Security")]
     #[arg(value_parser = BoolishValueParser::new())]
     insecure: bool,
 
     /// Serve HTTPS with this chain of certificates, in PEM
+    // TLS hides tokens and rows from the network. Off because it needs a certificate, and a replica
+    // usually serves its own machine. Set it, with `tls_key`, when requests cross a network. Its
+    // cost was not measured. See journal/hostile-clients.md.
     #[arg(long, env = "TIDEMARK_TLS_CERT", value_name = "FILE", help_heading = "Security")]
     #[arg(requires = "tls_key")]
     tls_cert: Option<PathBuf>,

@@ -32,6 +32,8 @@ struct Flags {
     seeds: Range<u64>,
     /// Prints what happens: `info` for faults and log messages, `debug` for calls and writes to the
     /// bucket as well, `trace` for every request.
+    // This shows why a run failed; its cost was not measured. Off because it prints every step.
+    // Turn it on to replay one seed. See journal/simulator.md.
     #[arg(long, num_args = 0..=1, default_missing_value = "debug", value_name = "LEVEL")]
     trace: Option<Level>,
     /// How many seeds run at once. By default, one for each core.

@@ -59,6 +59,10 @@ class AsyncClient:
         self,
         ops: Iterable[Op],
         *,
+        # Keeps a deleted row deleted, a gain that has no figure. Off because such a write cannot
+        # create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
+        # bucket. Turn it on to update a row that someone else may delete. See
+        # journal/keyed-writes.md.
         if_exists: bool = False,
         idempotency_key: str | None = None,
         pull: Pull = "recent",

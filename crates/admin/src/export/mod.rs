@@ -37,9 +37,15 @@ pub struct Options {
     pub temp: PathBuf,
     /// Whether to print straight from the bucket, with no local snapshot. The export then fails if
     /// a compactor sweeps a file that it has yet to read.
+    // This needs no disk, but is no faster: 12.7 s against 6.6 s for 40 million rows, in single
+    // runs. Off because compaction can then make the export fail. Turn it on for a quiet database,
+    // if the disk cannot hold the snapshot. See journal/export.md.
     pub direct: bool,
     /// Whether to leave out the rows that damage makes unreadable, rather than fail. It overrides
     /// `direct`.
+    // This rescues the rows that damage has spared; the gain was not measured. Off because the
+    // result lacks rows, and is no backup. Turn it on when `repair` cannot mend a snapshot file.
+    // See journal/repair.md.
     pub skip_corrupt: bool,
     /// The most threads to keep busy.
     pub threads: usize,

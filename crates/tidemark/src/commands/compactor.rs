@@ -35,6 +35,9 @@ pub struct Args {
 
     /// Delete each row some time after the Unix second in its register `_expires`. Give this to
     /// every compactor: only the active one acts on it
+    // This deleted up to 12,700 due rows a second. Off because it deletes data by the clock, and at
+    // the peak costs 0.2 core and 900 GETs a second. Turn it on if the application sets deadlines:
+    // without it no row expires. See journal/expiry.md.
     #[arg(long, env = "TIDEMARK_EXPIRE")]
     expire: bool,
 

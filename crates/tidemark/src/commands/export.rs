@@ -33,6 +33,9 @@ pub struct Args {
     temp: Option<PathBuf>,
 
     /// Keep no temporary copy, and fail if a compactor deletes a file before it has been read
+    // This needs no disk, but is no faster: 12.7 s against 6.6 s for 40 million rows, in single
+    // runs. Off because compaction can then make the export fail. Turn it on for a quiet database,
+    // if the disk cannot hold the snapshot. See journal/export.md.
     #[arg(long, env = "TIDEMARK_DIRECT", conflicts_with = "skip_corrupt")]
     direct: bool,
 
@@ -40,6 +43,9 @@ pub struct Args {
     ///
     /// The other rows are written, and then the command fails if it has left any out. With --to
     /// they are then in FILE.incomplete, and FILE is unchanged.
+    // This rescues the rows that damage has spared; the gain was not measured. Off because the
+    // result lacks rows, and is no backup. Turn it on when `repair` cannot mend a snapshot file.
+    // See journal/repair.md.
     #[arg(long, env = "TIDEMARK_SKIP_CORRUPT")]
     skip_corrupt: bool,
 }

@@ -17,6 +17,10 @@ pub struct Args {
 
     /// Another endpoint of the same S3 store. Name every endpoint, so that conditional writes are
     /// tested across them
+    // This can find a store whose conditional writes hold only within one endpoint. No gain was
+    // measured: the one unsafe cluster that was tried passed 10 of 10 times. Off because only the
+    // operator knows the endpoints. Set it if the store has several. See
+    // journal/seaweedfs-cluster.md.
     #[arg(long, env = "TIDEMARK_GATEWAY", value_name = "URL", value_delimiter = ',')]
     gateway: Vec<String>,
 

@@ -17,6 +17,9 @@ pub struct Args {
     bucket: BucketFlag,
 
     /// Carry out the plan, and permanently give up the writes that it names as lost
+    // This lets a database that damage has stopped go on; the gain has no figure. Off because what
+    // the plan gives up cannot be brought back. Turn it on after reading the plan, if the objects
+    // cannot be restored from elsewhere. See journal/repair.md.
     #[arg(long, env = "TIDEMARK_ACCEPT_LOSS")]
     accept_loss: bool,
 }

@@ -15,6 +15,8 @@ pub struct Args {
     bucket: BucketFlag,
 
     /// Print JSON in place of a table
+    // JSON can be parsed; there is no gain to measure. Off because a table is easier to read. Turn
+    // it on in scripts. It has no journal entry.
     #[arg(long, env = "TIDEMARK_JSON")]
     json: bool,
 }

@@ -15,6 +15,9 @@ pub struct Args {
     bucket: BucketFlag,
 
     /// Only say what would be switched on, and which processes must be upgraded first
+    // This shows which processes hold an upgrade back, and changes nothing; there is no gain to
+    // measure. Off because the command is meant to act. Turn it on first, since older programs
+    // cannot run after an upgrade. See journal/upgrade.md.
     #[arg(long, env = "TIDEMARK_DRY_RUN")]
     dry_run: bool,
 }

@@ -31,6 +31,8 @@ pub struct Options {
     pub(super) trace: Option<PathBuf>,
     /// Kill, pause or cut a tenth of the replicas, then kill the active compactor, and later pause
     /// its successor.
+    // This also checks answers under faults; there is no gain to measure. Off because faults change
+    // the times. Turn it on after a change to takeovers or recovery. See journal/benchmark.md.
     #[arg(long)]
     pub(super) faults: bool,
     /// One more fault, timed from the end of the warm-up, such as pause:replica:2@10s+10m.
@@ -47,6 +49,8 @@ pub struct Options {
     #[arg(long, value_name = "REPLICA", conflicts_with = "trace")]
     pub(super) watch: Option<usize>,
     /// Pass even if requests to healthy replicas failed.
+    // This lets an overloaded run pass; there is no gain to measure. Off because refusals would
+    // flatter the times. Turn it on where refusals are expected. See journal/benchmark.md.
     #[arg(long)]
     pub(super) allow_failures: bool,
     /// Where to write the report. A page of plots goes beside it, ending in .html.
@@ -133,6 +137,8 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DIR", conflicts_with = "trace")]
     pub reuse: Option<PathBuf>,
     /// Start even if the rows do not seem to fit on the disk.
+    // This overrides an estimate; there is no gain to measure. Off because a full disk ends the run
+    // late. Turn it on if the estimate is known to be too high. It has no journal entry.
     #[arg(long)]
     pub skip_disk_check: bool,
     /// Drive replicas that are already running, in place of starting a cluster.
@@ -155,6 +161,8 @@ pub struct HarnessOptions {
     pub threads: Option<u16>,
     /// Speak HTTP/1.1, which takes a connection for each request in flight [default: HTTP/2, unless
     /// the replicas do not speak it].
+    // With HTTP/2, this program used a fifth more CPU. This is still off because a large run would
+    // use up its connections. Turn it on to compare the protocols. See journal/http-server.md.
     #[arg(long)]
     pub http1: bool,
     /// Check the answers about one row in N [default: all, up to 10,000 reads a second].

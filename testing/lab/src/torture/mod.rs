@@ -72,6 +72,9 @@ pub struct Options {
     #[arg(long, default_value_t = 64, env = "TIDEMARK_SESSIONS")]
     pub sessions: usize,
     /// Give most writes an idempotency key, and send them again at random.
+    // This also checks that a resent write counts once; there is no gain to measure. Off so that
+    // writes without keys are tested too. Turn it on after a change to keys. See
+    // journal/keyed-writes.md.
     #[arg(long, env = "TIDEMARK_KEYED")]
     pub keyed: bool,
     /// How many rows to load before the faults begin.

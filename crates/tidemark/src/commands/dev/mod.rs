@@ -39,6 +39,8 @@ pub struct Args {
     latency: Latency,
 
     /// Limit the bucket to this many writes and reads a second, as a new S3 bucket is (3500,5500)
+    // This shows how a fleet behaves when it is throttled; there is no gain to measure. Off because
+    // it makes requests fail. Set it to test throttling. See journal/cloud-profile.md.
     #[arg(long, env = "TIDEMARK_PARTITION", value_name = "WRITES,READS")]
     partition: Option<Partition>,
 }

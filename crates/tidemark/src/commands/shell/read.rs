@@ -16,6 +16,9 @@ pub struct Get {
     row: RowArgs,
 
     /// Read a row of any size in pages, and print one page of it on each line
+    // This reads rows over 64 MiB: one of 1,057 MiB took 9 s and 265 pages. Off because the pages
+    // may be of different versions. Turn it on when a read says that the row is too large. See
+    // journal/large-rows.md.
     #[arg(long, env = "TIDEMARK_PAGES")]
     pages: bool,
 
@@ -76,6 +79,9 @@ pub struct Scan {
     limit: usize,
 
     /// Read every page, and print one row on each line
+    // This saves a loop over `--after`; no gain was measured. Off because a table may have millions
+    // of rows, and the pages may be of different versions. Turn it on to list a small table or
+    // prefix. No journal entry is about it; journal/scans.md has the cost of a page.
     #[arg(long, env = "TIDEMARK_ALL")]
     all: bool,
 
@@ -118,6 +124,10 @@ pub struct Watch {
     rows: Rows,
 
     /// Print the keys of the changed rows and not the rows, which the replica then need not read
+    // Reading rows took 70% of a replica's serving thread in the `watch` benchmark, and this reads
+    // none. The gain itself was not measured. Off because most callers want the rows, and the
+    // replica's own writes then show only with their tide. Turn it on to invalidate a cache. See
+    // journal/answer-memory.md.
     #[arg(long, env = "TIDEMARK_KEYS_ONLY")]
     keys_only: bool,
 

@@ -122,6 +122,9 @@ fn seconds_or_duration(text: &str) -> Result<Duration, String> {
 #[derive(Debug, clap::Args)]
 struct WriteFlags {
     /// Refuse the write unless the row exists, so that it cannot bring a deleted row back
+    // The gain is that a deleted row stays deleted, which has no figure. Off because such a write
+    // cannot create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
+    // bucket. Turn it on to update a row that someone else may delete. See journal/keyed-writes.md.
     #[arg(long, env = "TIDEMARK_IF_EXISTS")]
     if_exists: bool,
 

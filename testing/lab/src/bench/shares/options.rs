@@ -31,6 +31,9 @@ pub struct ShareOptions {
     #[arg(long, value_name = "URL")]
     pub(super) store: Option<String>,
     /// The database is already there, and holds exactly the rows of this run.
+    // This saves the import; the time was not measured. Off because any other rows count as wrong
+    // answers. Turn it on for a store that was loaded for this run and not written since. No
+    // journal entry is about it; journal/spread-benchmark.md describes such runs.
     #[arg(long)]
     pub(super) preloaded: bool,
     /// Where to write this share's record.

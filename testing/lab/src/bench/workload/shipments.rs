@@ -57,6 +57,8 @@ pub struct Shipments {
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub overdue: u64,
     /// Generate the rows in key order. By default they come scrambled, which is harder to import.
+    // Importing 40 million sorted rows took 13.0 s in place of 15.8. Off so that the harder case is
+    // tested. Turn it on to compare the two. See journal/import.md.
     #[arg(long)]
     pub sorted: bool,
 }

@@ -24,6 +24,9 @@ pub struct Traffic {
     #[arg(long, value_name = "REGION")]
     pub focus: Option<Region>,
     /// Spread all writes evenly over the rows.
+    // This makes nearly every write change another row, the worst case for a watch; there is no
+    // gain to measure. Off because the standard workload has hot rows. Turn it on to measure a
+    // watch. No journal entry is about it; journal/answer-memory.md has those runs.
     #[arg(long)]
     pub even_writes: bool,
     /// Leave this share of the replicas mostly idle.
