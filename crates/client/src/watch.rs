@@ -30,7 +30,7 @@ const COLLECT_TIME: Duration = Duration::from_millis(2);
 pub enum Event {
     /// A row was written to. Quick changes may come as one, and one may come twice.
     Change(Change),
-    /// A row of more than 64 MiB was written to. Read it with
+    /// A row was written to that is over 64 MiB, or too large to fetch in time. Read it with
     /// [`Client::fields`](crate::Client::fields).
     TooLarge(TooLarge),
     /// A row was written to. [`Client::watch_keys`] returns this in place of the two above.

@@ -52,6 +52,7 @@ impl Host for OneThread {
 }
 
 struct Database {
+    store: Arc<dyn ObjectStore>,
     bucket: Bucket,
     _compactor: Compactor,
 }
@@ -68,14 +69,15 @@ impl Database {
             ..Default::default()
         };
         let env = Env::new(Arc::new(OneThread(AtomicU64::new(0))));
-        let bucket = Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), delays)), env);
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), delays));
+        let bucket = Bucket::new(store.clone(), env);
         let settings = Settings { snapshot_every: Duration::from_secs(1), ..Settings::default() };
         tidemark_bucket::init(&bucket, settings).await.unwrap();
         let effort = CompactionOptions { file_size, ..CompactionOptions::COMPACTOR };
         let config =
             tidemark_compactor::Config { name: "c".into(), tide_gap: None, compaction: effort };
         let compactor = Compactor::start(bucket.clone(), bucket.clone(), config).await.unwrap();
-        Self { bucket, _compactor: compactor }
+        Self { store, bucket, _compactor: compactor }
     }
 
     /// A replica whose row cache has room for about 200 members.
@@ -267,6 +269,43 @@ async fn a_watch_names_a_row_that_is_too_large_and_goes_on() {
     let mut named = BTreeSet::new();
     loop {
         match watch.next().await.unwrap() {
+            Event::TooLarge { key, .. } => drop(named.insert(key)),
+            Event::Change { row, .. } => break assert!(row == row_of("z", [0])),
+            _ => {}
+        }
+    }
+    assert_eq!(named, [key("m")].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_names_a_large_row_that_it_cannot_fetch_in_time_and_goes_on() {
+    let database = Database::start().await;
+    let writer = database.replica(Hold::Hot).await;
+    // Members that do not compress.
+    let random = |n: usize| {
+        let words = (0..MEMBER_SIZE / 16).map(|i| (n * 100 + i).to_le_bytes());
+        let words = words.map(|word| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&word)));
+        Change::Add { field: "s".into(), member: words.collect::<String>().into() }
+    };
+    save(&writer, "m", 0..8000, random).await;
+    compaction().await;
+
+    // Each of the row's files takes over 5 s on this link.
+    let link =
+        ThrottleConfig { wait_get_per_byte: Duration::from_micros(15), ..Default::default() };
+    let env = database.bucket.env();
+    let bucket = Bucket::new(Arc::new(ThrottledStore::new(database.store, link)), env.clone());
+    let disk = Bucket::local(Arc::new(InMemory::new()), env.clone());
+    let config = Config { hold: Hold::Hot, memory: 8 << 20, ..Config::default() };
+    let replica = Replica::start(bucket, disk, config).await.unwrap();
+    replica.ready().await;
+    let prefix = RowKey::prefix("t", "").unwrap();
+    let mut watch = replica.watch(prefix, None, &RequestOptions::default()).await.unwrap();
+    save(&writer, "m", 0..1, add).await;
+    save(&writer, "z", 0..1, add).await;
+    let mut named = BTreeSet::new();
+    loop {
+        match watch.next().await.expect("the watch goes on") {
             Event::TooLarge { key, .. } => drop(named.insert(key)),
             Event::Change { row, .. } => break assert!(row == row_of("z", [0])),
             _ => {}

@@ -51,6 +51,10 @@ const MAX_LISTING_AHEAD: Duration = Duration::from_millis(100);
 const MAX_ROWS_PER_READ: usize = 64;
 /// The memory that the rows of one read should take. A read of twice as much is split.
 const READ_MEMORY: usize = 256 << 10;
+/// A row that needs more memory than [`MAX_SLOW_ROW_MEMORY`], and has not been read after this
+/// long, is named as too large. Otherwise every resumed watch would stall at the same row.
+const SLOW_ROW_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_SLOW_ROW_MEMORY: usize = 1 << 20;
 /// The maximum number of rows that are delivered ahead of their tide at one time.
 const MAX_DELIVERED_EARLY: usize = 256;
 
@@ -311,12 +315,20 @@ impl Watch {
             };
             // A read of no rows still gives a version that is no older than those delivered before.
             let keys = if self.content == Content::Rows { keys } else { &[] };
-            let estimate = batch_estimate(keys.len(), 2 * READ_MEMORY, Priority::Background);
+            let mut estimate = batch_estimate(keys.len(), 2 * READ_MEMORY, Priority::Background);
+            if self.reading_since.is_some_and(|since| since.elapsed() >= SLOW_ROW_TIMEOUT) {
+                estimate.max = estimate.max.min(MAX_SLOW_ROW_MEMORY);
+            }
             // The heartbeat cancels a read that is too slow. The next read then has fewer rows.
             let row_memory = self.row_memory;
             self.row_memory = row_memory.max(READ_MEMORY / count.div_ceil(2));
             // Boxed, or the future's type is nested too deeply for a caller to spawn it.
-            let answer = read_rows(&self.replica.shared, keys, &options, estimate).boxed().await;
+            let shared = &self.replica.shared;
+            let mut answer = read_rows(shared, keys, &options, estimate).boxed().await;
+            if keys.len() == 1 && matches!(answer, Err(Error::TooLarge)) {
+                let no_rows = read_rows(shared, &[], &options, estimate).boxed().await;
+                answer = no_rows.map(|it| ReadResult { value: vec![Found::TooLarge], ..it });
+            }
             self.row_memory = row_memory;
             match answer {
                 Ok(answer) if self.content == Content::Keys => self.deliver_keys(&answer),
