@@ -26,6 +26,8 @@ pub(super) struct Database {
     pub id: OnceLock<Nonce>,
     /// The newest manifest known, and when the manifest was last read.
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
+    /// Whether a swap of the manifest has failed since it was last read in full.
+    pub has_swap_failed: AtomicBool,
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
     pub trust: Mutex<Trust>,

@@ -1,6 +1,7 @@
 //! Reading the manifest, and replacing it by compare-and-swap (rule C1 in `docs/protocol.md`).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -51,6 +52,10 @@ impl Bucket {
         // Taken before the request is sent, so a correct store cannot answer with an older one.
         let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
         let if_none_match = known.as_ref().and_then(|known| known.revision.0.e_tag.clone());
+        // On Google's store a swap names a generation, which can rise while the ETag stays the same.
+        // Only a full answer tells the new one.
+        let has_swap_failed = self.database.has_swap_failed.swap(false, Relaxed);
+        let if_none_match = if_none_match.filter(|_| !has_swap_failed);
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         let mut fetched = match self.fetch(ObjectKey::Manifest, options.clone()).await {
             // Once the bucket has been seen, the likely cause is a gateway with a wrong route.
@@ -151,7 +156,9 @@ impl Bucket {
     /// Every swap is sent from here. One that built on an old manifest would begin a second history.
     async fn swap_checked(&self, bytes: Bytes, old: &Revision) -> Result<Option<Revision>> {
         Box::pin(self.check_copies_before_swap()).await?;
-        self.swap(ObjectKey::Manifest, bytes, old).await
+        let revision = self.swap(ObjectKey::Manifest, bytes, old).await?;
+        self.database.has_swap_failed.fetch_or(revision.is_none(), Relaxed);
+        Ok(revision)
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
