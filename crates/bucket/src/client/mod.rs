@@ -162,6 +162,11 @@ impl Bucket {
         self
     }
 
+    /// Whether this is a replica's disk, and not the shared bucket.
+    pub(crate) fn is_local(&self) -> bool {
+        self.shared.sender.is_local()
+    }
+
     /// The process's clock, random number generator and scheduler.
     pub fn env(&self) -> &Env {
         &self.shared.env

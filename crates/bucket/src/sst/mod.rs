@@ -254,7 +254,8 @@ impl Sst {
             _ if is_damaged && self.is_covered_tide(bucket).await? => Err(Error::Gone(self.key)),
             _ => Err(error),
         };
-        result.inspect_err(Error::raise_alarm)
+        // A replica mends its own disk, and `verify` would find nothing in the bucket.
+        if bucket.is_local() { result } else { result.inspect_err(Error::raise_alarm) }
     }
 
     /// What the read of the `twin` gives, after this file has failed with `error`.

@@ -199,6 +199,17 @@ fn a_disk_that_is_damaged_under_a_running_replica_is_filled_again() {
 }
 
 #[test]
+fn a_damaged_disk_raises_no_alarm_about_the_bucket() {
+    a_replica_recovers_from(async |world, replica| {
+        replica.damage_disk(1.0);
+        // Long enough for a merge of the local files to meet the damage.
+        sleep(secs(20)).await;
+        assert_eq!(world.alarms(), 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_replica_with_a_full_disk_reads_from_the_bucket() {
     a_replica_recovers_from(async |world, replica| {
         replica.set_disk_full(true);
