@@ -899,3 +899,7 @@ own rule, which concerns a gatherer whose clock is correct. The third is as stri
 **Second reading.** The first is as strict: at most 33 of its 40 connections may stay open, where it used to demand only that one be closed. The second is as strict.
 The third is as strict wherever the tidemark moves. Its old form demanded that a header forget terms after the tidemark, which was the bug, so it is not kept as an expected failure.
 Nothing now limits the lineage while the tidemark stands still.
+
+## The largest counter of an import
+
+`loose_input_is_normalized` imported a counter of 2^127 - 1. That is [now refused](bugs/imported_counter_wraps.md), so it imports the largest one that is allowed, 10^38.

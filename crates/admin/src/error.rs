@@ -24,7 +24,7 @@ pub enum Error {
     /// The input of an import is a backup that is not whole.
     #[error("the backup is not whole: {0}. Nothing was imported; use another copy of it")]
     BadBackup(&'static str),
-    /// The input of an import has no bytes, which may be all that is left of a backup.
+    /// The input of an import has no bytes but white space, which may be all that is left of a backup.
     #[error("the input is empty; if it is a backup, it was cut short. Nothing was imported")]
     EmptyInput,
     /// The database cannot take an import.

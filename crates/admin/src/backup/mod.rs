@@ -203,9 +203,12 @@ pub(crate) fn read_rows<T>(
     consume: impl FnOnce(&mut dyn Read, Option<&receipt::Parser>) -> Result<T>,
 ) -> Result<(T, KeySettings)> {
     let (mut input, mut first) = (BufReader::new(input), Vec::new());
-    input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first).map_err(Error::Input)?;
-    if first.is_empty() {
-        return Err(Error::EmptyInput);
+    // Blank lines alone count as no input.
+    while first.trim_ascii().is_empty() && first.len() < MAX_HEADER as usize {
+        let read = input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first);
+        if read.map_err(Error::Input)? == 0 {
+            return Err(Error::EmptyInput);
+        }
     }
     if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {
         return Ok((consume(&mut Cursor::new(first).chain(input), None)?, KeySettings::default()));

@@ -189,7 +189,11 @@ impl<'de> Visitor<'de> for Fields<'_, '_> {
                 FieldKind::Register => {
                     sorter.add(kind, &field, None, &map.next_value::<Json>()?)?
                 }
-                FieldKind::Counter => sorter.add(kind, &field, None, &map.next_value::<i128>()?)?,
+                FieldKind::Counter => {
+                    let count = map.next_value()?;
+                    super::parse::check_counter(count).map_err(de::Error::custom)?;
+                    sorter.add(kind, &field, None, &count)?
+                }
                 FieldKind::Set => {
                     sorter.add(kind, &field, None, &())?;
                     map.next_value_seed(Members(sorter, &field))?;

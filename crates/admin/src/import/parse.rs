@@ -200,7 +200,14 @@ fn parse(line: &[u8]) -> Result<(RowKey, RowValue), String> {
         return Err("a row must be a JSON object".into());
     }
     let value: RowValue = serde_json::from_str(line).map_err(|error| describe(&error))?;
+    value.counters.values().try_for_each(|&count| check_counter(count))?;
     Ok((value.check().map_err(|why| why.to_string())?, value))
+}
+
+/// Refuses a count so near the limit of 128 bits that increments could make it wrap.
+pub(super) fn check_counter(count: i128) -> Result<(), &'static str> {
+    let is_safe = count.unsigned_abs() <= 10u128.pow(38);
+    is_safe.then_some(()).ok_or("a counter must be between -10^38 and 10^38")
 }
 
 /// The parser sees each line alone, and would call them all line 1.

@@ -68,14 +68,34 @@ async fn loose_input_is_normalized() {
         r#"{"table":"t","key":"b", "sets":{"s":["y","x","y"],"none":[]}}"#,
         "\r",
         r#"{"table":"t","key":"without fields"}"#,
-        r#"{"key":"a","table":"t","counters":{"n":170141183460469231731687303715884105727}}"#,
+        r#"{"key":"a","table":"t","counters":{"n":100000000000000000000000000000000000000}}"#,
     ];
     assert_eq!(db.import(&input.join("\n"), &low_memory()).await.unwrap().rows, 2);
     let expected = [
-        r#"{"table":"t","key":"a","registers":{},"counters":{"n":170141183460469231731687303715884105727},"sets":{}}"#,
+        r#"{"table":"t","key":"a","registers":{},"counters":{"n":100000000000000000000000000000000000000},"sets":{}}"#,
         r#"{"table":"t","key":"b","registers":{},"counters":{},"sets":{"s":["x","y"]}}"#,
     ];
     assert_eq!(db.export().await.unwrap().lines().collect::<Vec<_>>(), expected);
+}
+
+#[tokio::test]
+async fn blank_lines_alone_are_refused() {
+    let db = TestDb::new().await;
+    assert!(matches!(db.import("\n \r\n", &low_memory()).await, Err(Error::EmptyInput)));
+    let after_blank_lines = format!("\n\n{}", lines(2).concat());
+    assert_eq!(db.import(&after_blank_lines, &low_memory()).await.unwrap().rows, 2);
+}
+
+#[tokio::test]
+async fn a_counter_that_could_wrap_is_refused() {
+    let db = TestDb::new().await;
+    // The padding makes a long line, which has a parser of its own.
+    for (count, padding) in [(i128::MAX, 0), (i128::MIN, 0), (i128::MAX, 8 << 20)] {
+        let padding = " ".repeat(padding);
+        let line = format!(r#"{{"table":"t","key":"k",{padding}"counters":{{"n":{count}}}}}"#);
+        let error = db.import(&line, &low_memory()).await.unwrap_err().to_string();
+        assert!(error.contains("10^38"), "{error}");
+    }
 }
 
 #[tokio::test]

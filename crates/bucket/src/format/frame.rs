@@ -28,9 +28,9 @@ const MAX_DECOMPRESSED_SIZE: usize = 1 << 30;
 const CANNOT_DECOMPRESS: &str = "it cannot be decompressed";
 
 const MIGRATE_FROM_EARLIER_FORMAT: &str = "this database has an earlier format of Tidemark. To \
-    migrate it, stop its replicas and then its compactors, run `tidemark export` with the old \
-    program, and run `tidemark init` and `tidemark import` with this one on an empty prefix. The \
-    runbook has the steps";
+    migrate it, follow the runbook: stop its replicas, wait until none has a live log, run \
+    `tidemark export` with the old program, and run `tidemark init` and `tidemark import` with \
+    this one on an empty prefix";
 
 /// Optional additions to a packed value, each under a tag. A reader skips tags that it does not
 /// know.

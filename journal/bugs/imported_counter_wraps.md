@@ -1,0 +1,13 @@
+# An imported counter could wrap
+
+**How it showed.** By hand: a counter was imported as 2^127 - 1, and read as -2^127 after one increment. It has no script.
+
+**Cause.** A sum has 128 bits. Increments cannot fill them, but an import could.
+
+**Fix.** `import` refuses a counter beyond 10^38, on either side of zero. From there, wrapping takes over 7 × 10^18 increments of the largest size.
+
+**Test.** `a_counter_that_could_wrap_is_refused`.
+
+**Cost.** Such input is refused, even in a backup.
+
+**Found by** a tester of the operator's tools.
