@@ -6,6 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::Json;
 
+use crate::Error;
+
 /// A row. Registers, counters and sets have separate names, so types cannot conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
@@ -92,6 +94,19 @@ pub struct Page {
     pub too_large: Vec<String>,
     /// The [`Scan::after`](crate::Scan::after) of the next page, if there may be one.
     pub next: Option<String>,
+}
+
+impl Page {
+    /// The rows in key order, with [`Error::RowTooLarge`] in place of each that is too large.
+    pub fn into_rows(self) -> Vec<Result<Row, Error>> {
+        let (mut rows, mut all) = (self.rows.into_iter().peekable(), Vec::new());
+        for key in self.too_large {
+            all.extend(std::iter::from_fn(|| rows.next_if(|row| row.key < key)).map(Ok));
+            all.push(Err(Error::RowTooLarge { key }));
+        }
+        all.extend(rows.map(Ok));
+        all
+    }
 }
 
 /// One page of a row.

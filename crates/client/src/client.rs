@@ -121,7 +121,8 @@ impl Client {
     }
 
     /// Every row that `scan` selects, in key order, fetched a page at a time. A later page is never
-    /// older than an earlier one, but it may be newer.
+    /// older than an earlier one, but it may be newer. The rows do not say whether they are stale:
+    /// use [`Self::page`] to know, or [`Pull::Strong`] to rule it out.
     ///
     /// A row of more than 64 MiB comes as [`Error::RowTooLarge`], after which the stream goes on.
     pub fn scan(
@@ -131,8 +132,8 @@ impl Client {
     ) -> impl Stream<Item = Result<Row, Error>> + Send + Unpin {
         let pages = stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
             let Some(scan) = scan else { return Ok(None) };
-            let Page { rows, too_large, next } = client.page(table, &scan).await?.value;
-            let rows = in_key_order(rows, too_large);
+            let mut page = client.page(table, &scan).await?.value;
+            let (next, rows) = (page.next.take(), page.into_rows());
             // The session includes all that a strong first page saw, so the later pages need not be
             // strong.
             let pull = if scan.pull == Pull::Strong { Pull::Recent } else { scan.pull };
@@ -241,17 +242,6 @@ impl Client {
             self.session.advance(sent, received);
         }
     }
-}
-
-/// Puts an error for each of the keys `too_large` in its place among `rows`.
-fn in_key_order(rows: Vec<Row>, too_large: Vec<String>) -> Vec<Result<Row, Error>> {
-    let (mut rows, mut all) = (rows.into_iter().peekable(), Vec::new());
-    for key in too_large {
-        all.extend(std::iter::from_fn(|| rows.next_if(|row| row.key < key)).map(Ok));
-        all.push(Err(Error::RowTooLarge { key }));
-    }
-    all.extend(rows.map(Ok));
-    all
 }
 
 /// Encodes a body once, for any number of attempts.

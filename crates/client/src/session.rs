@@ -17,8 +17,9 @@ use crate::{Saved, Version};
 pub(crate) struct Session(Mutex<Option<String>>);
 
 impl Session {
+    /// An empty token counts as none, as it does at a replica.
     pub fn new(token: Option<String>) -> Self {
-        Self(Mutex::new(token))
+        Self(Mutex::new(token.filter(|token| !token.is_empty())))
     }
 
     pub fn token(&self) -> Option<String> {
@@ -92,6 +93,13 @@ mod tests {
     fn token(tide: u64, segment: Option<(u32, u64)>) -> String {
         let mut bytes = [0; 48];
         URL_SAFE_NO_PAD.encode(postcard::to_slice(&([7u8; 16], tide, segment), &mut bytes).unwrap())
+    }
+
+    #[test]
+    fn an_empty_token_is_not_kept() {
+        let session = Session::new(Some(String::new()));
+        session.advance(None, &token(5, None));
+        assert_eq!(session.token(), Some(token(5, None)));
     }
 
     #[test]

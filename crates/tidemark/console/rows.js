@@ -26,13 +26,23 @@ function compare(a, b) {
   return indexedDB.cmp(utf8.encode(a), utf8.encode(b));
 }
 
+/** What is shown in place of a row that must be read in pages. */
+function tooLarge(key) {
+  return { key, isTooLarge: true, registers: {}, counters: {}, sets: {} };
+}
+
+/** All the rows of a page, in key order. */
+function rowsOf({ rows, too_large = [] }) {
+  return [...rows, ...too_large.map(tooLarge)].sort((a, b) => compare(a.key, b.key));
+}
+
 /**
  * The narrowest prefix that covers a page. A replica reads every changed row that is watched, and
  * a whole table may change thousands of times a second.
  */
-function narrowest(prefix, { rows, next }) {
-  if (next === null) return prefix;
-  const [first, last] = [[...rows[0].key], [...next]];
+function narrowest(prefix, page) {
+  if (page.next === null) return prefix;
+  const [first, last] = [[...rowsOf(page)[0].key], [...page.next]];
   const differs = first.findIndex((letter, index) => letter !== last[index]);
   return (differs < 0 ? first : first.slice(0, differs)).join("");
 }
@@ -57,7 +67,7 @@ async function followOnce({ table, prefix, trail }, signal) {
   const events = await api.watch(table, narrowest(prefix, await read()), signal);
   // Read again now that the watch has begun, so that no change can fall between the two.
   const page = await read();
-  shown = { rows: new Map(page.rows.map((row) => [row.key, row])), next: page.next };
+  shown = { rows: new Map(rowsOf(page).map((row) => [row.key, row])), next: page.next };
   draw();
   showState("Changes appear as this replica learns of them.", true);
 
@@ -66,7 +76,7 @@ async function followOnce({ table, prefix, trail }, signal) {
   const applying = (async () => {
     for await (const { event, data } of events) {
       if (event === "reset" || signal.aborted) return;
-      apply(data, after);
+      apply(event === "too_large" ? { key: data.key, row: tooLarge(data.key) } : data, after);
     }
   })();
   const due = (async () => {
@@ -137,7 +147,9 @@ function draw() {
   byId("rows").replaceChildren();
   for (const row of rows) {
     const field = ({ kind, name }) => (Object.hasOwn(row[kind], name) ? row[kind][name] : undefined);
-    const cells = columns.map((column) => cell(column.kind, field(column)));
+    const cells = row.isTooLarge
+      ? [Object.assign(element("td", "literal", "too large to show"), { colSpan: columns.length || 1 })]
+      : columns.map((column) => cell(column.kind, field(column)));
     highlight(byId("rows").appendChild(element("tr", "", element("th", "", row.key), ...cells)), row.key);
   }
   for (const key of changed.keys()) if (!shown.rows.has(key)) changed.delete(key);

@@ -137,6 +137,8 @@ class Client:
         """Every row whose key starts with `prefix`. A later page may be newer, but never older.
 
         A row of more than 64 MiB is passed to `on_too_large`, or else raises `RowTooLarge`.
+
+        The rows do not say whether they are stale: use `page` to know, or `pull="strong"`.
         """
         call: Call[Answer[Page]] | None = _calls.page(table, prefix, after, page_size, pull)
         while call is not None:

@@ -63,6 +63,19 @@ def test_rows_follow_writes_made_in_another_region(page, members):
     expect(page.locator("#no-rows")).to_be_visible()
 
 
+def test_a_row_that_is_too_large_is_named(page, members):
+    replica, cells = members["replica-0"], page.locator("#rows tr > *")
+    write(replica, op("set", "hub", "name", value="SYD", table="huge"))
+    page.goto(replica.url + "/#table=huge")
+    expect(cells).to_have_text(["hub", "SYD"])
+    for n in range(23):
+        fields = (f"f{n}-{i}" for i in range(50))
+        write(replica, *(op("set", "hub", it, value="x" * 60_000, table="huge") for it in fields))
+    expect(cells).to_have_text(["hub", "too large to show"])
+    page.reload()
+    expect(cells).to_have_text(["hub", "too large to show"])
+
+
 def test_a_large_table_is_paged_and_stays_live(page, members):
     replica, keys = members["replica-0"], [f"P{number:02}" for number in range(30)]
     write(replica, *(op("set", key, "port", value="Botany", table="paged") for key in keys))

@@ -76,6 +76,7 @@ async fn the_exit_status_tells_refused_from_unknown() -> Result<()> {
     };
     fails("incr shipments S1 scans --if-exists", 1, "does not exist").await?;
     fails("incr shipments S1 scans many", 2, "invalid value").await?;
+    fails(r#"set shipments S1 note {"$serde_json::private::RawValue":1}"#, 1, "").await?;
     cluster.pause(REPLICA)?;
     fails("incr shipments S1 scans --timeout 1s", 3, "may still appear").await?;
     cluster.kill(REPLICA).await?;
@@ -84,6 +85,24 @@ async fn the_exit_status_tells_refused_from_unknown() -> Result<()> {
         "incr shipments S1 scans --retry-for 0s --idempotency-key tidemark:1800000000.sent-before";
     fails(resend, 3, "may still appear").await?;
     fails("get shipments S1 --retry-for 0s", 1, "tidemark dev").await
+}
+
+#[tokio::test]
+async fn rows_that_are_printed_without_their_page_come_with_a_warning_if_stale() -> Result<()> {
+    let cluster = Cluster::start(small()).await?;
+    ask(&cluster, "set shipments S1 status booked").await?;
+    let lines = ["scan shipments --all", "get shipments S1 --pages"];
+    for line in lines {
+        let ending = run(tidemark(&cluster, &format!("{line} --pull strong"))).await?;
+        assert!(ending.stdout.contains("booked") && ending.stderr.is_empty(), "{ending:#?}");
+    }
+    cluster.cut(REPLICA).await?;
+    while ask(&cluster, "get shipments S1").await?["stale"] == false {}
+    for line in lines {
+        let ending = run(tidemark(&cluster, line)).await?;
+        assert!(ending.stdout.contains("booked") && ending.stderr.contains("stale"), "{ending:#?}");
+    }
+    Ok(())
 }
 
 #[tokio::test]

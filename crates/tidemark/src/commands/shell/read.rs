@@ -1,13 +1,13 @@
 //! `tidemark get`, `scan` and `watch`
 
 use anyhow::{Result, anyhow};
-use futures::StreamExt;
 use serde::Serialize;
 use tidemark_client::{Answer, Client, Code, Error, Event, Pull, Row, RowId, Version};
 use tidemark_crdt::limits;
 
 use super::target::{Target, advise};
 use super::{RowArgs, print};
+use crate::output::note;
 use crate::process;
 
 #[derive(Debug, clap::Args)]
@@ -53,11 +53,19 @@ async fn print_pages(client: &mut Client, row: &RowId, pull: Pull) -> Result<()>
     let mut after = None;
     loop {
         let page = client.fields(row, after.as_deref(), limits::ELEMENTS, pull).await;
-        let page = page.map_err(advise)?.value;
+        let page = warn_if_stale(page.map_err(advise)?);
         page.row.iter().try_for_each(print)?;
         let Some(next) = page.next else { return Ok(()) };
         after = Some(next);
     }
+}
+
+/// The value of `page`, for output that has no place for the mark `stale`.
+fn warn_if_stale<T>(page: Answer<T>) -> T {
+    if page.stale {
+        note!("warning: this page is stale, and may lack the last {} ms of changes", page.age_ms);
+    }
+    page.value
 }
 
 /// What is printed in place of a row that must be read in pages.
@@ -96,7 +104,7 @@ pub struct Scan {
 impl Scan {
     pub async fn run(self) -> Result<()> {
         let Self { rows: Rows { table, prefix }, after, limit, all, pull, target } = self;
-        let scan = tidemark_client::Scan {
+        let mut scan = tidemark_client::Scan {
             prefix: prefix.unwrap_or_default(),
             after,
             limit: Some(limit),
@@ -107,14 +115,23 @@ impl Scan {
             let answer = client.page(&table, &scan).await.map_err(advise)?;
             return print_answer(&answer.value, &answer, &client);
         }
-        let mut rows = client.scan(&table, scan);
-        while let Some(row) = rows.next().await {
-            match row {
-                Err(Error::RowTooLarge { key }) => print_too_large(&table, &key)?,
-                row => print(&row.map_err(advise)?)?,
+        loop {
+            let mut page = warn_if_stale(client.page(&table, &scan).await.map_err(advise)?);
+            scan.after = page.next.take();
+            for row in page.into_rows() {
+                match row {
+                    Err(Error::RowTooLarge { key }) => print_too_large(&table, &key)?,
+                    row => print(&row.map_err(advise)?)?,
+                }
+            }
+            if scan.after.is_none() {
+                return Ok(());
+            }
+            // The session includes all that a strong first page saw.
+            if scan.pull == Pull::Strong {
+                scan.pull = Pull::Recent;
             }
         }
-        Ok(())
     }
 }
 

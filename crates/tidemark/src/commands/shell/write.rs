@@ -179,6 +179,10 @@ impl WriteFlags {
 fn json_or_string(text: &str) -> Result<Json> {
     Ok(match serde_json::from_str::<&serde_json::value::RawValue>(text) {
         Ok(json) => Json::of(&json)?,
+        // The parser reserves one name for the first key of an object.
+        Err(error) if serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok() => {
+            return Err(error.into());
+        }
         Err(_) => Json::of(&text)?,
     })
 }

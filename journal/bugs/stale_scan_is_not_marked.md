@@ -1,0 +1,15 @@
+# `scan --all` and `get --pages` printed stale rows with no mark
+
+**How it showed.** In the script `stale_scan_is_not_marked`, at a replica that was cut off.
+
+**Cause.** They print only the rows of each page.
+
+**Fix.** They warn on stderr of each stale page.
+
+**Test.** `rows_that_are_printed_without_their_page_come_with_a_warning_if_stale`.
+
+**Cost.** None.
+
+**What is left.** The libraries' `scan` gives bare rows too. Their `page` has the mark, and `pull=strong` never gives a stale row.
+
+**Found by** a tester of the clients and connectors.
