@@ -26,7 +26,7 @@ requests apart. That did not help with either problem.
 | A spare for tides repeats a recent tide GET until its estimated window is 5/4 of a tide. | Only received bytes raise the window. The request is already signed, so this works on every cloud. |
 | Warm-ups start only once slow start has been seen to cost 20 ms, and earn 3% of the tide requests. | None is sent near the store, in an idle fleet, or while the store is slow or throttling. |
 | A request without a warm connection waits half a round trip for a freed one, then takes any. | With eight requests in flight, one ends every 30 ms. It does not wait if there are more waiters than busy connections. |
-| A cancelled request of up to 1 MiB is finished in the background. | Its connection is worth more than its bytes. |
+| A cancelled request of up to 1 MiB is finished in the background. | Its connection is worth more than its bytes. On a slow store it [gets longer](bugs/slow_reads_delay_writes.md). |
 | After 1.5 s without any answer, all idle connections are closed. | A NAT that has lost one has probably lost all, and each would cost a hedge. |
 | A class may open 1,536 connections at once while the store is healthy, and otherwise 32, then 8 a second. | A takeover and a slow store both ask for many connections. Only the store's answers tell them apart. |
 | A connection has no task. The request that holds it does its I/O. | Fewer task switches for each request. |

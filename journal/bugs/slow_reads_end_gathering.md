@@ -11,10 +11,4 @@ a request's timeout. A standby allows a longer gap between two probes if both we
 
 **The cost.** None on a healthy store. In the script the writes show after 12 s, which is about five of its round trips.
 
-## It still shows, and more often since segments overlap
-
-**Open.** The script, now `slow_reads_delay_writes`, ran out of its 45 s in 6 of 26 runs with overlap, and in 1 of 28 at `05b88af`. Most of the others took about 20 s, and 16 s before.
-The failing runs show two things, of which neither was traced further:
-
-- The gatherer gives up with "most PUTs of tides fail", although only reads are slow. Perhaps a hedged PUT meets its own object, and the read that compares them times out. Nobody has succeeded it 25 s later.
-- A replica stays at one tide for 12 to 45 s, while another goes on.
+The script still failed now and then, for [another reason](slow_reads_delay_writes.md).

@@ -31,7 +31,7 @@ const MAX_FAILURES: u32 = 4;
 const MAX_THROTTLED_FAILURES: u32 = 64;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// The timeout of a request, plus one second for each megabyte that it carries.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A larger request is limited by bandwidth, so it is hedged only if it [stalls](super::upload).
 const MAX_HEDGED_SIZE: usize = 1 << 20;
 /// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.

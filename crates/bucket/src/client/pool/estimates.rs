@@ -35,6 +35,8 @@ pub struct StoreEstimates {
     /// The silence after which the store closes a connection.
     pub idle_timeout: Duration,
     pub last_dial_failed: bool,
+    /// The latency of the latest read.
+    pub last_latency: Duration,
     min_latency: Option<Duration>,
     /// The least latency in this period and in the one before.
     recent_min: [Option<Duration>; 2],
@@ -52,6 +54,7 @@ impl StoreEstimates {
             request_limit: REQUEST_LIMIT,
             idle_timeout: IDLE_TIMEOUT,
             last_dial_failed: false,
+            last_latency: Duration::ZERO,
             min_latency: None,
             recent_min: [None; 2],
             ticks: 0,
@@ -81,6 +84,11 @@ impl StoreEstimates {
         let in_round_trip = self.min_latency.map(|it| it.div_duration_f64(TICK_INTERVAL) as u32);
         let limit = in_round_trip.map_or(SILENT_TICKS, |it| SILENT_TICKS.min(OVERDUE_TICKS + it));
         self.unanswered_ticks.is_some_and(|ticks| ticks >= limit)
+    }
+
+    /// Whether the store is slow or silent.
+    pub fn are_answers_late(&self) -> bool {
+        self.is_overdue() || self.latency.max(self.last_latency) >= self.slow_latency()
     }
 
     /// A path that has become longer stops counting as slow within seconds.
@@ -134,6 +142,7 @@ impl StoreEstimates {
     /// A read was answered after `latency`, which includes no handshake if it was `established`.
     pub fn read_answered(&mut self, latency: Duration, established: bool) {
         if established {
+            self.last_latency = latency;
             // A sample is limited, so that a few very late answers do not decide the average.
             self.latency = (self.latency * 15 + latency.min(3 * self.slow_latency())) / 16;
         }

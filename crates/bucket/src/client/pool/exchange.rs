@@ -23,13 +23,15 @@ use tokio::time::{Instant, timeout_at};
 
 use super::answer::{self, Checked, Verdict};
 use super::class::{PoolClass, range_length};
-use super::estimates::MIN_WINDOW_WAIT;
+use super::estimates::{MIN_WINDOW_WAIT, TICK_INTERVAL};
 use super::host::{HostPool, Lease};
+use crate::client::hedge::REQUEST_TIMEOUT;
 use crate::note_upload_progress;
 
 /// A larger transfer is not finished in the background, since a new connection is cheaper.
 const MAX_BACKGROUND_BYTES: u64 = 1 << 20;
-/// An abandoned request loses its connection after this time plus `BACKGROUND_ROUND_TRIPS`.
+/// An abandoned request loses its connection after this time plus `BACKGROUND_ROUND_TRIPS`, unless
+/// other answers are late too.
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKGROUND_ROUND_TRIPS: u32 = 6;
 
@@ -45,7 +47,7 @@ pub async fn send(
     // From here on, a request that reports nothing has stalled.
     note_upload_progress();
     loop {
-        let lease = pool.lease(class, answer_size).await?;
+        let lease = pool.lease(class, answer_size, !request.method().is_safe()).await?;
         let mut call = Call(Some(Exchange::start(lease, request)));
         let exchange = call.0.as_mut().expect("it was just set");
         match poll_fn(|context| exchange.poll_head(context)).await {
@@ -228,7 +230,17 @@ impl Exchange {
     }
 
     async fn discard_answer(&mut self) {
-        let deadline = self.background_deadline;
+        self.discard_until(self.background_deadline).await;
+        // While all answers are late, the connection is not at fault, and few can be replaced.
+        while self.is_worth_finishing()
+            && self.sent.elapsed() < REQUEST_TIMEOUT
+            && self.lease.pool.state.lock().store.are_answers_late()
+        {
+            self.discard_until(Instant::now() + TICK_INTERVAL).await;
+        }
+    }
+
+    async fn discard_until(&mut self, deadline: Instant) {
         let discard = poll_fn(|context| {
             while self.is_worth_finishing() {
                 match self.stage {

@@ -104,6 +104,7 @@ impl HostPool {
         self: &Arc<Self>,
         class: PoolClass,
         answer_size: Option<u64>,
+        is_write: bool,
     ) -> Result<Lease, HttpError> {
         let (mut receiver, deadline) = {
             let (mut state, now) = (self.state.lock(), Instant::now());
@@ -115,9 +116,9 @@ impl HostPool {
             }
             let need = match (class, answer_size) {
                 (PoolClass::Tide, None) => {
-                    Need { window: warm_up.window(store, now), wait_for_window: true }
+                    Need { window: warm_up.window(store, now), wait_for_window: true, is_write }
                 }
-                (_, size) => Need { window: size.unwrap_or(0), wait_for_window: false },
+                (_, size) => Need { window: size.unwrap_or(0), wait_for_window: false, is_write },
             };
             let group = &mut groups[class as usize];
             group.activate();

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::task::yield_now;
+use tokio::time::{advance, sleep, timeout};
 
 use super::estimates::StoreEstimates;
 use super::host::HostPool;
@@ -153,6 +154,54 @@ async fn an_abandoned_request_gives_its_connection_back() {
         if both.0 == held || both.1 == held {
             break;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_answer_costs_its_connection_only_if_other_answers_are_prompt() {
+    // While a blocking task runs, only `advance` moves the clock.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::runtime::Handle::current().spawn_blocking(move || ended.recv());
+    // The milliseconds that other reads take, if any are answered.
+    for (others_take, is_kept) in [(Some(2_500), true), (None, true), (Some(10), false)] {
+        let (server, _) = Server::start().await;
+        let options = ClientOptions::new().with_allow_http(true);
+        let dialer = Dialer::new(&server.url.parse().unwrap(), &options).unwrap();
+        let pool = HostPool::start(dialer, 1024);
+        let send = async |path: &str| {
+            let request = http::Request::get(format!("{}/{path}", server.url));
+            let request = request.body(HttpRequestBody::empty()).unwrap();
+            let (response, _) = exchange::send(&pool, PoolClass::Other, &request).await.unwrap();
+            response.into_body().bytes().await.unwrap();
+        };
+        send("first").await;
+        let arrival = async {
+            while server.connections_of("held").is_empty() {
+                yield_now().await;
+            }
+        };
+        tokio::select! {
+            () = send("held") => unreachable!(),
+            () = arrival => {}
+        }
+        for _ in 0..50 {
+            if let Some(ms) = others_take {
+                let store = &mut pool.state.lock().store;
+                store.answered(http::StatusCode::OK, 1, false);
+                store.timed_read(Duration::from_millis(ms), true);
+            }
+            advance(Duration::from_millis(50)).await;
+            yield_now().await;
+        }
+        server.release.notify_one();
+        let held = server.connections_of("held")[0];
+        let is_reused = || server.connections_of("next").contains(&held);
+        while !is_reused() && !server.closed.lock().contains(&held) {
+            // With this many at once, every idle connection gets one.
+            let opened = server.accepted.load(Ordering::SeqCst);
+            futures::future::join_all((0..opened).map(|_| send("next"))).await;
+        }
+        assert_eq!(is_reused(), is_kept, "other reads take {others_take:?} ms");
     }
 }
 

@@ -14,6 +14,7 @@ use super::budget::ConnectionBudget;
 use super::class::PoolClass;
 use super::connection_state::{ConnectionState, INITIAL_WINDOW};
 use super::estimates::StoreEstimates;
+use crate::client::hedge::REQUEST_TIMEOUT;
 
 /// The smoothing factors of the demand estimate, when a tick's peak is above it and below it.
 const DEMAND_RISE: f64 = 1.0 / 4.0;
@@ -32,6 +33,8 @@ pub struct Need {
     pub window: u64,
     /// Whether the class's other connections are likely to have that window, and worth waiting for.
     pub wait_for_window: bool,
+    /// Reads and writes wait in separate queues, since a store can be slow for only one of them.
+    pub is_write: bool,
 }
 
 /// A connection that has been taken from its group, and how the group counts it meanwhile.
@@ -48,6 +51,7 @@ pub struct Ticket {
     is_lasting: bool,
     is_demand: bool,
     is_short_range: bool,
+    is_write: bool,
 }
 
 struct Waiter<W> {
@@ -62,13 +66,15 @@ pub struct Group<C, W> {
     class: PoolClass,
     /// The most recently used is last.
     idle: VecDeque<(C, ConnectionState)>,
-    waiters: VecDeque<Waiter<W>>,
+    /// The reads that wait, and the writes.
+    waiters: [VecDeque<Waiter<W>>; 2],
     dialing: usize,
     /// The number of busy connections whose [`Ticket`] has each flag.
     busy_warm: usize,
     busy_lasting: usize,
     busy_demand: usize,
     busy_with_short_range: usize,
+    busy_with_write: usize,
     /// The most requests at once since the last tick.
     peak: usize,
     /// A moving average of `peak`. `None` until the class is expected to be used.
@@ -85,12 +91,13 @@ impl<C, W> Group<C, W> {
         Self {
             class,
             idle: VecDeque::new(),
-            waiters: VecDeque::new(),
+            waiters: Default::default(),
             dialing: 0,
             busy_warm: 0,
             busy_lasting: 0,
             busy_demand: 0,
             busy_with_short_range: 0,
+            busy_with_write: 0,
             peak: 0,
             demand: None,
             to_refresh: 0,
@@ -118,7 +125,7 @@ impl<C, W> Group<C, W> {
 
     /// An idle connection that serves a new request without delay.
     pub fn take(&mut self, need: Need, store: &StoreEstimates, now: Instant) -> Option<Taken<C>> {
-        if !self.waiters.is_empty() {
+        if self.waiting() > 0 {
             return None;
         }
         let (index, is_warm) = self.choose(need, store, now)?;
@@ -128,25 +135,51 @@ impl<C, W> Group<C, W> {
     /// Queues a request. It waits until `deadline` for a warm connection, rather than take a cold
     /// one.
     pub fn wait(&mut self, reply: W, need: Need, deadline: Instant) {
-        self.waiters.push_back(Waiter { reply, need, deadline });
+        self.waiters[usize::from(need.is_write)].push_back(Waiter { reply, need, deadline });
         self.peak = self.peak.max(self.busy_demand + self.unserved_waiters());
     }
 
-    /// The first waiter and its connection, if it should have one now.
+    fn waiting(&self) -> usize {
+        self.waiters.iter().map(VecDeque::len).sum()
+    }
+
+    /// The queue of the next waiter, and its index there.
+    ///
+    /// Of reads and writes, those that hold fewer connections go first, so that the slow kind does
+    /// not make the other time out. The oldest goes first, unless that is a read which would time
+    /// out before its answer. Then the newest goes first, or every read would wait as long.
+    fn next_turn(&self, store: &StoreEstimates, now: Instant) -> (usize, usize) {
+        let [reads, writes] = &self.waiters;
+        let is_turn_of_writes = !writes.is_empty() && 2 * self.busy_with_write <= self.busy_demand;
+        match reads.front().filter(|_| !is_turn_of_writes) {
+            Some(oldest) => {
+                let is_too_late = now + store.last_latency > oldest.deadline + REQUEST_TIMEOUT;
+                (0, if is_too_late { reads.len() - 1 } else { 0 })
+            }
+            None => (1, 0),
+        }
+    }
+
+    /// The next waiter and its connection, if it should have one now.
     pub fn serve_waiter(
         &mut self,
         store: &StoreEstimates,
         now: Instant,
         has_left: impl Fn(&W) -> bool,
     ) -> Option<(W, Taken<C>)> {
-        while self.waiters.pop_front_if(|waiter| has_left(&waiter.reply)).is_some() {}
-        let &Waiter { need, deadline, .. } = self.waiters.front()?;
+        for queue in &mut self.waiters {
+            while queue.pop_front_if(|waiter| has_left(&waiter.reply)).is_some() {}
+            while queue.pop_back_if(|waiter| has_left(&waiter.reply)).is_some() {}
+        }
+        let (queue, place) = self.next_turn(store, now);
+        let &Waiter { need, deadline, .. } = self.waiters[queue].get(place)?;
         let (index, is_warm) = self.choose(need, store, now)?;
-        let warm_one_is_due = self.waiters.len() <= self.busy_warm && now < deadline;
+        let warm_one_is_due = self.waiting() <= self.busy_warm && now < deadline;
         if !is_warm && warm_one_is_due {
             return None;
         }
-        Some((self.waiters.pop_front()?.reply, self.remove(index, is_warm, Some(need), store, now)))
+        let reply = self.waiters[queue].remove(place)?.reply;
+        Some((reply, self.remove(index, is_warm, Some(need), store, now)))
     }
 
     /// The best idle connection, and whether it is warm enough that waiting for another is no use.
@@ -215,7 +248,9 @@ impl<C, W> Group<C, W> {
             // In this class, only the answer to a ranged GET has a known size.
             is_short_range: self.class == PoolClass::Other
                 && need.is_some_and(|need| (1..=MAX_SHORT_RANGE).contains(&need.window)),
+            is_write: need.is_some_and(|need| need.is_write),
         };
+        self.busy_with_write += usize::from(ticket.is_write);
         self.busy_with_short_range += usize::from(ticket.is_short_range);
         self.busy_warm += usize::from(ticket.is_warm);
         self.busy_lasting += usize::from(ticket.is_lasting);
@@ -253,6 +288,7 @@ impl<C, W> Group<C, W> {
         self.busy_lasting -= usize::from(ticket.is_lasting);
         self.busy_demand -= usize::from(ticket.is_demand);
         self.busy_with_short_range -= usize::from(ticket.is_short_range);
+        self.busy_with_write -= usize::from(ticket.is_write);
         self.idle.extend(reusable);
     }
 
@@ -265,7 +301,7 @@ impl<C, W> Group<C, W> {
     /// The waiters that need a further connection. One that is reading a short range will be free
     /// in about a round trip, which is sooner than a new one could serve.
     fn unserved_waiters(&self) -> usize {
-        self.waiters.len().saturating_sub(self.busy_with_short_range)
+        self.waiting().saturating_sub(self.busy_with_short_range)
     }
 
     fn start_dials(&mut self, wanted: usize, store: &StoreEstimates) -> usize {
@@ -284,8 +320,12 @@ impl<C, W> Group<C, W> {
     /// Returns the waiters that should fail: all, unless a busy connection may serve them.
     pub fn dial_failed(&mut self) -> Vec<W> {
         self.dialing -= 1;
-        let failing = if self.busy_demand == 0 { self.waiters.len() } else { 0 };
-        self.waiters.drain(..failing).map(|waiter| waiter.reply).collect()
+        let failing = if self.busy_demand == 0 {
+            std::mem::take(&mut self.waiters)
+        } else {
+            Default::default()
+        };
+        failing.into_iter().flatten().map(|waiter| waiter.reply).collect()
     }
 
     /// Closes the idle connections for which `keep` is false.
@@ -302,7 +342,7 @@ impl<C, W> Group<C, W> {
         has_left: impl Fn(&W) -> bool,
     ) -> usize {
         self.budget.time_passed(interval, store.is_healthy());
-        self.waiters.retain(|waiter| !has_left(&waiter.reply));
+        self.waiters.iter_mut().for_each(|it| it.retain(|waiter| !has_left(&waiter.reply)));
         let peak = self.peak as f64;
         self.peak = self.busy_demand + self.unserved_waiters();
         // Requests that overlap because the store is slow are no reason to keep more connections.

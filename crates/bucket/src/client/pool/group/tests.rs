@@ -176,14 +176,14 @@ fn a_large_answer_gets_the_widest_connection() {
     model.run(4, 0);
     model.group.idle[1].1.received(60_000);
     model.group.idle[1].1.idle_since = model.now;
-    let need = Need { window: 1 << 20, wait_for_window: false };
+    let need = Need { window: 1 << 20, wait_for_window: false, is_write: false };
     assert_eq!(model.group.take(need, &model.store, model.now).unwrap().conn_state.window, 57_920);
 }
 
 #[test]
 fn round_robin_keeps_the_windows_of_spare_connections_large() {
     let mut model = Model::new(1000);
-    let need = Need { window: 75_000, wait_for_window: true };
+    let need = Need { window: 75_000, wait_for_window: true, is_write: false };
     let mut busy = Vec::<(Instant, Taken<()>)>::new();
     // Ten of the 14 connections are busy, except when a tide is asked for twice, once a second.
     for number in 0..400 {
@@ -221,7 +221,7 @@ fn a_window_is_not_counted_on_after_a_silence() {
         ..ConnectionState::new(model.now, model.now)
     };
     model.group.idle.push_back(((), conn_state));
-    let need = Need { window: 75_000, wait_for_window: true };
+    let need = Need { window: 75_000, wait_for_window: true, is_write: false };
     assert!(model.group.choose(need, &model.store, model.now).unwrap().1);
     assert!(!model.group.choose(need, &model.store, model.now + TICK).unwrap().1);
 }
@@ -231,7 +231,7 @@ fn a_request_waits_for_a_connection_that_reads_a_range_and_not_for_an_upload() {
     for (answer_size, dials) in [(8_000, 10), (0, 30)] {
         let mut model = Model::new(100);
         model.group = Group::new(PoolClass::Other);
-        let need = Need { window: answer_size, wait_for_window: false };
+        let need = Need { window: answer_size, wait_for_window: false, is_write: false };
         for _ in 0..20 {
             let conn_state =
                 ConnectionState { requests: 1, ..ConnectionState::new(model.now, model.now) };
@@ -248,7 +248,38 @@ fn a_request_does_not_wait_for_the_download_of_a_whole_file() {
     model.group = Group::new(PoolClass::Other);
     let conn_state = ConnectionState { requests: 1, ..ConnectionState::new(model.now, model.now) };
     model.group.idle.push_back(((), conn_state));
-    let need = Need { window: 32 << 20, wait_for_window: false };
+    let need = Need { window: 32 << 20, wait_for_window: false, is_write: false };
     model.group.take(need, &model.store, model.now).unwrap();
     assert_eq!(model.queue(1), 1);
+}
+
+/// Gives `group` one new connection, and returns the waiter that gets it.
+fn serve<W>(group: &mut Group<(), W>, store: &StoreEstimates, now: Instant) -> W {
+    group.idle.push_back(((), ConnectionState { requests: 1, ..ConnectionState::new(now, now) }));
+    group.serve_waiter(store, now, |_| false).unwrap().0
+}
+
+#[test]
+fn slow_reads_do_not_keep_writes_waiting_nor_slow_writes_reads() {
+    for is_write in [false, true] {
+        let (mut group, store) = (Group::new(PoolClass::Tide), StoreEstimates::new());
+        let now = Instant::now();
+        (0..20).for_each(|_| group.wait("slow", Need { is_write, ..Need::default() }, now));
+        (0..10).for_each(|_| assert_eq!(serve(&mut group, &store, now), "slow"));
+        group.wait("other", Need { is_write: !is_write, ..Need::default() }, now);
+        assert_eq!(serve(&mut group, &store, now), "other");
+    }
+}
+
+#[test]
+fn the_oldest_read_goes_first_unless_it_would_time_out() {
+    for (latency_ms, waited_ms, first) in [(300, 3_000, 0), (2_500, 1_000, 0), (2_500, 2_000, 1)] {
+        let (mut group, mut store) = (Group::new(PoolClass::Tide), StoreEstimates::new());
+        store.timed_read(Duration::from_millis(latency_ms), true);
+        let began = Instant::now();
+        let now = began + Duration::from_millis(waited_ms);
+        group.wait(0, Need::default(), began);
+        group.wait(1, Need::default(), now);
+        assert_eq!(serve(&mut group, &store, now), first, "{latency_ms} {waited_ms}");
+    }
 }
