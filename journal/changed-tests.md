@@ -870,7 +870,7 @@ A second reader's verdicts on these, and on the new tests of handovers and throt
 |---|---|
 | `sydney_follows_a_takeover…` | Stricter: the tighter limit, on eight times the seeds. |
 | The lab's `paused_replica` | Stricter about all but seals. Slightly **weaker** about those: it allows any number among the tides, and does not compare that with the takeovers. Read, and not run. |
-| `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as an expected failure, `…_after_a_slow_download_…`. |
+| `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as `…_after_a_slow_download_…`, which [passes again](bugs/long_download_causes_an_offer.md). |
 | The same, the time for an unread tide | Weaker only in rounds in which the standby cannot know the end of the log without that download. Some round of every seed is still held to 2 s. Accepted. |
 | `a_handover_in_an_idle_database…` | It bounds the pause at 1.9 s on 24 seeds. Despite its name, it compares with no busy handover. |
 | `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. |

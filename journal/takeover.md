@@ -176,4 +176,4 @@ Each has a scenario that is expected to fail.
   but not one that refuses PUTs. A term that began without the swap could lose its writes after a rollback (rule X6), so it waits.
 - **Every link is slower than about 300 kB/s** (`gatherers_on_equally_slow_links_do_not_replace_each_other`). A reader has several GETs of one slot in flight, and each that hits downloads a large
   segment, so the other reads time out and the gatherer offers its place. It may also claim time for an upload only as if it stored 500 kB a second. That limit lets a faster standby replace it,
-  and it cannot know that there is none. In the simulator at 100 kB/s, one write of 340 kB did not show within 400 s.
+  and it cannot know that there is none. In the simulator at 100 kB/s, one write of 340 kB did not show within 400 s. [One attempt](bugs/long_download_causes_an_offer.md) cured only the download.

@@ -309,10 +309,11 @@ impl<'a> Term<'a> {
         Ending { why, false_takeover, has_failed }
     }
 
-    /// For how long this process has run without an answer to any read.
+    /// For how long this process has run without receiving any part of an answer to a read.
     fn read_silence(&self) -> Duration {
-        let running_since = self.fitness.running_since;
-        self.standby.bucket.last_read().map_or(running_since, |at| at.max(running_since)).elapsed()
+        let (bucket, running_since) = (&self.standby.bucket, self.fitness.running_since);
+        let received_at = bucket.last_read().max(bucket.last_download_progress());
+        received_at.map_or(running_since, |at| at.max(running_since)).elapsed()
     }
 
     /// Whether the PUT of the oldest tide in flight has failed.

@@ -260,6 +260,11 @@ impl Bucket {
         self.shared.sender.monitor().last_read()
     }
 
+    /// When a piece of a long download last came.
+    pub fn last_download_progress(&self) -> Option<Instant> {
+        self.shared.sender.monitor().long_download_at
+    }
+
     /// When a write was last answered, if only with "it exists already".
     pub fn last_write(&self) -> Option<Instant> {
         self.shared.sender.monitor().last_write()

@@ -143,9 +143,8 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
     gatherers_die_during_a_long_upload(3_000);
 }
 
-/// Still open. Both downloads together take so long that the gatherer offers its place.
+/// The downloads take so long that no other read may be answered for seconds.
 #[test]
-#[should_panic(expected = "a compactor gathers")]
 fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
     gatherers_die_during_a_long_upload(1_500);
 }
