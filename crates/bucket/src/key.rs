@@ -86,8 +86,8 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
-    /// A slot up to which this log is saved, for a gatherer whose LIST fails. Its replica stores
-    /// this among the copies, while many segments are waiting for a tide.
+    /// A slot up to which this log is saved. Its replica stores this among the copies, while
+    /// many segments are waiting for a tide.
     SavedMark(LogId),
     /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
     /// may write, and is never swept.

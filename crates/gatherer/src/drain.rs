@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
-use tidemark_bucket::{Bucket, Error, Result, Task};
+use tidemark_bucket::{Bucket, Error, Nonce, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tokio::time::{Instant, sleep_until};
 
@@ -50,6 +50,7 @@ struct Examination {
 /// The search for the end of one log.
 pub(crate) struct LogDrain {
     bucket: Bucket,
+    owner: Nonce,
     /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
     since: Option<Instant>,
     /// The examination of a slot, which began after `since`.
@@ -71,9 +72,10 @@ pub(crate) struct LogDrain {
 }
 
 impl LogDrain {
-    pub fn new(bucket: Bucket) -> Self {
+    pub fn new(bucket: Bucket, owner: Nonce) -> Self {
         Self {
             bucket,
+            owner,
             since: None,
             examination: None,
             has_found_end: false,
@@ -128,13 +130,13 @@ impl LogDrain {
     pub fn examine(&mut self, slot: Position, reason: NoSegment) {
         if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
             let start = |search| {
-                let bucket = self.bucket.clone();
+                let (bucket, owner) = (self.bucket.clone(), self.owner);
                 let search_at = self.search_at.filter(|_| self.is_strong);
                 let examine = async move {
                     if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
                         sleep_until(at).await;
                     }
-                    examine_log_end(&bucket, slot, reason, search).await
+                    examine_log_end(&bucket, slot, owner, reason, search).await
                 };
                 self.bucket.env().spawn(examine)
             };
@@ -202,7 +204,7 @@ mod tests {
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
     use tidemark_bucket::format::{Segment, TideHeader};
-    use tidemark_bucket::{Env, Nonce, ObjectKey};
+    use tidemark_bucket::{Env, ObjectKey};
     use tidemark_crdt::LogId;
     use tokio::time::sleep;
 

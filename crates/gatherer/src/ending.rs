@@ -9,13 +9,14 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, Shared};
 use tidemark_bucket::format::{Seal, TideHeader};
 use tidemark_bucket::log::{LogEnd, NoSegment, Search, examine_log_end};
-use tidemark_bucket::{Bucket, ObjectKey, Result, Task};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, Task};
 use tidemark_crdt::Position;
 use tokio::sync::{Semaphore, watch};
 
 /// Runs one step at a time for one log.
 pub(crate) struct LogEnding {
     bucket: Bucket,
+    owner: Nonce,
     /// Limits the steps of all logs. Each takes one permit.
     permits: Arc<Semaphore>,
     step: Option<Task<Result<LogEnd>>>,
@@ -24,8 +25,8 @@ pub(crate) struct LogEnding {
 }
 
 impl LogEnding {
-    pub fn new(bucket: Bucket, permits: Arc<Semaphore>) -> Self {
-        Self { bucket, permits, step: None, gathering: None }
+    pub fn new(bucket: Bucket, owner: Nonce, permits: Arc<Semaphore>) -> Self {
+        Self { bucket, owner, permits, step: None, gathering: None }
     }
 
     /// Delays the seals until a stored tide includes `carrier`.
@@ -50,13 +51,15 @@ impl LogEnding {
 
     /// Begins to examine `slot`, which has no segment for this `reason`, and to seal the log there.
     pub fn start(&mut self, slot: Position, reason: NoSegment) {
-        let (bucket, permits) = (self.bucket.clone(), self.permits.clone());
+        let (bucket, owner, permits) = (self.bucket.clone(), self.owner, self.permits.clone());
         let gathering = OptionFuture::from(self.gathering.clone());
         let step = async move {
             gathering.await;
             let _permit = permits.acquire().await;
             let examine = async || {
-                examine_log_end(&bucket, slot, reason, Search::Thorough).await.map(|it| it.found)
+                examine_log_end(&bucket, slot, owner, reason, Search::Thorough)
+                    .await
+                    .map(|it| it.found)
             };
             let found = examine().await?;
             // A slot that is filled could get a seal only if the bucket lost the segment meanwhile.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
-use tidemark_bucket::{Bucket, Result, Task};
+use tidemark_bucket::{Bucket, Nonce, Result, Task};
 use tidemark_crdt::{Position, Seq};
 use tokio::time::Instant;
 
@@ -17,13 +17,14 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// The periodic check of one log.
 pub(crate) struct QuietCheck {
     bucket: Bucket,
+    owner: Nonce,
     due: Instant,
     check: Option<(Seq, Task<Result<Examined>>)>,
 }
 
 impl QuietCheck {
-    pub fn new(bucket: Bucket) -> Self {
-        Self { bucket, due: Instant::now() + CHECK_INTERVAL, check: None }
+    pub fn new(bucket: Bucket, owner: Nonce) -> Self {
+        Self { bucket, owner, due: Instant::now() + CHECK_INTERVAL, check: None }
     }
 
     /// Notes that the log has grown.
@@ -35,9 +36,9 @@ impl QuietCheck {
     pub fn found_free(&mut self, slot: Position) {
         if self.check.is_none() && Instant::now() >= self.due && !self.bucket.limits_reads() {
             self.postpone();
-            let bucket = self.bucket.clone();
+            let (bucket, owner) = (self.bucket.clone(), self.owner);
             let check = async move {
-                examine_log_end(&bucket, slot, NoSegment::Free, Search::NextSlot).await
+                examine_log_end(&bucket, slot, owner, NoSegment::Free, Search::NextSlot).await
             };
             self.check = Some((slot.seq, self.bucket.env().spawn(check)));
         }

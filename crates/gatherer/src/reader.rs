@@ -9,7 +9,7 @@ use tidemark_bucket::format::{Segment, TideHeader};
 use tidemark_bucket::log::{
     Carried, Found, Log, LogEnd, NoSegment, PrefetchBudget, Tail, TroubleReport, read_carried,
 };
-use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -141,12 +141,15 @@ impl Readers {
             memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             prefetch_budget: PrefetchBudget::new(PREFETCH_MEMORY),
         };
-        header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
+        for (&log, &included) in &header.vector.logs {
+            // A standby starts its readers before it has checked the header.
+            readers.add(log, header.nonce_of(log).unwrap_or(Nonce(0)), included);
+        }
         readers
     }
 
-    /// Reads `log` from the segment after `included`.
-    pub fn add(&mut self, log: LogId, included: Seq) {
+    /// Reads `log`, which was given to `owner`, from the segment after `included`.
+    pub fn add(&mut self, log: LogId, owner: Nonce, included: Seq) {
         let (sender, events) = mpsc::channel(MAX_BUFFERED_SEGMENTS);
         let (commands, receiver) = watch::channel(ReaderCommand::default());
         let trouble = TroubleReport::default();
@@ -158,9 +161,9 @@ impl Readers {
                 .with_slow_start(INITIAL_WINDOW);
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
         let reader = ReaderTask {
-            drain: LogDrain::new(bucket.clone()),
-            ending: LogEnding::new(bucket.clone(), self.sealing.clone()),
-            quiet_check: QuietCheck::new(bucket.clone()),
+            drain: LogDrain::new(bucket.clone(), owner),
+            ending: LogEnding::new(bucket.clone(), owner, self.sealing.clone()),
+            quiet_check: QuietCheck::new(bucket.clone(), owner),
             bucket,
             log,
             tail,
@@ -570,7 +573,7 @@ impl ReaderTask {
 mod tests {
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
-    use tidemark_bucket::{Env, Nonce};
+    use tidemark_bucket::Env;
     use tidemark_crdt::{Change, Json, RowKey, Write};
 
     use super::*;
@@ -595,7 +598,7 @@ mod tests {
         store(2, 1, 0).await;
         let mut readers = Readers::start(&bucket, &header);
         for log in [1, 2] {
-            readers.add(log, 0);
+            readers.add(log, Nonce(0), 0);
             sleep(Duration::from_secs(10)).await;
         }
         let mut take_all = |log| {
@@ -624,7 +627,7 @@ mod tests {
         store.config_mut(|config| config.wait_get_per_call = round_trip);
 
         let mut readers = Readers::start(&bucket, &header);
-        (1..=logs).for_each(|log| readers.add(log, 0));
+        (1..=logs).for_each(|log| readers.add(log, Nonce(0), 0));
         sleep(round_trip * 3 / 2).await;
         assert_eq!(readers.by_log.values_mut().filter_map(Reader::take).count(), logs as usize);
     }

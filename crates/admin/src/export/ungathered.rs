@@ -3,8 +3,9 @@
 //! The order of the steps makes the result exact, although the export writes nothing and the
 //! database may be in full use:
 //!
-//! 1. List the logs. Every segment that was saved before the export began is in that listing,
-//!    unless it has been swept or lost. So is the next segment, which carries it.
+//! 1. Read the logs' marks, and then list the logs. Every segment that was saved before the export
+//!    began, or that a mark covers, is in that listing, unless it has been swept or lost. So is the
+//!    next segment, which carries it.
 //! 2. Read the tides to their end. They now include every swept segment, and every tide that a
 //!    listed segment has seen.
 //! 3. Read the listed slots that the last tide does not include.
@@ -15,19 +16,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Seal, Segment, Slot, TideHeader};
+use tidemark_bucket::format::{SavedMark, Seal, Segment, Slot, TideHeader};
 use tidemark_bucket::log::{Witness, last_stored, read_slot};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write};
 
 use crate::Result;
-use crate::verify::{Damage, Problem};
+use crate::verify::{Damage, Problem, read_marks};
 use crate::walk::{Ancestry, Visitor, Walk};
 
 const MAX_CONCURRENT_READS: usize = 128;
 
-/// The slots of each log that were occupied when the export began.
-pub(super) struct Listing(BTreeMap<LogId, BTreeSet<Seq>>);
+/// The logs as they were when the export began.
+pub(super) struct Listing {
+    /// The occupied slots of each log.
+    logs: BTreeMap<LogId, BTreeSet<Seq>>,
+    marks: BTreeMap<LogId, SavedMark>,
+}
 
 /// What a gatherer would put in the tide after the last one.
 pub(super) struct Ungathered {
@@ -67,13 +72,14 @@ impl Ungathered {
 
 impl Listing {
     pub async fn take(bucket: &Bucket) -> Result<Self> {
+        let marks = read_marks(bucket, bucket.list(Prefix::Copies, usize::MAX).await?).await?;
         let mut logs: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for object in bucket.list(Prefix::Logs, usize::MAX).await? {
             if let ObjectKey::Segment(Position { log, seq }) = object.key {
                 logs.entry(log).or_default().insert(seq);
             }
         }
-        Ok(Self(logs))
+        Ok(Self { logs, marks })
     }
 
     /// Reads the listed segments that no tide includes. `walk` must have begun after the listing.
@@ -105,7 +111,7 @@ impl Listing {
             self.take_log(walk, log, &slots, &mut ungathered);
         }
         // Only a tide that is now lost can have admitted such a log.
-        if self.0.range(walk.head.vector.next_log..).next().is_some() {
+        if self.logs.range(walk.head.vector.next_log..).next().is_some() {
             ungathered.damage.push(Problem::new(walk.end(), Damage::Missing));
         }
         ungathered.damage.dedup();
@@ -115,7 +121,8 @@ impl Listing {
     /// The listed slots of live logs that `vector` does not include, and the first slot of each gap.
     fn wanted(&self, vector: &VersionVector) -> impl Iterator<Item = Position> {
         vector.logs.iter().flat_map(|(&log, &included)| {
-            let listed = self.0.get(&log).into_iter().flat_map(move |it| it.range(included + 1..));
+            let listed =
+                self.logs.get(&log).into_iter().flat_map(move |it| it.range(included + 1..));
             let expected = [included].into_iter().chain(listed.clone().copied()).map(|it| it + 1);
             let gaps = expected.zip(listed.clone()).filter(|&(seq, &listed)| seq != listed);
             listed.copied().chain(gaps.map(|(seq, _)| seq)).map(move |seq| Position { log, seq })
@@ -124,6 +131,8 @@ impl Listing {
 
     /// Adds the segments of `log` to `ungathered`, up to the first that neither slot has.
     fn take_log(&self, walk: &Walk, log: LogId, slots: &Slots, ungathered: &mut Ungathered) {
+        let mark = self.marks.get(&log).zip(walk.head.nonce_of(log));
+        let marked = mark.map_or(0, |(mark, owner)| mark.saved_by(owner));
         for position in (ungathered.vector.logs[&log] + 1..).map(|seq| Position { log, seq }) {
             let key = ObjectKey::Segment(position);
             let carried = carried(position, slots);
@@ -148,6 +157,7 @@ impl Listing {
                     Problem::new(key, Damage::Missing)
                 }
                 Some(Found::Seal(Seal::BY_REPAIR)) => return,
+                _ if position.seq <= marked => Problem::new(key, Damage::Missing),
                 Some(Found::Free | Found::Seal(_)) | None => match slots.get(&position.next()) {
                     Some(Found::Corrupt(why)) => {
                         Problem::corrupt(ObjectKey::Segment(position.next()), why)
@@ -171,7 +181,7 @@ impl Listing {
             Found::Free if seq == end.seq => Some(Witness::Acknowledged(seq)),
             Found::Free | Found::Corrupt(_) => None,
         };
-        last_stored(self.0[&log].range(end.seq..).filter_map(witness)) >= end.seq
+        last_stored(self.logs[&log].range(end.seq..).filter_map(witness)) >= end.seq
     }
 }
 

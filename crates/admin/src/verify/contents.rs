@@ -5,17 +5,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{
-    JoinRequest, Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId,
+    JoinRequest, Manifest, SavedMark, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
 use tidemark_bucket::log::WITHDRAWN_JOIN;
-use tidemark_bucket::log::read_confirmed;
+use tidemark_bucket::log::{read_confirmed, read_saved_mark};
 use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey};
-use tidemark_crdt::{Position, Seq, TideNo, VersionVector};
+use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
 
 use super::{Damage, rules};
 use crate::{Progress, Result};
+
+const MARK_CONCURRENCY: usize = 64;
 
 /// What an object was found to hold.
 #[derive(Clone, Debug)]
@@ -95,6 +97,20 @@ pub(super) async fn read_all(
         found.extend(content.map(|content| (key, content)));
     }
     Ok(found)
+}
+
+/// The intact marks among the listed `copies`.
+pub(crate) async fn read_marks(
+    bucket: &Bucket,
+    copies: Vec<Listed>,
+) -> Result<BTreeMap<LogId, SavedMark>> {
+    let logs = Vec::from_iter(copies.iter().filter_map(|object| match object.key {
+        ObjectKey::SavedMark(log) => Some(log),
+        _ => None,
+    }));
+    let read = |log| async move { Ok(read_saved_mark(bucket, log).await?.map(|it| (log, it))) };
+    let reads = futures::stream::iter(logs).map(read).buffer_unordered(MARK_CONCURRENCY);
+    reads.try_filter_map(|mark| std::future::ready(Ok(mark))).try_collect().await
 }
 
 async fn read(bucket: Bucket, key: ObjectKey) -> Result<Option<Content>, BucketError> {

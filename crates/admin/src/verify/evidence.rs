@@ -3,6 +3,7 @@
 //! [`last_stored`] has the rule (X2 in `docs/protocol.md`). Running processes give it the later
 //! slots of the log. Here every object has been read, so there are more witnesses:
 //!
+//! - for a segment, its log's mark;
 //! - for a tide, a segment whose replica had applied it, or a later term that has it in its
 //!   lineage;
 //! - for a seal of the tide log, any object of a later term.
@@ -37,7 +38,18 @@ impl History {
                 Content::Segment { acknowledged, .. } => Some(Witness::Acknowledged(*acknowledged)),
                 _ => None,
             });
-        last_stored(witnesses).max(included)
+        last_stored(witnesses).max(included).max(self.last_marked_segment(log, included))
+    }
+
+    /// The last slot of `log` that its mark shows to be saved, and that `repair` has not given up.
+    fn last_marked_segment(&self, log: LogId, included: Seq) -> Seq {
+        let (Some(mark), Some(owner)) = (self.marks.get(&log), self.walk.head.nonce_of(log)) else {
+            return 0;
+        };
+        let end = self.slots_after(log, included).find(|(_, content)| {
+            matches!(content, &&Content::Seal { successor } if Seal { successor } == Seal::BY_REPAIR)
+        });
+        mark.saved_by(owner).min(end.map_or(Seq::MAX, |(seq, _)| seq - 1))
     }
 
     /// Whether the slot after `slot` carries its segment.

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Manifest, Seal, Tide, TideHeader, invariants};
+use tidemark_bucket::format::{Manifest, SavedMark, Seal, Tide, TideHeader, invariants};
 use tidemark_bucket::log::{Log, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::contents::{Content, read_all};
+use super::contents::{Content, read_all, read_marks};
 use super::{Damage, Problem, rules};
 use crate::walk::{Ancestry, Visitor, Walk};
 use crate::{Progress, Result};
@@ -31,6 +31,8 @@ pub(crate) struct History {
     pub tides: BTreeMap<ObjectKey, Content>,
     pub copies: BTreeMap<ObjectKey, Content>,
     pub segments: BTreeMap<ObjectKey, Content>,
+    /// The intact marks of the logs.
+    pub marks: BTreeMap<LogId, SavedMark>,
     /// Tides first, and each log's slots in order.
     pub problems: Vec<Problem>,
 }
@@ -55,7 +57,8 @@ impl History {
         )?;
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
-        let (segments, tides, copies, joins) = futures::try_join!(
+        let (marks, segments, tides, copies, joins) = futures::try_join!(
+            read_marks(bucket, copies.clone()),
             read_all(bucket, logs, SEGMENT_CONCURRENCY, progress),
             read_all(bucket, tides, TIDE_CONCURRENCY, progress),
             read_all(bucket, copies, TIDE_CONCURRENCY, progress),
@@ -68,7 +71,7 @@ impl History {
             None => Walk::to_end(bucket, &mut chain).await?,
         };
         let Chain { included, problems, .. } = chain;
-        let mut history = Self { walk, tides, copies, segments, problems };
+        let mut history = Self { walk, tides, copies, segments, marks, problems };
         history.check_end();
         let manifest = history.find_missing(bucket, &included, assumed).await?;
         for key in history.sealed_holes() {

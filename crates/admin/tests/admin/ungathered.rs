@@ -6,7 +6,8 @@ use object_store::memory::InMemory;
 use tidemark_admin::Error;
 use tidemark_admin::export::Options;
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::{Bucket, Env, Error as BucketError, ObjectKey};
+use tidemark_bucket::log::store_saved_mark;
+use tidemark_bucket::{Bucket, Env, Error as BucketError, Nonce, ObjectKey};
 use tokio::sync::{Notify, watch};
 
 use crate::store::{Action, Intercepted, Request};
@@ -59,6 +60,20 @@ async fn a_corrupt_or_lost_segment_fails_the_export() {
     db.seal(1).await;
     db.bucket.delete(&[segment]).await.unwrap();
     assert_fails_at(&db, segment).await;
+}
+
+#[tokio::test]
+async fn lost_last_segments_fail_the_export_if_their_owner_has_marked_them_as_saved() {
+    let mut db = TestDb::in_use().await;
+    let first = db.push(1, vec![incr("lost", 1)]).await;
+    let ObjectKey::Segment(last) = db.push(1, vec![incr("lost", 1)]).await else { unreachable!() };
+    db.bucket.delete(&[first, ObjectKey::Segment(last)]).await.unwrap();
+    let owner = db.bucket.manifest().await.unwrap().value.header.nonce_of(1).unwrap();
+    store_saved_mark(&db.bucket, last, Nonce(!owner.0)).await.unwrap();
+    db.export().await.unwrap();
+
+    store_saved_mark(&db.bucket, last, owner).await.unwrap();
+    assert_fails_at(&db, first).await;
 }
 
 #[tokio::test]

@@ -224,6 +224,11 @@ impl TideHeader {
         self.term_of(tide).is_some_and(|term| chain.conflicts_with(TideId { term, tide }))
     }
 
+    /// The nonce of the join request for which `log` was admitted, if that log is live.
+    pub fn nonce_of(&self, log: LogId) -> Option<Nonce> {
+        self.owners.get(&log).map(|owner| owner.nonce)
+    }
+
     /// The live log that was admitted for the join request `nonce`.
     pub fn log_of(&self, nonce: Nonce) -> Option<LogId> {
         self.owners.iter().find(|(_, owner)| owner.nonce == nonce).map(|(&log, _)| log)

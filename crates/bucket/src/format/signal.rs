@@ -8,8 +8,8 @@ use super::Features;
 use super::frame::{self, Extensions, Kind};
 use crate::{ObjectKey, Result};
 
-/// The number in an [`ObjectKey::Heartbeat`], an [`ObjectKey::FalseTakeovers`], an
-/// [`ObjectKey::SavedMark`] or [`ObjectKey::NewestCopy`].
+/// The number in an [`ObjectKey::Heartbeat`], an [`ObjectKey::FalseTakeovers`] or
+/// [`ObjectKey::NewestCopy`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Signal(pub u32);
 

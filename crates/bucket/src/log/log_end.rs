@@ -2,7 +2,7 @@
 //!
 //! A hole is free, or holds a seal that arrived after the loss. Either looks like the end of the
 //! log. The next slot normally carries the segment (rule X8 in `docs/protocol.md`). If that is lost
-//! too, only the `evidence` in later slots shows the difference (rule X2).
+//! too, only the `evidence` in later slots or the `saved_mark` shows the difference (rule X2).
 //!
 //! A segment's writes are saved only if the next slot was filled too. So a log may end at a lost or
 //! damaged segment if a seal has won the next slot. It may not end at a damaged segment beside a free
@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tidemark_crdt::{Position, Seq};
+use tidemark_crdt::Position;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +20,7 @@ use super::{Carried, Log, read_confirmed};
 use crate::format::frame::Kind;
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
-use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result};
+use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
 /// Nothing may depend on LIST, so after this long probes are sent in its place.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ const FAR_DISTANCES: [u64; 2] = [64, 256];
 /// Without a listing, every so many slots are probed, as far as the last of [`FAR_DISTANCES`].
 const FAR_PROBE_STRIDE: usize = 4;
 
-/// How far to look for later objects.
+/// How far to look for later objects. All but [`Self::NextSlot`] also read the log's mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
     /// Probe the next slot. That is enough if only one object is lost.
@@ -98,12 +98,13 @@ pub struct Examined {
     pub has_list_failed: bool,
 }
 
-/// Examines the slot at `position`, which has no segment for this `reason`.
+/// Examines the slot at `position` in the log of `owner`, which has no segment for this `reason`.
 ///
 /// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
 pub async fn examine_log_end(
     bucket: &Bucket,
     position: Position,
+    owner: Nonce,
     reason: NoSegment,
     search: Search,
 ) -> Result<Examined> {
@@ -132,10 +133,17 @@ pub async fn examine_log_end(
         }
     };
     let near = LaterObjects::probe(bucket, key_of, position.seq, distances.clone());
-    let (mut later, Far { occupied, saved, has_list_failed }) = futures::try_join!(near, far)?;
+    let mark = async {
+        match search {
+            Search::NextSlot => Ok(None),
+            _ => read_saved_mark(bucket, position.log).await,
+        }
+    };
+    let (mut later, Far { occupied, has_list_failed }, mark) = futures::try_join!(near, far, mark)?;
     later.add(occupied);
 
-    let slot = SeemingEnd { bucket, position, reason, is_saved: saved >= position.seq };
+    let is_saved = mark.is_some_and(|mark| mark.saved_by(owner) >= position.seq);
+    let slot = SeemingEnd { bucket, position, reason, is_saved };
     Ok(Examined { found: slot.judge(later, search).await?, has_list_failed })
 }
 
@@ -308,8 +316,6 @@ type Occupied = Vec<(u64, u64)>;
 #[derive(Default)]
 struct Far {
     occupied: Occupied,
-    /// The log's mark, if that was read.
-    saved: Seq,
     has_list_failed: bool,
 }
 
@@ -333,18 +339,12 @@ async fn look_far(
     };
     let probe = async {
         timeout(head_start, has_failed.notified()).await.ok();
-        let probes = probe_without_list(bucket, position, &distances);
-        let mark = read_saved_mark(bucket, position.log);
-        // A throttled store nearly always answers a LIST before the probes are done.
-        match bucket.is_throttled() {
-            true => Ok((probes.await?, mark.await?)),
-            false => futures::try_join!(probes, mark),
-        }
+        probe_without_list(bucket, position, &distances).await
     };
     tokio::select! {
         biased;
-        occupied = list => Ok(Far { occupied, ..Far::default() }),
-        probed = probe => probed.map(|(occupied, saved)| Far { occupied, saved, has_list_failed: true }),
+        occupied = list => Ok(Far { occupied, has_list_failed: false }),
+        probed = probe => probed.map(|occupied| Far { occupied, has_list_failed: true }),
     }
 }
 
@@ -408,7 +408,23 @@ mod tests {
         let at = Position { log: 1, seq: 1 };
         let cut = Segment::empty(first).encode(at).slice(..Seal::SIZE as usize);
         bucket.put(ObjectKey::Segment(at), cut).await.unwrap();
-        let examined = examine_log_end(&bucket, at, NoSegment::Damaged, Search::Thorough).await;
+        let examined =
+            examine_log_end(&bucket, at, Nonce(1), NoSegment::Damaged, Search::Thorough).await;
         assert!(matches!(examined.unwrap().found, LogEnd::Lost(_)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_log_does_not_end_below_its_own_mark_but_ignores_that_of_an_earlier_owner() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let at = |seq| Position { log: 1, seq };
+        crate::log::store_saved_mark(&bucket, at(30), Nonce(1)).await.unwrap();
+        for search in [Search::Listing(4), Search::Hasty(4), Search::Thorough] {
+            for (seq, owner, is_lost) in [(30, 1, true), (31, 1, false), (30, 2, false)] {
+                let examined =
+                    examine_log_end(&bucket, at(seq), Nonce(owner), NoSegment::Free, search).await;
+                assert_eq!(matches!(examined.unwrap().found, LogEnd::Lost(_)), is_lost);
+            }
+        }
     }
 }

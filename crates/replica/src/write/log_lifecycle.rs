@@ -126,12 +126,13 @@ async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
         let header = shared.lock().header().clone();
         uncovered.iter().find(|segment| !header.vector.includes(segment.position)).cloned()
     };
+    let owner = shared.lock().header().nonce_of(last_saved.log);
     let retired =
         shared.wait(|state| state.header().vector.is_retired(last_saved.log).then_some(()));
     tokio::select! {
         biased;
         () = retired => {}
-        () = run_segment_repair(&shared.bucket, first_uncovered, || last_saved.seq) => {}
+        () = run_segment_repair(&shared.bucket, owner, first_uncovered, || last_saved.seq) => {}
     }
     let end = shared.lock().forget_log(last_saved.log);
     delete_seals(&shared.bucket, last_saved, end).await;

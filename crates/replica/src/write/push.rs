@@ -62,8 +62,13 @@ impl<'a> Pusher<'a> {
     pub async fn run(mut self) -> Option<EndedLog<'a>> {
         let (shared, bucket) = (self.shared, &self.shared.bucket);
         let mut storing = FuturesOrdered::new();
+        let owner = {
+            let state = shared.lock();
+            state.own_log().and_then(|own| state.header().nonce_of(own.id()))
+        };
         let mut repairing = std::pin::pin!(run_segment_repair(
             bucket,
+            owner,
             || shared.lock().own_log()?.uncovered().next(),
             || shared.lock().own_log().map_or(0, OwnLog::saved),
         ));

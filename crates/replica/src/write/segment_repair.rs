@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_bucket::format::Seal;
 use tidemark_bucket::log::{SAVED_MARK_INTERVAL, store_saved_mark};
-use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq};
 use tokio::time::sleep;
 
@@ -19,8 +19,11 @@ use crate::state::StoredSegment;
 const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
 
 /// Keeps checking the oldest stored segment that no tide covers. Never returns.
+///
+/// `owner` is the log's nonce, unless the log has been retired.
 pub(super) async fn run_segment_repair(
     bucket: &Bucket,
+    owner: Option<Nonce>,
     first_uncovered: impl Fn() -> Option<StoredSegment>,
     last_saved: impl Fn() -> Seq,
 ) {
@@ -33,10 +36,11 @@ pub(super) async fn run_segment_repair(
         {
             let last = Position { seq: last_saved(), ..position };
             let mark = async {
-                if last.seq >= marked.max(position.seq) + SAVED_MARK_INTERVAL
+                if let Some(owner) = owner
+                    && last.seq >= marked.max(position.seq) + SAVED_MARK_INTERVAL
                     && !bucket.is_throttled()
                     && !bucket.is_overloaded_with_writes()
-                    && store_saved_mark(bucket, last).await.is_ok()
+                    && store_saved_mark(bucket, last, owner).await.is_ok()
                 {
                     marked = last.seq;
                 }

@@ -111,6 +111,44 @@ fn a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails
 }
 
 #[test]
+fn a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark() {
+    for (is_read, is_sealed) in [(true, false), (false, false), (false, true)] {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            let hole = make_hole(world, 70, 1).await?;
+            us_east.kill();
+            let is_later =
+                |key: &_| matches!(key, ObjectKey::Segment(at) if at.log == hole.log && *at > hole);
+            world.objects().into_iter().filter(is_later).for_each(|key| world.lose(key));
+            assert!(world.objects().contains(&ObjectKey::SavedMark(hole.log)));
+            if is_sealed {
+                world.seal_slot(ObjectKey::Segment(hole));
+                world.seal_slot(ObjectKey::Segment(hole.next()));
+            }
+            gather(world);
+
+            sleep(secs(2)).await;
+            if is_read {
+                let strong = world.client().read(london, vec![key("S1")], Pull::Strong).await;
+                assert!(strong.is_err(), "a strong read passes over a hole");
+            }
+            sleep(2 * world.plan().settings.retire_after).await;
+            assert!(!world.newest_tide().vector.is_retired(hole.log));
+            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            let problems = world.verify().await.unwrap();
+            assert!(problems.iter().any(|it| it.key == ObjectKey::Segment(hole) && it.needed));
+
+            let findings = world.repair().await.unwrap();
+            assert!(findings.iter().all(|it| it.applied), "{findings:?}");
+            let is_retired = || world.newest_tide().vector.is_retired(hole.log);
+            expect(world, 2 * world.plan().settings.retire_after, "it ends", is_retired).await?;
+            world.quiesce().await?;
+            world.nothing_was_lost_silently()
+        });
+    }
+}
+
+#[test]
 fn a_strong_read_does_not_pass_over_a_hole_after_a_takeover() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, london, _] = regions(world);
