@@ -6,16 +6,23 @@
 //! another chain there. A snapshot of the old tides would replace that chain, and the sweeper would
 //! then delete the writes that were saved in it. So the chain that the bucket leads to must win.
 //!
+//! A short rollback under a gatherer that goes on leaves only a hole in its tides. So does the loss of
+//! a tide with its copy, which the next snapshot overcomes. The segments tell the two apart: a
+//! rollback also takes those that the missing tides had gathered.
+//!
 //! If there are many slots, one listing of the copies shows which slots need no probe. If the
 //! listing fails or is slow, every slot is probed, so nothing depends on LIST.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tidemark_crdt::{Position, VersionVector};
 use tokio::time::{Instant, timeout_at};
 
-use super::copies::{read_confirmed, read_copy};
+use super::copies::{read_confirmed, read_copy, read_intact};
 use super::holes::later_slots;
 use super::may_be_seal;
 use crate::format::{Slot, Tide, TideHeader, TideId};
@@ -25,9 +32,14 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The listing has room for this many copies of tides that lost their slots.
 const MAX_OTHER_COPIES: usize = 64;
 const PROBE_CONCURRENCY: usize = 32;
+/// At a hole in the tides, this many logs are searched for missing segments, the busiest first.
+const MAX_SEARCHED_LOGS: usize = 16;
+/// This many slots of each are probed. The first few may be older than the backup.
+const MAX_SEARCHED_SEGMENTS: usize = 24;
 
 /// Fails with [`Error::Diverged`] if a reader who starts after the tide `snapshot` would come to
-/// the end of the log, or to another chain, before it comes to the tide `last`.
+/// the end of the log, or to another chain, before it comes to the tide `last`. It also fails if that
+/// reader would stop at a hole whose segments are gone too.
 pub async fn check_reachable(
     bucket: &Bucket,
     snapshot: &TideHeader,
@@ -50,12 +62,17 @@ pub async fn check_reachable(
         match next {
             Next::Expected => {}
             Next::Blocked => break,
+            Next::Lost if !are_segments_gone(bucket, snapshot, expected, last).await? => break,
             // The slot may have been swept after a newer snapshot.
-            Next::Other if bucket.manifest().await?.value.header.tide >= expected.tide => break,
-            Next::Other => {
+            Next::Other | Next::Lost
+                if bucket.manifest().await?.value.header.tide >= expected.tide =>
+            {
+                break;
+            }
+            Next::Other | Next::Lost => {
                 // The store may have denied every key until just before that read.
                 let previous = last.term_of(expected.tide - 1).expect("the slot was probed");
-                if !matches!(find_next(bucket, previous, expected).await?, Next::Other) {
+                if find_next(bucket, previous, expected).await? != next {
                     return Err(Error::Unreachable("its answers about a tide differ".into()));
                 }
                 if bucket.manifest().await?.value.header.tide >= expected.tide {
@@ -67,6 +84,47 @@ pub async fn check_reachable(
         }
     }
     Ok(())
+}
+
+/// Whether the bucket lacks a segment and its carrier, of those that the tides from the `lost` one
+/// up to `last` have gathered. They may have been swept, if a later manifest covers `lost`.
+async fn are_segments_gone(
+    bucket: &Bucket,
+    snapshot: &TideHeader,
+    lost: TideId,
+    last: &TideHeader,
+) -> Result<bool> {
+    let before = match lost.tide - 1 {
+        tide if tide == snapshot.tide => snapshot.vector.clone(),
+        tide => {
+            let id = TideId { term: last.term_of(tide).expect("the slot was probed"), tide };
+            let Some(vector) = read_vector(bucket, id).await? else { return Ok(false) };
+            vector
+        }
+    };
+    let gathered = |(&log, &end): (_, &u64)| (log, before.logs.get(&log).unwrap_or(&0) + 1, end);
+    let mut logs = Vec::from_iter(last.vector.logs.iter().map(gathered));
+    logs.retain(|&(_, first, end)| first < end);
+    logs.sort_by_key(|&(_, first, end)| Reverse(end - first));
+    for (log, first, end) in logs.into_iter().take(MAX_SEARCHED_LOGS) {
+        let probe = |seq| bucket.head(ObjectKey::Segment(Position { log, seq }));
+        let probes = Vec::from_iter((first..=end).take(MAX_SEARCHED_SEGMENTS).map(probe));
+        if try_join_all(probes).await?.windows(2).any(|pair| pair == [None, None]) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The vector of the tide `id`, if its slot or its copy is intact.
+async fn read_vector(bucket: &Bucket, id: TideId) -> Result<Option<VersionVector>> {
+    for key in [id.key(), id.copy_key()] {
+        let held = read_intact(bucket, key, |bytes| Slot::<Tide>::decode(id.key(), bytes)).await?;
+        if let Some((Slot::Filled(tide), _)) = held {
+            return Ok(Some(tide.header.vector.clone()));
+        }
+    }
+    Ok(None)
 }
 
 /// The copies of the tides after `snapshot`, up to `last`. Returns `None` if the listing fails or
@@ -90,11 +148,14 @@ async fn list_copies(
 }
 
 /// What a reader finds when it checks for the next tide of a chain.
+#[derive(Clone, Copy, PartialEq)]
 enum Next {
     /// The expected tide.
     Expected,
-    /// A slot that is known to be lost or damaged. Nobody seals it or reads past it.
+    /// A damaged slot. Nobody seals it or reads past it.
     Blocked,
+    /// The same for a free slot without a copy, which a later tide shows to have been filled.
+    Lost,
     /// The end of the log, or another chain.
     Other,
 }
@@ -135,7 +196,7 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
         return Ok(Next::Expected);
     }
     let is_known_lost = later_slots(bucket, expected).await?.show_stored().await?;
-    Ok(if is_known_lost { Next::Blocked } else { Next::Other })
+    Ok(if is_known_lost { Next::Lost } else { Next::Other })
 }
 
 /// A damaged slot lets the check pass, so damage in transit must not be taken for one.

@@ -1,9 +1,11 @@
 //! The bucket goes back, wholly or in part. Every process that knows better must say so.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Settings;
+use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Failure, Node, Plan, Promise, RequestKind, Violation, Workload, World};
+use tidemark_sim::{
+    Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -14,6 +16,11 @@ use crate::{
 async fn save(world: &World, replica: &Node, name: &str) -> Option<ObjectKey> {
     let saved = world.client().write(replica, set(name, "booked")).await;
     saved.ok().map(|saved| ObjectKey::Segment(saved.position))
+}
+
+async fn next_snapshot(world: &World) -> Result<(), Violation> {
+    let folded = world.manifest().header.tide;
+    expect(world, secs(20), "it folds", || world.manifest().header.tide > folded).await
 }
 
 /// Every process from before the rollback stops, and an alarm names each of the `saved` segments.
@@ -41,6 +48,80 @@ fn running_replicas_stop_after_a_rollback_and_name_what_they_saved() {
             all_stop_and_name(world, &Vec::from_iter(after.into_iter().chain([before]))).await
         });
     }
+}
+
+/// The gatherer goes on behind the missing tides, so they look like a few lost objects.
+#[test]
+fn running_processes_stop_after_a_short_rollback() {
+    let phases = || (0..4).map(|phase| millis(800 * phase));
+    let cases = [800, 2000].into_iter().flat_map(|ms| phases().map(move |it| (millis(ms), it)));
+    for (number, (undone, phase)) in cases.enumerate() {
+        run_scenario(Plan { compactors: number % 3, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            sleep(secs(5) + phase).await;
+            let backup = world.back_up();
+            sleep(undone).await;
+            world.restore_carelessly(&backup);
+            all_stop_and_name(world, &[]).await
+        });
+    }
+}
+
+#[test]
+fn running_processes_stop_after_a_rollback_of_one_write_in_a_quiet_database() {
+    for phase in 0..4 {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(millis(200 + 800 * phase)).await;
+            let backup = world.back_up();
+            let undone = save(world, &regions(world)[0], "undone").await.unwrap();
+            sleep(millis(1500)).await;
+            world.restore_carelessly(&backup);
+            all_stop_and_name(world, &[undone]).await
+        });
+    }
+}
+
+/// Still open. The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
+#[test]
+#[should_panic(expected = "has not stopped")]
+fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_overtakes() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        next_snapshot(world).await?;
+        sleep(secs(8)).await;
+        let backup = world.back_up();
+        let undone = save(world, &regions(world)[0], "undone").await.unwrap();
+        let swaps = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Manifest, .. });
+        world.compactors[0].pause_at(false, swaps).await;
+        world.restore_carelessly(&backup);
+        world.compactors[0].resume();
+        all_stop_and_name(world, &[undone]).await
+    });
+}
+
+#[test]
+fn tides_that_are_lost_with_their_copies_are_not_taken_for_a_rollback() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let clients = Workload::default().start(world);
+        next_snapshot(world).await?;
+        sleep(secs(1)).await;
+        let first = world.newest_tide().id();
+        sleep(secs(1)).await;
+        let last = world.newest_tide().tide;
+        sleep(secs(1)).await;
+        for id in (first.tide..=last).map(|tide| TideId { tide, ..first }) {
+            world.lose(id.key());
+            world.lose(id.copy_key());
+        }
+        expect(world, secs(20), "it folds them", || world.manifest().header.tide > last).await?;
+        assert!(world.replicas.iter().all(Node::is_ready));
+        drop(clients);
+        world.quiesce().await
+    });
 }
 
 #[test]
