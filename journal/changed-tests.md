@@ -818,6 +818,7 @@ A second reader's verdicts on these changes:
 | A damaged object may stand in for one of a retired log's two seals. No saved write may lie there or behind. | [The fix](bugs/one_fault_at_log_end_needs_repair.md). |
 | `verify` need not name a lost segment whose only witness is lost too. | Nothing in the bucket shows it (`loss` 8102007). |
 | `repair` may empty a slot that was never filled, and whose carrier is lost. It must report that, as for any other. | The oracle took `repair` for a second owner (`loss` 8101034). |
+| The newest generation's `copies/reached-GENERATION` may stay in the bucket: one for each of its set bits. | [The fix](bugs/old_manifest_without_list_starts_second_history.md). |
 | A live log's `copies/saved-LOG` may stay in the bucket. | [The fix](bugs/strong_read_misses_behind_long_hole.md). |
 
 A second reader's verdicts:

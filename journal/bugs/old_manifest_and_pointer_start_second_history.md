@@ -12,4 +12,4 @@ for it. If there is still none, the manifest must have a copy: an old one's is s
 **Cost.** One LIST at each start and before a command's swap. While LIST hangs, a process's first swap can wait a second. If the manifest's only copy is lost while
 LIST fails, a process that has just started cannot take over or compact until LIST works.
 
-**Left.** The old copy is put back too, and LIST fails. No known key then shows the newer manifest.
+**Left.** The old copy is put back too, and LIST fails. That was [fixed later](old_manifest_without_list_starts_second_history.md).

@@ -89,6 +89,9 @@ pub enum ObjectKey {
     /// A slot up to which this log is saved. Its replica stores this among the copies, while
     /// many segments are waiting for a tide.
     SavedMark(LogId),
+    /// The manifest has reached this generation. The sweeper keeps a few of these
+    /// [generation marks](crate::generation_marks) among the copies.
+    GenerationMark(u64),
     /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
     /// may write, and is never swept.
     LossReport(Nonce),
@@ -123,6 +126,7 @@ impl ObjectKey {
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["reached", generation] => Self::GenerationMark(generation.parse().ok()?),
                 ["saved", log] => Self::SavedMark(log.parse().ok()?),
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
@@ -188,6 +192,7 @@ impl fmt::Display for ObjectKey {
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::GenerationMark(generation) => write!(f, "copies/reached-{generation:012}"),
             Self::SavedMark(log) => write!(f, "copies/saved-{log}"),
             Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {

@@ -27,6 +27,7 @@ mod clock_step;
 mod env;
 mod error;
 pub mod format;
+pub mod generation_marks;
 mod init;
 mod key;
 mod latency;

@@ -154,6 +154,7 @@ impl StatusTracker {
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::SavedMark(_)
+                | ObjectKey::GenerationMark(_)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
             Some(

@@ -5,7 +5,8 @@
 //! steps that an old manifest would make wrong wait for it, and only briefly.
 //!
 //! If LIST fails, the manifest's own copy decides. That is swept as soon as a newer manifest has a
-//! copy, and the tides after it only later.
+//! copy, and the tides after it only later. The copy may have been put back too, so no
+//! [generation mark](crate::generation_marks) may show a later manifest.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::manifest_copy::LIST_TIMEOUT;
-use crate::{Backoff, Bucket, Error, ObjectKey, Result};
+use crate::{Backoff, Bucket, Error, ObjectKey, Result, generation_marks};
 
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(5000);
 /// How long to wait for a listing if nothing else can confirm the manifest.
@@ -37,7 +38,16 @@ struct Pending {
     deadline: Instant,
     /// A listing counts only if it began at this time or later.
     requested_at: Instant,
-    has_found_own_copy: bool,
+    confirmed_by: Option<Evidence>,
+}
+
+/// What confirms a manifest in place of a listing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Evidence {
+    /// It has a copy. That takes one request.
+    Copy,
+    /// It has a copy, and no mark shows a later generation. That takes about 30 more.
+    CopyAndMarks,
 }
 
 impl Bucket {
@@ -46,7 +56,7 @@ impl Bucket {
         let (listing, now) = (&self.database.pending_listing, Instant::now());
         let mut state = listing.state.lock();
         let deadline = state.map_or(now + LIST_TIMEOUT, |pending| pending.deadline);
-        *state = Some(Pending { deadline, requested_at: now, has_found_own_copy: false });
+        *state = Some(Pending { deadline, requested_at: now, confirmed_by: None });
         listing.added.notify_one();
     }
 
@@ -80,25 +90,43 @@ impl Bucket {
 
     /// Fails if the manifest may be an old one whose next tides have been swept. Sends no request
     /// once the listing has been made.
+    ///
+    /// This is for readers, who all ask at once. While the store throttles, they leave out the marks.
     pub(crate) async fn confirm_manifest(&self) -> Result<()> {
+        let is_throttled = self.is_throttled() || self.limits_reads() || self.is_fleet_throttled();
+        let needed = if is_throttled { Evidence::Copy } else { Evidence::CopyAndMarks };
+        self.confirm_manifest_by(needed).await
+    }
+
+    /// As [`Self::confirm_manifest`], with the evidence that is `needed` if there is no listing.
+    pub(super) async fn confirm_manifest_by(&self, needed: Evidence) -> Result<()> {
         // A manifest that is not opened can only be marked so. The first takeover waits instead.
         let is_opened = self.known_manifest().is_some_and(|(known, _)| known.opened);
+        let needed = if is_opened { needed } else { Evidence::Copy };
         let awaited = self.pending_listing().filter(|it| is_opened && it.deadline > Instant::now());
         if let Some(pending) = awaited {
             timeout_at(pending.deadline, Box::pin(self.list_if_pending())).await.ok();
         }
         self.check_not_halted()?;
-        let Some(pending) = self.pending_listing().filter(|it| !it.has_found_own_copy) else {
+        let Some(pending) = self.pending_listing().filter(|it| it.confirmed_by < Some(needed))
+        else {
             return Ok(());
         };
         let (known, _) = self.known_manifest().expect("the manifest has been read");
-        for generation in (0..=known.generation).rev().take(MAX_GENERATIONS_WITHOUT_COPY) {
-            if self.persistent().head(ObjectKey::ManifestCopy(generation)).await?.is_some() {
-                if let Some(now) = &mut *self.database.pending_listing.state.lock() {
-                    now.has_found_own_copy = now.requested_at == pending.requested_at;
-                }
-                return Ok(());
+        let patient = &self.persistent();
+        let is_superseded = async {
+            Ok(needed == Evidence::CopyAndMarks
+                && generation_marks::show_later(patient, known.generation).await?)
+        };
+        if futures::try_join!(patient.has_recent_copy(known.generation), is_superseded)?
+            == (true, false)
+        {
+            if let Some(now) = &mut *self.database.pending_listing.state.lock()
+                && now.requested_at == pending.requested_at
+            {
+                now.confirmed_by = now.confirmed_by.max(Some(needed));
             }
+            return Ok(());
         }
         // A process that has swapped the manifest since has confirmed it.
         if self.read_manifest().await?.value.generation > known.generation {
@@ -109,8 +137,18 @@ impl Bucket {
             return Ok(());
         }
         self.check_not_halted()?;
-        let why = "the manifest has no copy, and a listing must show that it is the newest";
+        let why = "the manifest may be an old one, and a listing must show that it is the newest";
         tracing::warn!(why, "waiting for LIST");
         Err(Error::Unreachable(why.into()))
+    }
+
+    /// Whether the manifest of `generation`, or one just before it, has a copy.
+    async fn has_recent_copy(&self, generation: u64) -> Result<bool> {
+        for generation in (0..=generation).rev().take(MAX_GENERATIONS_WITHOUT_COPY) {
+            if self.head(ObjectKey::ManifestCopy(generation)).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

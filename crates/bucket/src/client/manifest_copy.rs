@@ -15,6 +15,7 @@ use futures::future::ready;
 use object_store::PutMode;
 use tokio::time::{Instant, timeout};
 
+use super::copy_listing::Evidence;
 use crate::format::{Manifest, Signal};
 use crate::log::read_confirmed;
 use crate::timing::MIN_TIDE_RETENTION;
@@ -135,7 +136,7 @@ impl Bucket {
             true => self.check_copies(ready(())).await?,
             false => self.check_copies_if_due(ready(())).await?,
         }
-        self.confirm_manifest().await
+        self.confirm_manifest_by(Evidence::CopyAndMarks).await
     }
 
     /// Several tasks read the manifest at a start, and one check serves them all.

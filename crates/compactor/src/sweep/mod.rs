@@ -25,7 +25,9 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Retention, Settings};
 use tidemark_bucket::timing::{LEASE_RENEWAL, MAX_STRETCHED_GAP, REQUEST_TTL};
-use tidemark_bucket::{Backoff, Bucket, Error, Listed, ObjectKey, Prefix, Result, Task};
+use tidemark_bucket::{
+    Backoff, Bucket, Error, Listed, ObjectKey, Prefix, Result, Task, generation_marks,
+};
 use tidemark_crdt::{Position, VersionVector};
 use tidemark_lsm::LiveFiles;
 use tokio::sync::{Notify, watch};
@@ -91,6 +93,7 @@ impl Sweeper {
             tracker: receiver,
             manifest_wait: Arc::default(),
             delete_turn: Arc::default(),
+            marked_generation: Arc::default(),
             leased_until: Arc::default(),
             forked_tides: ForkedTides::default(),
             live_files,
@@ -149,6 +152,8 @@ struct SweepTask {
     manifest_wait: Arc<tokio::sync::Mutex<()>>,
     /// Held by the delete that is waiting for its turn on a throttled store.
     delete_turn: Arc<tokio::sync::Mutex<()>>,
+    /// The last generation whose marks this epoch has stored.
+    marked_generation: Arc<tokio::sync::Mutex<u64>>,
     /// No tide or snapshot file is deleted before this (rule R7 in `docs/protocol.md`).
     leased_until: Arc<parking_lot::Mutex<Option<Instant>>>,
     forked_tides: ForkedTides,
@@ -330,6 +335,11 @@ impl SweepTask {
     async fn delete(&self, keys: Vec<ObjectKey>) -> Result<()> {
         let keys = self.forked_tides.exclude(&self.bucket, &self.manifest().header, keys).await;
         let keys = keys.inspect_err(|error| report_failure("tide", error))?;
+        // Without its next tide, an older manifest would look like the newest.
+        if keys.iter().any(|key| matches!(key, ObjectKey::Tide(..) | ObjectKey::GenerationMark(_)))
+        {
+            self.mark_generation().await.inspect_err(|error| report_failure("mark", error))?;
+        }
         let mut rest = &keys[..];
         while !rest.is_empty() {
             let batch;
@@ -337,6 +347,18 @@ impl SweepTask {
             self.check_manifest().await.inspect_err(|error| report_failure("manifest", error))?;
             self.bucket.delete(batch).await.inspect_err(|error| report_failure("delete", error))?;
             self.status.count_swept(batch);
+        }
+        Ok(())
+    }
+
+    /// Stores the [marks](generation_marks) of the latest manifest, unless that has been done.
+    async fn mark_generation(&self) -> Result<()> {
+        let mut marked = self.marked_generation.lock().await;
+        let generation = self.manifest().generation;
+        if *marked < generation {
+            self.check_manifest().await?;
+            generation_marks::store(&self.bucket, *marked, generation).await?;
+            *marked = generation;
         }
         Ok(())
     }

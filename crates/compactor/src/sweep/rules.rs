@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::log::may_be_seal;
-use tidemark_bucket::{FileName, Listed, Nonce, ObjectKey};
+use tidemark_bucket::{FileName, Listed, Nonce, ObjectKey, generation_marks};
 
 /// The decision about an object. All but `Needed` are safe to delete at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,10 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
             ObjectKey::SavedMark(log) if header.vector.is_retired(log) => Verdict::Garbage,
             ObjectKey::SavedMark(_) => Verdict::Needed,
+            ObjectKey::GenerationMark(mark) if generation_marks::is_needed(mark, *generation) => {
+                Verdict::Needed
+            }
+            ObjectKey::GenerationMark(_) => Verdict::Garbage,
             // A later epoch may be about to publish its file.
             ObjectKey::File(name) | ObjectKey::FileTwin(name)
                 if name.epoch > *epoch || self.files.contains(&name) =>

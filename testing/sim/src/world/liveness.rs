@@ -203,6 +203,9 @@ impl World {
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => oracle.manifest().names(key),
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
             ObjectKey::Segment(position) => is_seal && oracle.may_leave_seal(position),
+            ObjectKey::GenerationMark(mark) => {
+                tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().generation)
+            }
             ObjectKey::SavedMark(log) => !oracle.newest_tide().vector.is_retired(log),
             _ => false,
         }

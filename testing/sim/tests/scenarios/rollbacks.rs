@@ -203,8 +203,9 @@ fn no_strong_read_passes_over_a_write_that_an_old_process_saved_after_a_rollback
 
 #[test]
 fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_history() {
-    // In the first case only a listing shows the fault, and in the second only the missing copy.
-    for (has_old_copy, compactors) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+    // The fault shows in a listing, in the missing copy, or only in the generation marks.
+    let cases = [(true, true), (false, false), (true, false)].into_iter();
+    for ((has_old_copy, can_list), compactors) in cases.flat_map(|it| [(it, 0), (it, 1)]) {
         run_scenario(short_timers(), async |world| {
             let [us_east, london, _] = regions(world);
             all_ready(world).await?;
@@ -217,9 +218,11 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
             sleep(secs(1)).await;
             world.put_back_old_manifest(&backup);
             world.put_back_old_object(&backup, ObjectKey::NewestCopy);
-            match has_old_copy {
-                true => world.put_back_old_object(&backup, copy),
-                false => world.fail_requests(RequestKind::List, Failure::Hang),
+            if has_old_copy {
+                world.put_back_old_object(&backup, copy);
+            }
+            if !can_list {
+                world.fail_requests(RequestKind::List, Failure::Hang);
             }
             world.replicas.iter().chain(&world.compactors[..compactors]).for_each(Node::start);
             for _ in 0..200 {
