@@ -18,6 +18,18 @@ In a fleet of over a dozen logs, the probes of a strong read do not cross every 
 The only complete cure is to fail every strong read while LIST fails, also on a store that has lost nothing. The few seconds between two listings in a large fleet are a matter of cost:
 without them, 300 logs would take 300 LISTs for every drain.
 
+**Why no fix is possible** for the script `losses/strong_read_misses_behind_hole_and_mark`. Take a sound bucket in which a dead replica's log ends at slot *n*, while LIST fails. A strong read must succeed there (L4),
+so the gatherer asks for finitely many keys, and none beyond some slot *m*. Now take a bucket in which that replica went on to save a write beyond *m*, and the store lost the slots up to *m* and each mark.
+The replica may get that far, since saving never waits for the gatherer. Every request gets the same answer in both buckets, so the read succeeds in the second too. Each way out gives up one of those premises, or only moves *m*:
+
+| Option | Why not |
+|---|---|
+| More probes, or more marks | The same argument holds for a longer hole, or for a few more lost objects. |
+| Marks that never change, as [for the manifest](old_manifest_without_list_starts_second_history.md) | They help against objects that go back, and not against objects that are lost. |
+| A limit on the segments that are in no tide | Saving would wait for the gatherer. |
+| An owner that finds the hole refuses writes | The store can lose the segments after the owner has died. |
+| Strong reads fail while LIST fails | That breaks L4 on a store that has lost nothing. |
+
 **The tests** are `a_strong_read_does_not_pass_over_a_long_hole`, `a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails`, `one_drain_finds_a_hole_in_any_log_of_a_large_fleet` and `the_first_drain_of_a_gatherer_finds_a_long_hole`.
 
 **The cost**, by calculation. While strong reads keep coming, 300 quiet logs take about 50 LISTs a second, in bursts of 300, and eight take eight for each drain. A busy log can be listed more than once in a drain.
