@@ -873,8 +873,8 @@ A second reader's verdicts on these, and on the new tests of handovers and throt
 | `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as an expected failure, `…_after_a_slow_download_…`. |
 | The same, the time for an unread tide | Weaker only in rounds in which the standby cannot know the end of the log without that download. Some round of every seed is still held to 2 s. Accepted. |
 | `a_handover_in_an_idle_database…` | It bounds the pause at 1.9 s on 24 seeds. Despite its name, it compares with no busy handover. |
-| `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. |
-| `strong_reads_on_a_throttled_store…`, from 35 listings to 80 | **Weaker** than when it was written. The seeds need 39 to 58. No promise sets that number. |
+| `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. Its six seeds have since come within 7.5 s, and that limit is back. |
+| `strong_reads_on_a_throttled_store…`, from 35 listings to 80 | **Weaker** than when it was written. The seeds need 39 to 58. No promise sets that number. The old limit is back as an expected failure, `…_within_their_first_limit`. |
 | The two expected failures in `throttled_recovery.rs` | They accepted any violation, even a wrong answer. They now accept only lateness. |
 
 ## Wrong clocks

@@ -15,8 +15,12 @@ use crate::fold::{FoldTask, TideBuffer};
 use crate::status::StatusTracker;
 
 /// A compactor that resumes after a pause does not need the tides that another has folded.
-const CATCH_UP: CatchUp =
-    CatchUp { min_skipped_tides: 512, max_replay: Duration::ZERO, memory: 64 << 20 };
+const CATCH_UP: CatchUp = CatchUp {
+    min_skipped_tides: 512,
+    max_replay: Duration::ZERO,
+    max_replay_at_start: Duration::ZERO,
+    memory: 64 << 20,
+};
 /// Giving up the epoch only saves a successor some waiting, so it is not worth waiting long for.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 

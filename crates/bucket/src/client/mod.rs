@@ -355,6 +355,14 @@ impl Bucket {
         self.fetch_interval().is_some()
     }
 
+    /// The reads a second that the store serves this process, if it has been short of them for a
+    /// while.
+    pub(crate) fn read_rate_in_shortage(&self) -> Option<f64> {
+        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
+        let reads = monitor.throttling(Direction::Reads);
+        reads.is_shortage(now).then(|| reads.served_rate(now))
+    }
+
     /// Whether this process or the latest tide has found the store throttling.
     pub fn is_throttled(&self) -> bool {
         self.limits_reads() || self.is_fleet_throttled()

@@ -68,6 +68,9 @@ const ROUND_TRIPS_TO_WIDEN: u64 = 6;
 const ROUND_TRIPS_PER_TAKEOVER: u64 = 4;
 /// Fewer takeovers are no reason for a resync.
 const MIN_SKIPPED_TAKEOVERS: u64 = 4;
+/// A reader that starts on a throttled store looks for a newer snapshot after about this many reads,
+/// and resyncs only to skip more tides than this.
+const THROTTLED_START_TIDES: u64 = 24;
 
 /// What a [`TideReader`] returns.
 pub enum Step {
@@ -109,6 +112,8 @@ pub struct Progress {
 pub struct CatchUp {
     /// The reader resyncs only if the round trips that this saves would take longer than this.
     pub max_replay: Duration,
+    /// The same, for a reader that has never been current, on a store that is short of reads.
+    pub max_replay_at_start: Duration,
     /// A resync must also skip more than this many tides, or several takeovers.
     pub min_skipped_tides: u64,
     /// The bytes of memory for prefetched tides.
@@ -186,7 +191,12 @@ impl TideReader {
         Self::catching_up(
             bucket,
             header,
-            CatchUp { max_replay: Duration::MAX, min_skipped_tides: 0, memory: 0 },
+            CatchUp {
+                max_replay: Duration::MAX,
+                max_replay_at_start: Duration::MAX,
+                min_skipped_tides: 0,
+                memory: 0,
+            },
         )
     }
 
@@ -322,6 +332,12 @@ impl TideReader {
         to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
     }
 
+    /// The reads a second that this process gets, if the store is short of them and the reader has
+    /// never been current. Each tide takes one, so that rate sets the time of a replay.
+    fn rate_of_throttled_start(&self) -> Option<f64> {
+        self.bucket.read_rate_in_shortage().filter(|_| self.progress.borrow().current_at.is_none())
+    }
+
     /// Whether the known snapshot is so far beyond the tide `last` that the reader should resync.
     /// Tide numbers tell that, whatever the clocks say and however often the gatherer has changed.
     fn is_resync_quicker(&self, last: &Tide) -> bool {
@@ -330,6 +346,12 @@ impl TideReader {
             (&manifest.header, self.catch_up);
         let tides = snapshot.tide.saturating_sub(last.header.tide);
         let takeovers = snapshot.takeovers_since(last.header.tide);
+        if let Some(rate) = self.rate_of_throttled_start()
+            && tides > THROTTLED_START_TIDES
+            && tides as f64 >= rate * self.catch_up.max_replay_at_start.as_secs_f64()
+        {
+            return true;
+        }
         if tides <= min_skipped_tides && takeovers < MIN_SKIPPED_TAKEOVERS {
             return false;
         }
@@ -504,7 +526,12 @@ impl TideReader {
     /// Halts the process, and returns `None`, if the snapshot is in another chain than `header`.
     fn check_history(&mut self, header: &TideHeader) -> Option<()> {
         let Some((manifest, read_at)) = self.bucket.known_manifest() else { return Some(()) };
-        if read_at.elapsed() > MANIFEST_CHECK_INTERVAL {
+        let interval = match self.rate_of_throttled_start() {
+            Some(rate) => Duration::from_secs_f64(THROTTLED_START_TIDES as f64 / rate.max(1.0))
+                .min(MANIFEST_CHECK_INTERVAL),
+            None => MANIFEST_CHECK_INTERVAL,
+        };
+        if read_at.elapsed() > interval {
             let bucket = self.bucket.clone();
             self.start_check(async move {
                 bucket.manifest().await.map(|_| ManifestCheck::Inconclusive)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Tide, TideHeader};
+use tidemark_bucket::format::{SendTiming, Tide, TideHeader};
 use tidemark_bucket::log::tides_after_within;
 use tidemark_bucket::sst::TideInterval;
 use tidemark_bucket::{Bucket, Result};
@@ -23,6 +23,9 @@ const MAX_BATCH_TIDES: usize = 1024;
 const MIN_BATCH_TIDES: usize = 128;
 const DECODED_BLOCK_MEMORY: usize = 32 << 10;
 const MIN_BATCH_MEMORY: usize = 1 << 20;
+/// Replicas that start on a throttled store read this many tides about as soon as they would learn
+/// of a new snapshot.
+const MAX_TIDES_FOR_THROTTLED_START: u64 = 64;
 
 /// The newest tides that the tide reader has read. They are consecutive.
 #[derive(Clone)]
@@ -93,6 +96,16 @@ impl TideBuffer {
         let window = self.0.lock();
         let unfolded = window.tides.iter().rev().take_while(|it| it.header.tide > tide);
         unfolded.filter_map(|it| it.rows.as_ref()).map(|rows| rows.object().len() as u64).sum()
+    }
+
+    /// Whether a replica has been admitted since the tide `folded`, and would have to read many
+    /// tides from a store that throttles. A new snapshot lets it skip them.
+    pub(super) fn delays_a_start(&self, folded: &TideHeader) -> bool {
+        self.0.lock().tides.back().is_some_and(|newest| {
+            newest.announcements.send_timing.pressure & SendTiming::THROTTLED != 0
+                && newest.header.vector.next_log > folded.vector.next_log
+                && newest.header.tide > folded.tide + MAX_TIDES_FOR_THROTTLED_START
+        })
     }
 
     /// The next tides after `header`, as many as suit one fold. The caller must hold the epoch,

@@ -6,7 +6,8 @@
 //! must give up the epoch.
 //!
 //! Replicas keep the tides in memory until a manifest covers them. So under heavy traffic a tick
-//! comes early, and every fold is published as soon as it ends.
+//! comes early, and every fold is published as soon as it ends. A tick also comes early for replicas
+//! that start on a throttled store, since each of them must read every tide after the snapshot.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -141,7 +142,9 @@ impl<'a> Epoch<'a> {
         let may_fold = !self.is_busy()
             && !self.stall.has_failed()
             && self.tree.runs().len() < MAX_RUNS_WHILE_CATCHING_UP;
-        if may_fold && self.process.tide_buffer.size_after(self.tree.header().tide) >= FOLD_SIZE {
+        let (tides, folded) = (&self.process.tide_buffer, self.tree.header());
+        if may_fold && (tides.size_after(folded.tide) >= FOLD_SIZE || tides.delays_a_start(folded))
+        {
             self.next_tick = Instant::now();
         }
     }

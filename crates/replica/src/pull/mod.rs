@@ -45,7 +45,15 @@ pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
         Hold::Auto => Duration::from_secs(3),
         Hold::All => Duration::from_secs(5),
     };
-    let catch_up = CatchUp { min_skipped_tides: 128, max_replay, memory: shared.budget.backlog };
+    // At the start there are no caches to lose.
+    let has_local_snapshot = shared.lock().layers().snapshot().on_disk;
+    let max_replay_at_start = if has_local_snapshot { max_replay } else { Duration::ZERO };
+    let catch_up = CatchUp {
+        min_skipped_tides: 128,
+        max_replay,
+        max_replay_at_start,
+        memory: shared.budget.backlog,
+    };
     TideReader::catching_up(shared.bucket.clone(), shared.lock().header().clone(), catch_up)
         .keeping_fresh()
 }
@@ -68,7 +76,11 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
                 // If the last download let the next tides be swept, another would do so too.
                 let is_repeated = progress.borrow().current_at <= resynced_at
                     && resynced_at.is_some_and(|at| at.elapsed() < REPEATED_WITHIN);
-                later_resync = resync(&shared, &mut tide_reader, &manifest, !is_repeated).await;
+                // A replica that answers nothing yet does not wait for a rate-limited download.
+                let is_throttled_start =
+                    progress.borrow().current_at.is_none() && shared.bucket.limits_reads();
+                let may_download = !is_repeated && !is_throttled_start;
+                later_resync = resync(&shared, &mut tide_reader, &manifest, may_download).await;
                 if later_resync.is_some() {
                     continue;
                 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
+use tidemark_lsm::CompactionOptions;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
     FaultRates, Level, Node, Partition, Plan, Promise, Region, ReplicaPlan, Request, Violation,
@@ -50,7 +51,72 @@ fn a_fleet_that_restarts_on_a_small_store_takes_writes_well_before_the_deadline(
         write_everywhere(world, Partition { writes: 100, reads: 300 }, secs(13)).await;
         world.replicas.iter().for_each(Node::restart);
         let are_ready = || world.replicas.iter().all(Node::is_ready);
-        expect(world, secs(8), "all are ready", are_ready).await
+        expect(world, millis(7500), "all are ready", are_ready).await
+    });
+}
+
+/// The share of a new S3 bucket that nine replicas have.
+const SHARE_OF_NINE: Partition = Partition { writes: 105, reads: 165 };
+
+fn nine_replicas() -> Plan {
+    let plan = Plan::default();
+    Plan { replicas: plan.replicas.repeat(3), compaction: CompactionOptions::COMPACTOR, ..plan }
+}
+
+#[test]
+fn replicas_that_start_from_old_disks_on_a_throttled_store_skip_to_the_snapshot() {
+    run_scenario(nine_replicas(), async |world| {
+        write_everywhere(world, SHARE_OF_NINE, secs(5)).await;
+        world.replicas.iter().for_each(Node::back_up_disk);
+        write_everywhere(world, SHARE_OF_NINE, secs(90)).await;
+        for replica in &world.replicas {
+            replica.kill();
+            replica.roll_back_disk();
+            replica.start();
+        }
+        all_ready(world).await
+    });
+}
+
+/// Restarts all replicas but one with empty disks, when the snapshot lacks nearly 200 tides.
+async fn restart_before_a_snapshot(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.replicas[1..].iter().for_each(Node::kill);
+    world.replicas[1..].iter().for_each(Node::wipe_disk);
+    let backlog = || world.newest_tide().tide - world.manifest().header.tide;
+    let wait = async {
+        sleep(secs(10)).await;
+        expect(world, secs(10), "a snapshot comes", || backlog() < 50).await?;
+        expect(world, secs(10), "the tides pile up", || backlog() > 170).await
+    };
+    with_writes(world, millis(100), wait).await?;
+    world.throttle(SHARE_OF_NINE);
+    world.replicas[1..].iter().for_each(Node::start);
+    all_ready(world).await
+}
+
+#[test]
+fn replicas_that_start_on_a_throttled_store_skip_the_tides_since_the_last_snapshot() {
+    run_scenario(nine_replicas(), restart_before_a_snapshot);
+}
+
+#[test]
+fn a_replica_that_starts_during_a_burst_of_503s_keeps_its_local_snapshot() {
+    run_without_message("resyncing", Plan::default(), async |world| {
+        all_ready(world).await?;
+        let sydney = &world.replicas[2];
+        let restart = async {
+            sleep(secs(12)).await;
+            sydney.kill();
+            sleep(secs(10)).await;
+            sydney.start();
+            sleep(millis(700)).await;
+            world.set_fault_rates(FaultRates { unavailable: 0.5, ..FaultRates::default() });
+            sleep(millis(700)).await;
+            world.set_fault_rates(FaultRates::default());
+            all_ready(world).await
+        };
+        with_writes(world, millis(100), restart).await
     });
 }
 
@@ -86,6 +152,17 @@ fn a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads() {
 
 #[test]
 fn strong_reads_on_a_throttled_store_search_busy_logs_less() {
+    strong_reads_list_less_than(80);
+}
+
+/// Expected to fail. This was the limit of the test above when it was written.
+#[test]
+#[should_panic(expected = "listings for ten drains")]
+fn strong_reads_on_a_throttled_store_search_busy_logs_within_their_first_limit() {
+    strong_reads_list_less_than(35);
+}
+
+fn strong_reads_list_less_than(limit: u64) {
     thread_local!(static LISTINGS: Cell<u64> = const { Cell::new(0) });
     run_scenario(seven_replicas(), async |world| {
         all_ready(world).await?;
@@ -107,7 +184,7 @@ fn strong_reads_on_a_throttled_store_search_busy_logs_less() {
             }
         };
         with_writes(world, millis(100), read).await;
-        assert!(LISTINGS.get() < 80, "{} listings for ten drains of seven logs", LISTINGS.get());
+        assert!(LISTINGS.get() < limit, "{} listings for ten drains of seven logs", LISTINGS.get());
         Ok(())
     });
 }
@@ -187,4 +264,22 @@ fn a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers
 #[should_panic(expected = "in run")]
 fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
     recovers_with_every_seed(|world| world.compactors.iter().for_each(Node::kill));
+}
+
+/// Expected to fail. If the throttling begins only with the start, the compactor falls behind too,
+/// and its snapshot comes late.
+#[test]
+#[should_panic(expected = "all are ready")]
+fn replicas_whose_start_makes_the_store_throttle_are_always_ready_in_time() {
+    check_each(0..200, |seed| {
+        simulate(seed, nine_replicas(), Level::INFO, async |world: &World| {
+            all_ready(world).await?;
+            with_writes(world, millis(100), sleep(millis(18_000))).await;
+            world.throttle(SHARE_OF_NINE);
+            world.replicas.iter().for_each(Node::kill);
+            world.replicas.iter().for_each(Node::wipe_disk);
+            world.replicas.iter().for_each(Node::start);
+            all_ready(world).await
+        })
+    });
 }
