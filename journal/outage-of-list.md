@@ -27,7 +27,7 @@ a random name. Three designs were considered, and only the last was built.
   keys, chosen at random. The gatherer reads them at a takeover, and when a listing has failed or taken a second. A name that is
   overwritten is sent again 2 s later.
   At most 16 replicas are admitted in each round, so a large fleet starts slowly
-  during an outage.
+  during an outage. [Overflow mailboxes](bugs/mailboxes_admit_too_few_replicas.md) were added for that.
 
 Originally the mailbox was written only from the second request on, to save one PUT for each join request. That
 took 2 s of the 10 s for recovery. It also made the mailbox wait until the replica had caught up: in random run

@@ -62,8 +62,7 @@ pub enum ObjectKey {
     /// A compactor's request that the replica gathering in this term step down. It is stored among
     /// the join requests, which a gatherer lists anyway.
     Handover(Nonce),
-    /// One of [`ObjectKey::MAILBOXES`] objects that each name a join request, for a gatherer whose
-    /// LIST fails.
+    /// An object with a known key that names a join request, for a gatherer whose LIST fails.
     Mailbox(u64),
     /// A replica's request that no tide or snapshot file be swept for a while, since a long read
     /// needs them. It is stored among the join requests, which the sweeper lists anyway.
@@ -101,8 +100,10 @@ pub enum ObjectKey {
 }
 
 impl ObjectKey {
-    /// The number of [mailboxes](ObjectKey::Mailbox).
+    /// The number of [mailboxes](ObjectKey::Mailbox) that a gatherer polls.
     pub const MAILBOXES: u64 = 16;
+    /// The numbers of further mailboxes, for when many replicas overwrite each other in those.
+    pub const OVERFLOW_MAILBOXES: std::ops::Range<u64> = Self::MAILBOXES..Self::MAILBOXES + 512;
 
     /// The inverse of `to_string`.
     pub fn parse(path: &str) -> Option<Self> {

@@ -3,6 +3,10 @@
 //! A replica stores its join request under a random name, which the gatherer finds by listing. The
 //! replica also writes that name into one of a few mailboxes, whose keys are known. The gatherer
 //! reads those when its term begins, and whenever a listing fails, is slow or is incomplete.
+//!
+//! Replicas that start together overwrite each other in those few. So a replica that must ask again
+//! also writes one of many overflow mailboxes, which the gatherer reads only after it has found
+//! several new requests at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +23,8 @@ use tokio::time::{Instant, sleep, timeout};
 /// The wait for a listing is limited to this, since it is not hedged.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_LISTED: usize = 2000;
+/// If the mailboxes name this many new requests at once, others have probably been overwritten.
+const MIN_CROWD: usize = 4;
 
 /// The requests that the last listing of `joins/` found.
 #[derive(Clone)]
@@ -54,6 +60,7 @@ pub(crate) fn watch_joins(
         };
         // The first listing counts as slow, so that a takeover never waits for LIST.
         let (mut slow_listing, mut deletion) = (Some(list()), None::<Task<()>>);
+        let mut is_crowded = false;
         loop {
             // A mailbox or a slow listing may name a deleted request, so each one is read again.
             let (mut listing, wait, mut known) = match slow_listing.take() {
@@ -71,6 +78,11 @@ pub(crate) fn watch_joins(
                 listed.iter().flatten().filter(|it| it.size > WITHDRAWN_JOIN.len() as u64);
             let mut found: BTreeSet<_> = not_withdrawn.map(|it| it.key).collect();
             known.retain(|&nonce, _| found.contains(&ObjectKey::Join(nonce)));
+            if !is_complete && is_crowded && !bucket.is_throttled() {
+                // A replica asks again, so a read that fails only delays it.
+                known.extend(read_overflow(&bucket, &progress).await);
+                found.extend(known.keys().copied().map(ObjectKey::Join));
+            }
             let (began, mut has_failed) = (Instant::now(), false);
             if !is_complete {
                 // One of so many reads is often slow, so the speed of a single one is judged.
@@ -80,6 +92,10 @@ pub(crate) fn watch_joins(
             }
             let requests = report.watch(&bucket, read(&bucket, &found, &known)).await;
             let waiting: BTreeMap<_, _> = successes(requests, &mut has_failed).collect();
+            let is_new = |nonce: &&Nonce| {
+                !known.contains_key(nonce) && !sender.borrow().waiting.contains_key(nonce)
+            };
+            is_crowded = !is_complete && waiting.keys().filter(is_new).count() >= MIN_CROWD;
             let admitted = admitted_among(waiting.keys(), &progress.borrow().header);
             let handover = found.contains(&ObjectKey::Handover(term));
             sender.send_replace(Requests { waiting, handover });
@@ -137,16 +153,30 @@ pub(crate) async fn can_read_requests(bucket: &Bucket, term: Nonce) -> bool {
 
 /// The join requests that the mailboxes name, and the request for a handover if there is one.
 async fn find_without_listing(bucket: &Bucket, term: Nonce) -> Vec<Result<Option<ObjectKey>>> {
-    let read_mailbox = |number| async move {
-        let name = bucket.get(ObjectKey::Mailbox(number)).await?;
-        Ok(name.and_then(|name| Nonce::parse(str::from_utf8(&name).ok()?)).map(ObjectKey::Join))
-    };
     let (mut found, handover) = futures::join!(
-        join_all((0..ObjectKey::MAILBOXES).map(read_mailbox)),
+        join_all((0..ObjectKey::MAILBOXES).map(|number| read_mailbox(bucket, number))),
         bucket.head(ObjectKey::Handover(term)),
     );
     found.push(handover.map(|size| size.map(|_| ObjectKey::Handover(term))));
     found
+}
+
+async fn read_mailbox(bucket: &Bucket, number: u64) -> Result<Option<ObjectKey>> {
+    let name = bucket.get(ObjectKey::Mailbox(number)).await?;
+    Ok(name.and_then(|name| Nonce::parse(str::from_utf8(&name).ok()?)).map(ObjectKey::Join))
+}
+
+/// The join requests that the overflow mailboxes name, without those that have been admitted.
+async fn read_overflow(
+    bucket: &Bucket,
+    progress: &watch::Receiver<Progress>,
+) -> Vec<(Nonce, (JoinRequest, u64))> {
+    let reads = ObjectKey::OVERFLOW_MAILBOXES.map(|number| read_mailbox(bucket, number));
+    let mut named: BTreeSet<_> = join_all(reads).await.into_iter().flatten().flatten().collect();
+    for owner in progress.borrow().header.owners.values() {
+        named.remove(&ObjectKey::Join(owner.nonce));
+    }
+    read(bucket, &named, &BTreeMap::new()).await.into_iter().flatten().flatten().collect()
 }
 
 fn admitted_among<'a>(

@@ -11,7 +11,7 @@ use futures::{Stream, StreamExt, stream};
 use tidemark_bucket::format::{JoinRequest, Seal};
 use tidemark_bucket::log::{PutOutcome, delete_seals, put_slot, withdraw_joins};
 use tidemark_bucket::timing::{JOIN_RESEND_INTERVAL, MAX_AGE_FOR_WRITES};
-use tidemark_bucket::{Backoff, Nonce, ObjectKey};
+use tidemark_bucket::{Backoff, Bucket, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -59,6 +59,7 @@ async fn request_log(shared: &Shared) -> Option<Nonce> {
     let config = &shared.config;
     let join = JoinRequest::new(&config.name, &config.region);
     let send_requests = async {
+        let mut is_repeated = false;
         loop {
             let request = join.encode(nonce, shared.bucket.credible_wall_clock_ms());
             let stored = shared.bucket.put(ObjectKey::Join(nonce), request).await;
@@ -68,12 +69,9 @@ async fn request_log(shared: &Shared) -> Option<Nonce> {
                 continue;
             }
             let is_stored = stored.is_ok();
-            // The gatherer may be unable to list the join requests, so the nonce is also stored
-            // under one of a few keys that the gatherer knows.
             if is_stored {
-                let mailbox =
-                    ObjectKey::Mailbox(shared.bucket.env().random() % ObjectKey::MAILBOXES);
-                shared.bucket.put(mailbox, nonce.to_string().into()).await.ok();
+                write_mailboxes(&shared.bucket, nonce, is_repeated).await;
+                is_repeated = true;
             }
             match is_stored {
                 true => sleep(JOIN_RESEND_INTERVAL).await,
@@ -98,6 +96,20 @@ async fn request_log(shared: &Shared) -> Option<Nonce> {
         None => withdraw_joins(&shared.bucket, &[ObjectKey::Join(nonce)]).await,
     }
     log.map(|_| nonce)
+}
+
+/// The gatherer may be unable to list the join requests, so `nonce` is also stored under one of a few
+/// keys that it knows. If the request `is_repeated`, other replicas may have overwritten that key,
+/// so an overflow mailbox is written too.
+async fn write_mailboxes(bucket: &Bucket, nonce: Nonce, is_repeated: bool) {
+    let (random, overflow) = (bucket.env().random(), ObjectKey::OVERFLOW_MAILBOXES);
+    let mut numbers = vec![random % ObjectKey::MAILBOXES];
+    if is_repeated && !bucket.is_throttled() {
+        let offset = random / ObjectKey::MAILBOXES % (overflow.end - overflow.start);
+        numbers.push(overflow.start + offset);
+    }
+    let write = |number| bucket.put(ObjectKey::Mailbox(number), nonce.to_string().into());
+    join_all(numbers.into_iter().map(write)).await;
 }
 
 /// A log that takes no more writes.

@@ -82,10 +82,8 @@ fn a_slow_listing_admits_more_replicas_than_there_are_mailboxes() {
     });
 }
 
-/// Still open. Replicas that start together overwrite each other in the 16 mailboxes, and ask again
-/// together, so only 16 are admitted every 2 s.
+/// Replicas that start together overwrite each other in the first 16 mailboxes.
 #[test]
-#[should_panic(expected = "all have joined")]
 fn many_replicas_join_through_the_mailboxes_within_ten_seconds() {
     let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::Hot); 100];
     run_scenario(Plan { replicas, ..short_timers() }, async |world| {
@@ -95,6 +93,21 @@ fn many_replicas_join_through_the_mailboxes_within_ten_seconds() {
         sleep(secs(1)).await;
         let are_ready = || world.replicas.iter().all(Node::is_ready);
         expect(world, secs(9), "all have joined", are_ready).await
+    });
+}
+
+/// Expected to fail. Some of 300 replicas are overwritten in the mailboxes three times in a row.
+#[test]
+#[should_panic(expected = "all have joined")]
+fn a_whole_fleet_always_joins_through_the_mailboxes_within_ten_seconds() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 300];
+    let plan = Plan { replicas, ..short_timers() };
+    check_each(0..60, |seed| {
+        simulate(seed, plan.clone(), Level::INFO, async |world: &World| {
+            world.fail_requests(RequestKind::List, Failure::Error);
+            let are_ready = || world.replicas.iter().all(Node::is_ready);
+            expect(world, secs(10), "all have joined", are_ready).await
+        })
     });
 }
 
