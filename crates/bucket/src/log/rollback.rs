@@ -24,7 +24,11 @@ use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The listing has room for this many copies of tides that lost their slots.
 const MAX_OTHER_COPIES: usize = 64;
-const PROBE_CONCURRENCY: usize = 32;
+/// Up to this many slots are probed without a listing.
+const MAX_UNLISTED_SLOTS: usize = 32;
+/// A far replica may have to probe many hundreds of slots before it can start.
+const PROBE_CONCURRENCY: usize = 128;
+const THROTTLED_PROBE_CONCURRENCY: usize = 32;
 
 /// Fails with [`Error::Diverged`] if a reader who starts after the tide `snapshot` would come to
 /// the end of the log, or to another chain, before it comes to the tide `last`.
@@ -45,7 +49,9 @@ pub async fn check_reachable(
         needs_probe.then(|| find_next(bucket, previous, expected).map_ok(move |it| (expected, it)))
     };
     let checks: Vec<_> = (snapshot.tide + 1..=last.tide).filter_map(check_slot).collect();
-    let mut checks = stream::iter(checks).buffered(PROBE_CONCURRENCY);
+    let concurrency =
+        if bucket.is_throttled() { THROTTLED_PROBE_CONCURRENCY } else { PROBE_CONCURRENCY };
+    let mut checks = stream::iter(checks).buffered(concurrency);
     while let Some((expected, next)) = checks.try_next().await? {
         match next {
             Next::Expected => {}
@@ -70,14 +76,14 @@ pub async fn check_reachable(
 }
 
 /// The copies of the tides after `snapshot`, up to `last`. Returns `None` if the listing fails or
-/// is slow, or if one round trip is enough to probe all their slots.
+/// is slow, or if there are so few slots that probing them is quicker.
 async fn list_copies(
     bucket: &Bucket,
     snapshot: &TideHeader,
     last: &TideHeader,
 ) -> Option<BTreeSet<ObjectKey>> {
     let slots = (last.tide - snapshot.tide) as usize;
-    if slots <= PROBE_CONCURRENCY {
+    if slots <= MAX_UNLISTED_SLOTS {
         return None;
     }
     let (before, limit) =

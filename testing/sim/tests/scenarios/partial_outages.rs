@@ -111,6 +111,22 @@ fn a_whole_fleet_always_joins_through_the_mailboxes_within_ten_seconds() {
     });
 }
 
+/// With no compactor, the local snapshot is hundreds of tides ahead of the bucket's. Without a
+/// listing, each of those tides needs a probe.
+#[test]
+fn a_far_replica_checks_its_local_snapshot_in_time_without_list() {
+    run_scenario(Plan::default(), async |world| {
+        let [.., sydney] = regions(world);
+        all_ready(world).await?;
+        world.fail_requests(RequestKind::List, Failure::Error);
+        world.compactors.iter().for_each(Node::kill);
+        let _clients = Workload::default().start(world);
+        sleep(secs(50)).await;
+        sydney.restart();
+        expect(world, secs(10), "it is ready", || sydney.is_ready()).await
+    });
+}
+
 #[test]
 fn a_replica_whose_log_is_sealed_gets_another_without_list_and_delete() {
     without_list_and_delete(short_timers(), async |world| {
