@@ -37,4 +37,4 @@ Reading the manifest every second made the last case slower, by 0.4 s.
 may get 429. A start on a throttled store can cause one more fold and manifest.
 
 **What remains.** The last two cases still exceed 10 s, in 4 and 11 of the 60 seeds. In the first, the compactor's own reader falls behind, so its snapshot
-comes late. In the second, each replica lacks only about 50 tides, and a new snapshot came too late to save any. Both have scenarios that are expected to fail.
+comes late. In the second, each replica lacks only about 50 tides, and a new snapshot came too late to help. Both have scenarios that are expected to fail.
