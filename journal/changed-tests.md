@@ -899,3 +899,13 @@ own rule, which concerns a gatherer whose clock is correct. The third is as stri
 **Second reading.** The first is as strict: at most 33 of its 40 connections may stay open, where it used to demand only that one be closed. The second is as strict.
 The third is as strict wherever the tidemark moves. Its old form demanded that a header forget terms after the tidemark, which was the bug, so it is not kept as an expected failure.
 Nothing now limits the lineage while the tidemark stands still.
+
+## A lost carrier is no evidence
+
+| Test | Change | Why |
+|---|---|---|
+| The oracle's `behind_double_holes` | A strong read may miss a segment that was lost with its carrier, unless a later segment had said that the first was filled. That later segment must now not be lost too. | The carrier of a busy log often says so itself, and the oracle counted it although it was lost. |
+
+In `loss` 1300001434 and 1300001280 at `a5cbff8`, and 1400001377 and 1400002460 at `19d1b6f`, a log's last two segments were lost and nothing was stored behind them.
+No object showed that either had been stored, so no engine could find their writes. That is [a documented limit](../docs/lost-objects.md#limits). The last two runs pass with this change alone.
+Any segment that is still in the bucket counts as before, and so does every single loss.

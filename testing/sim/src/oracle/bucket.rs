@@ -34,8 +34,8 @@ pub(super) struct Log {
     /// The slots whose objects have ever been damaged.
     pub damaged: BTreeSet<Seq>,
     pub owner: Option<Arc<Process>>,
-    /// For each slot, when a segment first said that it was filled.
-    pub attested_at: Vec<Instant>,
+    /// For each segment that counts, since when, and the last slot that it says was filled.
+    pub attestations: Vec<(Instant, Seq)>,
 }
 
 impl Log {
@@ -45,7 +45,7 @@ impl Log {
 
     /// The last slot that any segment says was filled.
     pub fn acknowledged(&self) -> Seq {
-        self.attested_at.len() as Seq
+        self.attestations.iter().map(|&(_, seq)| seq).max().unwrap_or(0)
     }
 
     /// The slot after the last segment that tides may include.
@@ -249,8 +249,7 @@ impl Oracle {
                 return Ok(());
             };
             log.segments.push(Vec::new());
-            let attested = log.acknowledged().max(segment.acknowledged);
-            log.attested_at.resize(attested as usize, Instant::now());
+            log.attestations.push((Instant::now(), segment.acknowledged));
             for (index, write) in segment.writes.into_iter().enumerate() {
                 let dot = Dot { position, index };
                 match write.is_proposal() {

@@ -311,15 +311,16 @@ impl Oracle {
     }
 
     /// The writes at or behind two slots in a row that have been holes at some time `since` then,
-    /// although no later segment said by then that the first had been filled.
+    /// although no later segment said by then that the first had been filled. A segment that has
+    /// been a hole itself since then says nothing.
     pub(super) fn behind_double_holes(&self, since: Instant) -> WriteSet {
-        let was_attested = |hole: &Position| {
-            let log = self.logs.get(&hole.log);
-            log.and_then(|log| log.attested_at.get(hole.seq as usize - 1))
-                .is_some_and(|&at| at <= since)
-        };
         let was_hole = |at: &Position| {
             self.losses.holes.get(at).is_some_and(|filled| filled.is_none_or(|at| at >= since))
+        };
+        let was_attested = |hole: &Position| {
+            (1..).zip(&self.logs[&hole.log].attestations).any(|(seq, &(at, filled))| {
+                at <= since && filled >= hole.seq && !was_hole(&Position { seq, ..*hole })
+            })
         };
         let holes = self.losses.holes.keys();
         let holes = holes.filter(|it| was_hole(it) && was_hole(&it.next()) && !was_attested(it));
