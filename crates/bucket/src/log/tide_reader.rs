@@ -392,7 +392,7 @@ impl TideReader {
             }
             // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
             Found::Seal(seal) => {
-                self.confirmed.on_new_term(self.tail.head());
+                self.leave_term();
                 let slot = self.next_slot();
                 let begun_at = self.only_copy.filter(|it| it.0.key() == slot).map(|it| it.1);
                 let next =
@@ -618,6 +618,7 @@ impl TideReader {
                 self.start_check(probe_ahead(self.bucket.clone(), term, slot));
                 None
             }
+            ManifestCheck::FreeAhead(free) if free.term != head.term => None,
             ManifestCheck::FreeAhead(free) => {
                 self.cut_time.on_free_slot(free.slot, free.free_at);
                 let slot = TideId { term: free.term, tide: free.slot };
@@ -636,7 +637,7 @@ impl TideReader {
                 self.check_history(&last)?;
                 self.overdue.cancel();
                 if header.term != head.term {
-                    self.confirmed.on_new_term(head.tide);
+                    self.leave_term();
                 }
                 if header.term == self.progress.borrow().term && self.verified_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
@@ -651,6 +652,13 @@ impl TideReader {
             | ManifestCheck::Resync(_)
             | ManifestCheck::Inconclusive => None,
         }
+    }
+
+    /// Forgets the free slots after the next. If a seal is there, they are free for ever, and say
+    /// nothing about the successor's tides.
+    fn leave_term(&mut self) {
+        self.cut_time.forget_after(self.tail.head());
+        self.confirmed.on_new_term(self.tail.head());
     }
 
     /// Counts a 404 for the next slot, or for an earlier one, that a check has verified.

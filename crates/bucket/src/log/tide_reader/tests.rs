@@ -271,3 +271,31 @@ async fn a_far_reader_whose_gets_all_hit_looks_ahead_although_it_has_dropped_its
     }
     assert!(dropped_at.elapsed() < Duration::from_secs(2), "{:?}", dropped_at.elapsed());
 }
+
+/// Found by the random runs `clocks` 1400000214, `faults` 1400001442 and `slow` 1400000557.
+#[tokio::test(start_paused = true)]
+async fn a_free_slot_beyond_a_seal_does_not_make_a_reader_current() {
+    for answered_after_tides in [0, 1] {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(1));
+        crate::init(&bucket, Settings::default()).await.unwrap();
+        let first = bucket.manifest().await.unwrap().value.header.clone();
+        let (sealed, successor) = (ObjectKey::Tide(first.term, 2), Nonce(7));
+        bucket.put(sealed, Seal { successor }.encode(sealed)).await.unwrap();
+        let second = first.succeeded_by(successor, first.gatherer.clone());
+        for tide in 2..100 {
+            let header = TideHeader { tide, ..second.clone() };
+            let bytes = Tide::encode(&header, SendTiming::default(), [].into_iter());
+            bucket.put(header.id().key(), bytes).await.unwrap();
+        }
+
+        let mut reader = TideReader::new(bucket, first.clone());
+        for read in 0..5 {
+            if read == answered_after_tides {
+                let free = VerifiedFreeSlot { term: first.term, slot: 5, free_at: Instant::now() };
+                reader.on_check_done(ManifestCheck::FreeAhead(free));
+            }
+            assert!(matches!(reader.next().await, Step::Tide(_)));
+            assert_eq!(reader.progress.borrow().current_at, None);
+        }
+    }
+}
