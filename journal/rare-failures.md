@@ -221,7 +221,7 @@ Of 61,000 runs from seed 1000000000, on the first code with overlap, 56 failed.
 | 13 of several kinds | Only far replicas were left, behind a seal that had reached only its copy. Fixed. |
 | 6 of several kinds | [A slow handover](bugs/slow_handover.md). Shortened. |
 | 5 of several kinds | [The oracle was wrong](changed-tests.md#the-oracle-and-overlapping-segments) about carriers. |
-| `keyed` 1000005840 | A replica stopped because a seal had been replaced. Probably [a damaged copy](bugs/damaged_copy_replaces_a_seal.md), but that is not confirmed. |
+| `keyed` 1000005840 | A replica stopped because a seal had been replaced. [Fixed](bugs/healed_copy_replaces_a_seal.md). |
 | `loss` 1000001488 and 1000004409 | A carrier behind a seal was lost, and strong reads failed until `repair`. A gatherer no longer seals so early, but the simulator's stray seals still do. |
 | `clocks` 1000005572 | **Open.** Two writes resolved in the wrong order. It was not traced, and its seed has shifted. |
 | The others | **Open.** A half-working gatherer gives way late, or a lone far replica needs over 10 s to take over and start. Two were not traced. |

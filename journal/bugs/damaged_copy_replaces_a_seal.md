@@ -14,5 +14,4 @@ Later the copy became readable again and the seal was damaged. A reader restored
 **A standby that dies between the two PUTs** leaves the damaged copy, and a term without tides. Whoever seals that term now replaces the copy, for one more GET beside its check of the seal.
 The test is `the_successor_of_a_standby_that_died_replaces_the_damaged_copy_of_its_seal`.
 
-**What is left.** A tide's winner that dies there leaves the damaged copy until the next snapshot, and the seal of `repair` leaves it too. The same two further faults then have the same result.
-The store has then damaged both objects of one slot, which is among the [limits](../../docs/lost-objects.md#limits).
+**Later.** The old copy could still become readable before anyone had replaced it. That is [fixed too](healed_copy_replaces_a_seal.md).

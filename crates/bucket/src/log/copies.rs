@@ -93,9 +93,26 @@ async fn offer_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<Opti
         Ok(Some((_, held))) => Ok(Some(held)),
         Ok(None) => Err(Error::Gone(key)),
         // The copy is damaged in the bucket, so the slot alone picks the winner.
-        Err(Error::Corrupt { .. }) => Ok(None),
+        Err(Error::Corrupt { .. }) => Box::pin(rewrite_damaged_copy(bucket, slot)).await,
         Err(error) => Err(error),
     }
+}
+
+/// Stores the damaged copy of a free `slot` again as it reads now, so that it stays unreadable. The
+/// slot's winner may die before it replaces the copy, whose old contents must never be taken for
+/// the slot's. Returns the copy if it is intact by now.
+async fn rewrite_damaged_copy(bucket: &Bucket, slot: TideId) -> Result<Option<Bytes>> {
+    let key = slot.copy_key();
+    let (copy, size) = futures::try_join!(bucket.get_versioned(key), bucket.head(slot.key()))?;
+    let copy = copy.ok_or(Error::Gone(key))?;
+    if Slot::<Tide>::decode(slot.key(), copy.value.clone()).is_ok() {
+        return Ok(Some(copy.value));
+    }
+    // If the swap fails, another process has already replaced those contents.
+    if size.is_none() {
+        bucket.swap(key, copy.value, &copy.revision).await?;
+    }
+    Ok(None)
 }
 
 /// The contents and bytes of the copy of `slot`, if there is an intact one.

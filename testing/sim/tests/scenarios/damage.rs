@@ -239,3 +239,38 @@ fn verify_does_not_take_damage_on_the_way_for_damage_in_the_logs_or_the_copies()
         Ok(())
     });
 }
+
+/// Found by the random run `keyed` 1000005840.
+#[test]
+fn a_copy_that_becomes_readable_again_does_not_replace_the_seal_that_won_its_slot() {
+    run_scenario(Plan::default(), async |world| {
+        let [_, london, _] = regions(world);
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let first = crate::gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        let is_copy =
+            |it: &Request| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. });
+        first.pause_at(true, is_copy).await;
+        first.kill();
+        london.pause();
+        sleep(millis(200)).await;
+        let last = world.newest_tide();
+        let slot = ObjectKey::Tide(last.term, last.tide + 1);
+        world.damage(ObjectKey::TideCopy(last.tide + 1, last.term), Damage::FlippedBit);
+        // The standby dies before it can replace the copy.
+        second.pause_at(true, crate::seals_term).await;
+        second.kill();
+        sleep(millis(600)).await;
+        assert!(world.is_seal(slot));
+
+        world.restore_damaged_objects();
+        world.damage(slot, Damage::FlippedBit);
+        london.resume();
+        sleep(secs(2)).await;
+        world.restore_damaged_objects();
+        assert!(world.is_seal(slot), "the old copy has replaced the seal");
+        world.heal();
+        world.quiesce().await
+    });
+}
