@@ -223,7 +223,7 @@ Of 61,000 runs from seed 1000000000, on the first code with overlap, 56 failed.
 | 5 of several kinds | [The oracle was wrong](changed-tests.md#the-oracle-and-overlapping-segments) about carriers. |
 | `keyed` 1000005840 | A replica stopped because a seal had been replaced. [Fixed](bugs/healed_copy_replaces_a_seal.md). |
 | `loss` 1000001488 and 1000004409 | A carrier behind a seal was lost, and strong reads failed until `repair`. A gatherer no longer seals so early, but the simulator's stray seals still do. |
-| `clocks` 1000005572 | **Open.** Two writes resolved in the wrong order. It was not traced, and its seed has shifted. |
+| `clocks` 1000005572 | Two writes resolved in the wrong order. [Fixed](bugs/announced_step_is_withdrawn.md). |
 | The others | **Open.** A half-working gatherer gives way late, or a lone far replica needs over 10 s to take over and start. Two were not traced. |
 
 At `6ae2bc7`, 17,000 runs from seed 1100000000 had 20 failures: 18 missed a deadline for reads or writes, and two one for compaction. In `loss` 1200002864 a strong read missed a write whose segment and carrier were both lost.

@@ -35,6 +35,10 @@ const REPORT_TIMEOUT_AFTER_OUTAGE: Duration = Duration::from_secs(5);
 /// the whole seconds of the store's dates.
 const MAX_UNCONFIRMED: Duration = Duration::from_secs(2);
 
+/// A current clock announces a step up to this size. That is more than the lag at which it counts as
+/// current, because it runs slow, and so falls further behind while the step waits for a poll.
+const MAX_EXPECTED_STEP_MS: u64 = MAX_SMALL_STEP_MS + 2_000;
+
 /// What the gatherer's sources of time show at one moment.
 #[derive(Clone, Copy)]
 pub(crate) struct Readings {
@@ -202,7 +206,7 @@ impl DatabaseClock {
         header.clock_is_current = self.is_current || is_store_alone;
         // After several takeovers, even a small step may have to wait.
         let step_ms = self.awaited_target_ms().unwrap_or(0).saturating_sub(header.clock_ms);
-        let is_expected = !header.clock_is_current || step_ms <= MAX_SMALL_STEP_MS;
+        let is_expected = !header.clock_is_current || step_ms <= MAX_EXPECTED_STEP_MS;
         header.clock_step_ms = if is_expected { step_ms } else { 0 };
     }
 

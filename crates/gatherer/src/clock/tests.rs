@@ -42,3 +42,22 @@ fn a_new_gatherer_takes_from_the_uptime_what_the_last_one_found_it_to_have_gaine
     let mut next = DatabaseClock::new(&header, readings(began, 0, START_MS));
     assert_eq!(next.agreed.uptime_in(Duration::from_secs(20)), Duration::from_secs(15));
 }
+
+/// Found by the random run `clocks` 1000005572. A replica whose wall clock is behind stamps by the
+/// clock and the announced step.
+#[test]
+fn a_step_stays_announced_while_the_clock_falls_further_behind() {
+    let began = Instant::now();
+    let at = |ms| Readings { store_latest_ms: START_MS + ms, ..readings(began, ms, START_MS + ms) };
+    for lag_ms in (11_000..13_000).step_by(50) {
+        let mut header = TideHeader { clock_unconfirmed_ms: 1_500, ..header_at(START_MS - lag_ms) };
+        let mut clock = DatabaseClock::new(&header, at(0));
+        // No log reports, so the step waits.
+        for ms in (0..19_000).step_by(100) {
+            header.tide += 1;
+            clock.advance(at(ms), &mut header);
+            let behind_ms = (START_MS + ms).saturating_sub(header.clock_ms + header.clock_step_ms);
+            assert!(behind_ms < 500, "{behind_ms} ms behind at {ms} ms, from {lag_ms} ms");
+        }
+    }
+}
