@@ -547,6 +547,18 @@ fn the_only_correct_replica_holds_expiry_back_although_it_is_paused_during_a_tak
     });
 }
 
+/// A known issue: the others cannot tell this replica from a slow one that has died.
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn the_only_correct_replica_holds_expiry_back_through_a_long_pause() {
+    assert_sydney_holds_expiry_back_through(async |world| {
+        let [_, _, sydney] = regions(world);
+        sydney.pause();
+        sleep(secs(45)).await;
+        sydney.resume();
+    });
+}
+
 #[test]
 fn a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_lag() {
     for (lag_ms, is_busy) in [(500, false), (1_500, true), (4_000, true), (10_000, false)] {
