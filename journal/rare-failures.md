@@ -235,5 +235,5 @@ At `a5cbff8`, 15,500 runs from seed 1300000000 had eight failures.
 |---|---|
 | `keyed-mixed` 1300000030 | [Fixed](bugs/corrected_wall_clock_stamps_early.md). |
 | `loss` 1300001434, and by its faults 1300001280 | A strong read missed a write whose segment and carrier were lost, with nothing behind them. [The oracle was wrong](changed-tests.md#a-lost-carrier-is-no-evidence): it counted the lost carrier as evidence. |
-| `loss` 1300001085 | **Open**, and not traced: after a lost tide, a replica that had been cut off and paused said 221 ms, and was 1.5 s behind. |
+| `loss` 1300001085 | After a lost tide, a replica that had been cut off and paused said 221 ms, and was 1.5 s behind. [Fixed](bugs/one_lost_tide_lowers_age.md). |
 | Four of `faults`, `keyed` and `partial` | **Open.** A strong read timed out. |

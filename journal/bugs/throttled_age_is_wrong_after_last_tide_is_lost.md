@@ -14,7 +14,7 @@ A free slot beyond a term's seal no longer counts either. Only `age_ms` and `sta
 **Cost.** More answers are marked stale while the store throttles, and for a moment at a far replica after a pause or a takeover.
 
 **Left.** Any other replica counts those 404s until it has looked. If it is far, or was behind when the tide was lost, it can call answers fresh for some tenths of a second too long.
-Counting none would mark answers of a healthy idle database stale.
+That was [fixed later](one_lost_tide_lowers_age.md), by a rule that replaces these times.
 
 **The cost, measured** once, with three replicas. With 30% of all requests answered 503, 55 to 78% of an idle fleet's answers are `stale`, and 19 to 58% of a busy one's. Before, under 1% were.
 The clients then try another replica. With no fault, none of 13,000 answers was stale.

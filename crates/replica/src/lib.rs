@@ -90,7 +90,6 @@ struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
     _folding: Option<Task<()>>,
-    _watching_next_slot: Option<Task<()>>,
     _background: [Task<()>; 8],
 }
 
@@ -149,6 +148,7 @@ impl Replica {
         let ticking = bucket.env().spawn(status::run_ticks(shared.clone()));
         let snapshots = snapshot::SnapshotManager::recover(shared.clone()).await;
         let tide_reader = pull::tide_reader(&shared);
+        let tide_reader = if is_reaper { tide_reader } else { tide_reader.confirming_age() };
 
         let gather = tidemark_gatherer::Config {
             gatherer: GathererInfo::new(Role::Replica, &shared.config.name),
@@ -168,8 +168,6 @@ impl Replica {
         let should_fold = move || is_gathering() || replica.lock().is_first_after_compactors();
         let tasks = Tasks {
             _folding: (!is_reaper).then(|| env.spawn(stand_in.run(should_fold))),
-            _watching_next_slot: (!is_reaper)
-                .then(|| env.spawn(pull::watch_next_slot(shared.clone(), tide_reader.progress()))),
             gathering,
             pushing: Mutex::new(Some(env.spawn(write::run_logs(shared.clone())))),
             _background: [

@@ -15,6 +15,7 @@
 mod chain;
 mod confirmed;
 mod copies;
+mod copy_probes;
 mod cut_time;
 mod delay;
 mod evidence;

@@ -121,6 +121,8 @@ pub(super) struct Schedule {
     end_wanted_at: Ms,
     /// See [`Self::end_seen_at`].
     end_seen_at: Ms,
+    /// The slot of the probe that was sent then.
+    pub end_seen_in: u64,
     /// The minimum time between two probes of a log that is not steady or has stopped.
     pub min_interval: Ms,
     /// Whether GETs are hedged: each slot gets a second GET soon after the first, without waiting
@@ -154,6 +156,7 @@ impl Schedule {
             paused_until: Ms::NEG_INFINITY,
             end_wanted_at: Ms::NEG_INFINITY,
             end_seen_at: Ms::NEG_INFINITY,
+            end_seen_in: head,
             min_interval: 0.0,
             hedges: false,
             looks_for_seal: false,
@@ -473,7 +476,9 @@ impl Schedule {
 
     fn update_end_seen(&mut self) {
         let missed = self.slots.get(&self.head).and_then(|head| head.last_miss);
-        self.end_seen_at = missed.map_or(self.end_seen_at, |at| at.max(self.end_seen_at));
+        if let Some(at) = missed.filter(|&at| at > self.end_seen_at) {
+            (self.end_seen_at, self.end_seen_in) = (at, self.head);
+        }
     }
 
     /// Delivers `head`, which was fetched and had `send_timing`, and moves to the next slot.

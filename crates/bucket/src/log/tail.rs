@@ -162,6 +162,11 @@ impl<T: Entry> Tail<T> {
         self.instant(self.schedule.last_found())
     }
 
+    /// The slot that the last [`Found::Nothing`] was about. It may be before the head.
+    pub(super) fn last_free_slot(&self) -> u64 {
+        self.schedule.end_seen_in
+    }
+
     /// Requests a [`Found::Nothing`], which the tail of a steady log would otherwise never return.
     /// Its time will be at least the one returned here.
     pub fn find_end(&mut self) -> Instant {

@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::confirmed::Confirmed;
+use super::copy_probes::CopyProbes;
 use super::cut_time::CutTimeBound;
 use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
 use super::overdue::OverdueCheck;
@@ -117,8 +118,8 @@ pub struct CatchUp {
 
 /// The result of checking the reader's position against the bucket and its manifest.
 enum ManifestCheck {
-    /// The 404 is verified: the next slot had never been filled at this time.
-    NotYet(Instant),
+    /// The 404 is verified: this slot had never been filled at this time, and has no copy.
+    NotYet(TideId, Instant),
     /// As `NotYet`, but `slot` has been filled since, so it may have been lost and put back. The
     /// slot `free_later` was still free after that.
     Filled { slot: TideId, free_at: Instant, free_later: Option<TideId> },
@@ -158,6 +159,8 @@ pub struct TideReader {
     last_miss_took: Duration,
     cut_time: CutTimeBound,
     confirmed: Confirmed,
+    /// Only a reader that is [confirming its age](Self::confirming_age) has these.
+    copy_probes: Option<CopyProbes>,
     /// A free slot that the reader has not reached yet.
     free_ahead: Option<VerifiedFreeSlot>,
     /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
@@ -214,6 +217,7 @@ impl TideReader {
             last_miss_took: Duration::ZERO,
             cut_time: CutTimeBound::default(),
             confirmed: Confirmed::default(),
+            copy_probes: None,
             free_ahead: None,
             lost: None,
             overdue: OverdueCheck::default(),
@@ -232,6 +236,11 @@ impl TideReader {
         Self { next_probe_ahead: Some(Instant::now()), ..self }
     }
 
+    /// Does the same for the age since [`Self::confirmed_at`], unless the store throttles.
+    pub fn confirming_age(self) -> Self {
+        Self { copy_probes: Some(CopyProbes::new(self.bucket.clone())), ..self }
+    }
+
     /// Goes on after the snapshot of `manifest`, if that is ahead of the reader.
     pub fn resync_to(&mut self, manifest: Arc<Manifest>) -> Option<Step> {
         self.on_check_done(ManifestCheck::Resync(manifest))
@@ -243,7 +252,7 @@ impl TideReader {
         self.progress.borrow().current_at.max(self.overdue.doubted_at)
     }
 
-    /// As [`Progress::current_at`], but without the 404s that a lost tide or seal may have caused.
+    /// As [`Progress::current_at`], but true even if the bucket has lost a tide or a seal.
     pub fn confirmed_at(&self) -> Option<Instant> {
         self.confirmed.at()
     }
@@ -266,18 +275,26 @@ impl TideReader {
         let restarted = tail(&self.bucket, term, self.tail.head(), &self.prefetch_budget);
         (self.tail, self.overdue) = (restarted.with_window_of(&self.tail), OverdueCheck::default());
         (self.check, self.examined, self.free_ahead) = (None, None, None);
+        self.copy_probes = self.copy_probes.take().map(|_| CopyProbes::new(self.bucket.clone()));
     }
 
     /// Waits for the next step. Safe to cancel.
     pub async fn next(&mut self) -> Step {
         loop {
             self.tail.expect_large_entries(self.progress.borrow().header.next_may_be_large);
+            let head = self.head();
             let result = OptionFuture::from(self.check.as_mut());
+            let is_wanted = || self.confirmed.is_near_end() && !self.bucket.is_throttled();
+            let no_copy = self.copy_probes.as_mut().map(|it| it.next_miss(head, is_wanted));
             let step = tokio::select! {
                 biased;
                 Some(result) = result => self.on_check_done(result),
                 (slot, free_at) = self.overdue.cleared() => self.on_cleared(slot, free_at),
                 found = self.tail.next() => self.on_found(found),
+                Some((slot, free_at)) = OptionFuture::from(no_copy) => {
+                    self.confirmed.on_no_copy(slot, free_at, head);
+                    Some(Step::Current)
+                }
             };
             if let Some(step) = step {
                 return step;
@@ -364,6 +381,9 @@ impl TideReader {
                 let sent_ms = tide.announcements.send_timing.at_ms;
                 let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
                 self.confirmed.on_tide(&tide.header, sent_ms, Instant::now());
+                if let Some(probes) = &mut self.copy_probes {
+                    probes.on_tide(tide.announcements.send_timing, &self.confirmed);
+                }
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);
                 // A throttled reader calibrates rarely, and would wait seconds for a 404 to verify.
@@ -409,6 +429,7 @@ impl TideReader {
                 None
             }
             Found::Nothing(sent_at) => {
+                let missed = TideId { tide: self.tail.last_free_slot(), ..self.head() };
                 let unverified_for = (self.verified_at.filter(|_| !self.may_next_be_swept()))
                     .map_or(Duration::MAX, |at| sent_at - at);
                 if unverified_for > VERIFY_404_AFTER {
@@ -427,7 +448,7 @@ impl TideReader {
                     self.cut_time.on_free_slot(self.tail.head(), sent_at);
                     let send_timing = self.progress.borrow().send_timing;
                     if self.overdue.is_on_time(sent_at, self.verified_at, send_timing) {
-                        self.confirmed.on_free_slot(self.head(), sent_at, self.head());
+                        self.confirmed.on_free_slot(missed, sent_at, self.head());
                     }
                 }
                 // A pause or an outage delays only the probes before it. A slow store delays all.
@@ -594,8 +615,9 @@ impl TideReader {
         (self.check, self.examined) = (None, None);
         let head = self.head();
         match result {
-            ManifestCheck::NotYet(free_at) => {
-                self.confirmed.on_free_slot(head, free_at, head);
+            ManifestCheck::NotYet(slot, free_at) => {
+                self.confirmed.on_free_slot(slot, free_at, head);
+                self.confirmed.on_no_copy(slot, free_at, head);
                 self.on_verified(free_at)
             }
             ManifestCheck::Filled { slot, free_at, free_later } => {
@@ -607,7 +629,8 @@ impl TideReader {
             }
             ManifestCheck::OnlyCopy(slot, free_at) => {
                 self.only_copy = self.only_copy.filter(|it| it.0 == slot).or(Some((slot, free_at)));
-                self.on_check_done(ManifestCheck::NotYet(free_at))
+                self.confirmed.on_free_slot(slot, free_at, head);
+                self.on_verified(free_at)
             }
             // If snapshots are published about once in a round trip, every check can be overtaken.
             // So probe a slot that is far enough ahead that the snapshot will not have reached it.
@@ -714,10 +737,11 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
         }
         // After an old manifest, a swept slot looks like the end. A process that has just started
         // answers nothing before a tide has admitted it.
-        FreeSlot::End if current_at.is_some() => {
-            bucket.confirm_manifest().await.map(|()| ManifestCheck::NotYet(free_at))
-        }
-        FreeSlot::End => Ok(ManifestCheck::NotYet(free_at)),
+        FreeSlot::End if current_at.is_some() => bucket
+            .confirm_manifest()
+            .await
+            .map(|()| ManifestCheck::NotYet(TideId { term, tide }, free_at)),
+        FreeSlot::End => Ok(ManifestCheck::NotYet(TideId { term, tide }, free_at)),
         FreeSlot::Filled => {
             Ok(ManifestCheck::Filled { slot: TideId { term, tide }, free_at, free_later })
         }

@@ -8,7 +8,6 @@
 mod resync;
 mod staging;
 mod startup;
-mod unfilled_slot;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +22,6 @@ use tokio::time::Instant;
 use self::resync::resync;
 use self::staging::stage;
 use self::startup::Startup;
-use self::unfilled_slot::trust_404s_for;
-pub(crate) use self::unfilled_slot::watch_next_slot;
 use crate::Hold;
 use crate::cache::{CachedSst, KeyOutline, KeyOutlineBuilder, KeySummary};
 use crate::shared::Shared;
@@ -82,14 +79,12 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
             shared.bucket.share_among(startup.sharing_replicas(&header.vector, *send_timing));
         }
         {
-            let trust = trust_404s_for(&shared.bucket);
             let mut state = shared.lock();
             if let Some(missed) = state.missed_by_timer() {
                 tide_reader.note_suspend(missed);
             }
             state.record_pull(progress.borrow().current_at, tide_reader.pulled_at());
-            let tide = state.header().tide;
-            state.reported_age_mut().record_pull(tide, tide_reader.confirmed_at(), trust);
+            state.record_confirmed(tide_reader.confirmed_at());
         }
         tokio::task::consume_budget().await;
     }

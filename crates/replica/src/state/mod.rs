@@ -29,7 +29,6 @@ mod overlay;
 mod own_log;
 mod recent_keys;
 mod recent_rows;
-mod reported_age;
 mod row_cache;
 mod stamp_clock;
 mod tide_steps;
@@ -57,7 +56,6 @@ use self::own_log::EndedSegments;
 pub(crate) use self::own_log::{CutSegment, OwnLog, Stamped, StoredSegment, WriteOutcome};
 use self::recent_keys::RecentKeys;
 use self::recent_rows::RecentRows;
-use self::reported_age::ReportedAge;
 pub(crate) use self::row_cache::CachedRow;
 use self::row_cache::RowCache;
 pub(crate) use self::stamp_clock::ClockReadings;
@@ -99,7 +97,9 @@ pub(crate) struct State {
     keys: RecentKeys,
     recent_rows: RecentRows,
     health: Health,
-    reported_age: ReportedAge,
+    /// When the replica was last confirmed to have the newest tide. At first this is its start,
+    /// because it answers nothing until it has a tide that was cut after that.
+    confirmed_at: Instant,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
     manifest: Arc<Manifest>,
     manifest_read_at: Instant,
@@ -150,7 +150,7 @@ impl State {
             keys: RecentKeys::default(),
             recent_rows: RecentRows::default(),
             health: Health::new(now),
-            reported_age: ReportedAge::default(),
+            confirmed_at: Instant::now(),
             manifest,
             manifest_read_at: now,
             overruled_writes: 0,
@@ -254,12 +254,12 @@ impl State {
     /// The age that an answer reports: [`Self::age`], or more if that is not confirmed.
     pub fn reported_age(&self, now: Instant) -> Option<Duration> {
         let missed = self.health.missed_by_timer().unwrap_or_default();
-        let confirmed = self.reported_age.at(now).unwrap_or_default() + missed;
+        let confirmed = now - self.confirmed_at + missed;
         Some(self.age(now)?.max(confirmed))
     }
 
-    pub fn reported_age_mut(&mut self) -> &mut ReportedAge {
-        &mut self.reported_age
+    pub fn record_confirmed(&mut self, confirmed_at: Option<Instant>) {
+        self.confirmed_at = confirmed_at.unwrap_or(self.confirmed_at);
     }
 
     /// See [`Health::has_pulled_lately`].

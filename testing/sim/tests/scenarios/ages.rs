@@ -1,8 +1,9 @@
 //! An answer's age claims no more than its replica has verified.
 
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::TideId;
 use tidemark_replica::Pull;
-use tidemark_sim::{Plan, Request, Workload};
+use tidemark_sim::{Node, Plan, Request, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{all_ready, millis, regions, run_scenario, secs};
@@ -72,6 +73,81 @@ fn a_tide_that_is_put_back_just_after_a_404_does_not_make_old_answers_fresh() {
                     assert!(read.stale, "tide {} says {:?}", read.version.tide(), read.age);
                 }
             }
+        });
+    }
+}
+
+/// Reads at `replica` until it has `tide`, which had been `stored` by that time.
+async fn assert_true_ages_until(world: &World, replica: &Node, tide: u64, stored: Instant) {
+    loop {
+        sleep(millis(5)).await;
+        let behind = stored.elapsed();
+        assert!(behind < secs(20), "the replica does not catch up");
+        if let Ok(read) = world.client().read(replica, Vec::new(), Pull::None).await {
+            if read.version.tide() >= tide {
+                return;
+            }
+            assert!(behind <= read.age + millis(10), "{behind:?} behind, says {:?}", read.age);
+            assert!(read.stale || behind <= secs(1), "{behind:?} behind, and not stale");
+        }
+    }
+}
+
+/// Waits for the next tide, and loses it at once. Returns its slot, and when it was stored.
+async fn lose_next_tide(world: &World) -> (TideId, Instant) {
+    let before = world.newest_tide().tide;
+    while world.newest_tide().tide == before {
+        sleep(millis(1)).await;
+    }
+    let lost = world.newest_tide().id();
+    world.lose(lost.key());
+    (lost, Instant::now())
+}
+
+#[test]
+fn a_far_replica_tells_its_true_age_after_the_newest_tide_is_lost() {
+    for (is_busy, paused_ms) in [(false, 0), (false, 600), (true, 0), (true, 600)] {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            let [us_east, london, sydney] = regions(world);
+            all_ready(world).await?;
+            let _clients = is_busy.then(|| Workload::default().start(world));
+            sleep(secs(10)).await;
+            // No other replica is left to put the tide back.
+            [us_east, london].into_iter().for_each(Node::kill);
+            let (lost, stored) = lose_next_tide(world).await;
+            world.compactors[0].kill();
+            sydney.pause();
+            sleep(millis(paused_ms)).await;
+            sydney.resume();
+            assert_true_ages_until(world, sydney, lost.tide, stored).await;
+            Ok(())
+        });
+    }
+}
+
+/// A far replica can be stale for a moment when writes resume after a quiet spell.
+#[test]
+fn nearly_all_answers_of_a_healthy_far_replica_are_fresh_whatever_the_gap_and_the_load() {
+    for gap in [None, Some(100), Some(200), Some(320)] {
+        run_scenario(Plan { tide_gap: gap.map(millis), ..Plan::default() }, async |world| {
+            let [.., sydney] = regions(world);
+            all_ready(world).await?;
+            let clients = Workload::default().start(world);
+            sleep(secs(3)).await;
+            let mut stale = 0;
+            let count = async {
+                for _ in 0..4_000 {
+                    sleep(millis(5)).await;
+                    let read = world.client().read(sydney, Vec::new(), Pull::None).await.unwrap();
+                    stale += u32::from(read.stale);
+                }
+            };
+            tokio::join!(count, async {
+                sleep(secs(8)).await;
+                drop(clients);
+            });
+            assert!(stale <= 200, "{stale} of 4,000 answers are stale");
+            Ok(())
         });
     }
 }

@@ -1,0 +1,21 @@
+# The 404s of one lost tide made an age too low
+
+**Found by** random simulations: `loss` 1300001085 at `a5cbff8`, and `loss` 1400000990 and 1400004139 at `19d1b6f`. The first case below was a known issue (promise D7).
+
+**How it showed.** After the newest tide was lost, a far replica called its answers fresh for some tenths of a second too long. After a lost tide was put back, a replica said 221 ms, and was 1.5 s behind.
+
+**Cause.** Several rules each trusted a lost slot's 404s for a while: until the replica had looked for the copy, or until a later tide showed that the slot had been filled.
+The send times of later tides then carried such an error forward. A replica that had confirmed nothing yet reported its working age, which counts every 404.
+
+**Fix** (`confirmed.rs` and `copy_probes.rs` in `bucket/src/log`). A time counts for the reported age only if the 404s of two different objects each show it: two slots, or a slot and a copy.
+That replaces the times for which 404s were trusted. A replica that has confirmed nothing reports the time since its start.
+
+**Tests.** `a_far_replica_tells_its_true_age_after_the_newest_tide_is_lost` fails without the fix. No scenario was found that fails with a tide that is put back, so the unit test
+`the_404s_of_one_slot_confirm_no_more_than_another_source_does` states the rule. `nearly_all_answers_of_a_healthy_far_replica_are_fresh…` shows that it does not act on a healthy system.
+The three runs pass on their own commits with the new rule, and without the new probes, which would shift their schedules.
+
+**Cost.** In the simulator, Sydney's median `age_ms` rose from 410 to 510 ms when idle, and from 590 to 635 ms under load. Its share of `stale` answers under load was 1.3% before and 1.8% after, which is within the spread of the seeds.
+By the code, an idle far replica sends about six HEADs of copies a second instead of three, and a near one about three instead of one. Under load it sends up to three, or two for each tide if the gap is over 250 ms, and only while its age is near a second.
+A replica that limits its reads sends none, so more of its answers are `stale`.
+
+**What is left.** Two lost objects can still make an age too low. A copy that has been swept counts as one, if its tide was stored, folded and lost within 1.3 s.
