@@ -120,9 +120,14 @@ impl StampClock {
         self.awaited_segment.get_or_insert((position, self.env.timer()));
     }
 
-    /// Whether the gatherer may be waiting for this machine's wall clock, to make up an outage.
+    /// Whether the gatherer may be waiting for this machine's wall clock, to make up an outage, or
+    /// should learn that the agreed time is ahead of it. From a lead of a small step on, this wall
+    /// clock would count as behind, although it may be the only correct one.
     pub fn is_report_due(&self, header: &TideHeader) -> bool {
-        (!header.clock_is_current || header.clock_step_ms > 0)
+        let lead_ms = header.confirmed_clock_ms().saturating_sub(self.tide_applied_at_wall_ms);
+        let objects = (MAX_SMALL_CLOCK_STEP / 2..=MAX_SMALL_CLOCK_STEP)
+            .contains(&Duration::from_millis(lead_ms));
+        (!header.clock_is_current || header.clock_step_ms > 0 || objects)
             && self.awaited_segment.is_none()
             && self.env.timer() - self.tide_cut_after >= REPORT_INTERVAL
     }

@@ -4,7 +4,8 @@ use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
 use tidemark_sim::{
-    Client, Damage, Failure, Node, Plan, Request, RequestKind, Violation, Workload, World,
+    Client, Damage, Failure, Level, Node, Plan, Request, RequestKind, Violation, Workload, World,
+    simulate,
 };
 use tokio::time::sleep;
 
@@ -499,6 +500,28 @@ fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early()
             Ok(())
         });
     }
+}
+
+/// The others gain 9 s between two of an idle replica's usual reports.
+#[test]
+fn an_idle_correct_replica_reports_before_it_would_count_as_behind() {
+    let scenario = async |world: &World| {
+        lose_ten_seconds_of_uptime(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let first = world.true_time_ms() / 1000 + 30;
+        let rows = (first..first + 150).flat_map(|at| expires_at(&format!("S{at}"), at));
+        world.client().write(us_east, rows.collect()).await.unwrap();
+        sleep(secs(2)).await;
+        let check = async |_| {
+            let next = (world.true_time_ms() / 1000 + 1).max(first);
+            let row = vec![key(&format!("S{next}"))];
+            let answer = world.client().read(sydney, row, Pull::None).await.unwrap();
+            assert!(answer.value[0].is_some() || world.true_time_ms() >= next * 1000);
+        };
+        run_fast_except_in_sydney(world, 90, (first + 60) * 1000, check).await;
+        Ok(())
+    };
+    crate::check_each(0..30, |seed| simulate(seed, expiring(), Level::INFO, scenario));
 }
 
 /// Runs all else fast for 100 s, and checks that `fault` does not make the time of expiry leap.
