@@ -221,9 +221,9 @@ Of 61,000 runs from seed 1000000000, on the first code with overlap, 56 failed.
 | 13 of several kinds | Only far replicas were left, behind a seal that had reached only its copy. Fixed. |
 | 6 of several kinds | [A slow handover](bugs/slow_handover.md). Shortened. |
 | 5 of several kinds | [The oracle was wrong](changed-tests.md#the-oracle-and-overlapping-segments) about carriers. |
-| `keyed` 1000005840 | A replica stopped because a seal had been replaced. Probably [a damaged copy](bugs/damaged_copy_replaces_a_seal.md), but that is not confirmed. |
+| `keyed` 1000005840 | A replica stopped because a seal had been replaced. [Fixed](bugs/healed_copy_replaces_a_seal.md). |
 | `loss` 1000001488 and 1000004409 | A carrier behind a seal was lost, and strong reads failed until `repair`. A gatherer no longer seals so early, but the simulator's stray seals still do. |
-| `clocks` 1000005572 | **Open.** Two writes resolved in the wrong order. It was not traced, and its seed has shifted. |
+| `clocks` 1000005572 | Two writes resolved in the wrong order. [Fixed](bugs/announced_step_is_withdrawn.md). |
 | The others | **Open.** A half-working gatherer gives way late, or a lone far replica needs over 10 s to take over and start. Two were not traced. |
 
 At `6ae2bc7`, 17,000 runs from seed 1100000000 had 20 failures: 18 missed a deadline for reads or writes, and two one for compaction. In `loss` 1200002864 a strong read missed a write whose segment and carrier were both lost.
@@ -234,6 +234,6 @@ At `a5cbff8`, 15,500 runs from seed 1300000000 had eight failures.
 | Runs | What the traces show |
 |---|---|
 | `keyed-mixed` 1300000030 | [Fixed](bugs/corrected_wall_clock_stamps_early.md). |
-| `loss` 1300001434, and by its faults 1300001280 | A strong read missed a write whose segment and carrier were lost, with nothing behind them. **Open**: the oracle's `behind_double_holes` seems to count the lost carrier as evidence. |
-| `loss` 1300001085 | **Open**, and not traced: after a lost tide, a replica that had been cut off and paused said 221 ms, and was 1.5 s behind. |
+| `loss` 1300001434, and by its faults 1300001280 | A strong read missed a write whose segment and carrier were lost, with nothing behind them. [The oracle was wrong](changed-tests.md#a-lost-carrier-is-no-evidence): it counted the lost carrier as evidence. |
+| `loss` 1300001085 | After a lost tide, a replica that had been cut off and paused said 221 ms, and was 1.5 s behind. [Fixed](bugs/one_lost_tide_lowers_age.md). |
 | Four of `faults`, `keyed` and `partial` | **Open.** A strong read timed out. |
