@@ -899,3 +899,9 @@ own rule, which concerns a gatherer whose clock is correct. The third is as stri
 **Second reading.** The first is as strict: at most 33 of its 40 connections may stay open, where it used to demand only that one be closed. The second is as strict.
 The third is as strict wherever the tidemark moves. Its old form demanded that a header forget terms after the tidemark, which was the bug, so it is not kept as an expected failure.
 Nothing now limits the lineage while the tidemark stands still.
+
+## A damaged last segment
+
+| Test | Change | Reason |
+|---|---|---|
+| `corrupt_and_lost_segments_cost_only_their_own_writes` | The last of its four bad segments may be given up by retiring the log. The slots that are given up, and the rows that are left, are the same. | [An empty segment there was the bug](bugs/write_is_told_saved_after_repair_emptied_it.md). |

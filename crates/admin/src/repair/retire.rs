@@ -1,20 +1,22 @@
 //! Retiring a log at a damaged slot that `segment` cannot get past.
 //!
-//! Replacing that object with a seal is all that the gatherer needs. Two things come first:
+//! Replacing that object with a seal is all that the gatherer needs. Three things come first:
 //!
 //! - The owner may only be paused. It never rereads a slot that it has filled, so it would resume
 //!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
+//! - The segment's carrier may still be on its way, and would save its writes. So the next slot is
+//!   sealed too, if it is free. If the carrier wins that slot, nothing is given up.
 //! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
 //!   log would then go on beyond our seal.
 //!
-//! Both seals are marked ([`Seal::BY_REPAIR`]). So the gatherer does not take the first for one that
-//! has landed in a hole, and a later repair does not take the second for evidence.
+//! These seals are marked ([`Seal::BY_REPAIR`]). So the gatherer does not take the first for one that
+//! has landed in a hole, and a later repair does not take the others for evidence.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Slot, TideId};
 use tidemark_bucket::log::{
-    FreeSlot, claim_copy, examine_free_slot, read_segment, store_from_copies,
+    FreeSlot, claim_copy, examine_free_slot, read_carried, read_segment, store_from_copies,
 };
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
@@ -53,11 +55,22 @@ impl Round<'_> {
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
-        if is_repaired || newest.head.vector.includes(slot) {
+        let awaits_carrier = *damage != Damage::Foreign && !self.was_carrier_stored(slot);
+        let is_carried = async || -> Result<bool> {
+            Ok(awaits_carrier && read_carried(bucket, slot).await?.is_some())
+        };
+        if is_repaired || newest.head.vector.includes(slot) || is_carried().await? {
             return Ok((Remedy::AlreadyRepaired, false));
         }
         let remedy = Remedy::Retire(lost);
         self.announce(key, &remedy).await?;
+        if awaits_carrier {
+            let next = ObjectKey::Segment(slot.next());
+            bucket.create(next, Seal::BY_REPAIR.encode(next)).await?;
+        }
+        if is_carried().await? {
+            return Ok((Remedy::AlreadyRepaired, false));
+        }
         Ok((remedy, replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await?))
     }
 
@@ -77,7 +90,7 @@ impl Round<'_> {
 
     /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
     /// a seal comes first.
-    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
+    pub(super) async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
         let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
         loop {
             let mut seq = lost.last + 1;

@@ -6,6 +6,10 @@
 //! So if no later object attests a corrupt one, and it is no larger than a seal, the log ends there
 //! instead. A wrong guess shows no refused write, since a seal refuses none (rule W5).
 //!
+//! If a segment's carrier was never stored, its owner may still be waiting to answer its writes. It
+//! would call them saved once a tide included an empty segment in their place. So the log ends there
+//! too, unless that would drop writes that can be read, and that may have been saved.
+//!
 //! A segment from a lost history says that its writes have seen tides whose numbers now mean other
 //! tides. Unchanged, such a write could bring back a row that was deleted in one of those. Its
 //! `seen` is lowered to the last tide that both histories have, and is never raised.
@@ -42,12 +46,20 @@ impl Round<'_> {
         let alike = alike.map(|it| it.key).filter(|it| (key(slot.seq)..key(Seq::MAX)).contains(it));
         let alike: BTreeSet<_> = alike.collect();
         let run = (slot.seq..).take_while(|&seq| alike.contains(&key(seq)));
-        let run: Vec<_> = run.map(|seq| Position { log, seq }).collect();
+        let mut run: Vec<_> = run.map(|seq| Position { log, seq }).collect();
 
         let is_attested = slot.seq <= self.history.last_stored_segment(log, slot.seq - 1);
         let outcome = match (damage, self.last_common_tide(log)) {
+            (Damage::Missing | Damage::Corrupt(_), _) if self.must_end_at(slot).await? => {
+                return self.retire_with_rest(slot, damage, handled).await;
+            }
             // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
-            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
+            (Damage::Missing, _) if alike.len() < MAX_MISSING => {
+                if run.len() > 1 && self.must_end_at(run[run.len() - 1]).await? {
+                    run.pop();
+                }
+                self.skip(&run).await?
+            }
             (Damage::Corrupt(_), _)
                 if is_attested
                     || self.follows_segment(slot) && self.is_larger_than_seal(slot).await? =>
@@ -55,17 +67,42 @@ impl Round<'_> {
                 return self.skip(&[slot]).await;
             }
             (Damage::Foreign, Some(common)) => self.restamp(&run, common).await?,
-            _ => {
-                let outcome = self.retire(slot, damage).await?;
-                if let (Remedy::Retire(_), _) = outcome {
-                    handled
-                        .extend(self.history.slots_after(log, slot.seq).map(|(seq, _)| key(seq)));
-                }
-                return Ok(outcome);
-            }
+            _ => return self.retire_with_rest(slot, damage, handled).await,
         };
         handled.extend(run.into_iter().map(ObjectKey::Segment));
         Ok(outcome)
+    }
+
+    /// Retires the log at `slot`, which also deals with the later slots that it adds to `handled`.
+    async fn retire_with_rest(
+        &self,
+        slot: Position,
+        damage: &Damage,
+        handled: &mut BTreeSet<ObjectKey>,
+    ) -> Result<Outcome> {
+        let outcome = self.retire(slot, damage).await?;
+        if let (Remedy::Retire(_), _) = outcome {
+            let later = self.history.slots_after(slot.log, slot.seq);
+            handled.extend(later.map(|(seq, _)| ObjectKey::Segment(Position { seq, ..slot })));
+        }
+        Ok(outcome)
+    }
+
+    /// Whether the writes in `slot` may be unanswered, and no write behind it can be read.
+    async fn must_end_at(&self, slot: Position) -> Result<bool> {
+        if self.was_carrier_stored(slot) {
+            return Ok(false);
+        }
+        let mut behind = self.lost_from(slot.next());
+        self.read_to_end(&mut behind).await?;
+        Ok(behind.writes == 0)
+    }
+
+    /// Whether the slot after `slot` is known to have held a segment, or holds a damaged object.
+    pub(super) fn was_carrier_stored(&self, slot: Position) -> bool {
+        let held = self.history.segments.get(&ObjectKey::Segment(slot.next()));
+        held.is_some_and(|it| !it.is_seal())
+            || self.history.last_stored_segment(slot.log, slot.seq) > slot.seq
     }
 
     /// Whether the slot before `slot` is known to have held a segment. Otherwise the log ends there.

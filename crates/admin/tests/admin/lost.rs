@@ -102,6 +102,8 @@ async fn corrupt_and_lost_segments_cost_only_their_own_writes() {
     db.flip(slots[5], |size| size - 1).await;
     let skipped = db.repaired().await.into_iter().map(|remedy| match remedy {
         Remedy::Skip { slots, .. } => slots,
+        // The last segment has no carrier, so the log ends before it.
+        Remedy::Retire(lost) if lost.first == 7 => lost.first..=lost.last,
         other => panic!("{other:?}"),
     });
     assert_eq!(Vec::from_iter(skipped), [2..=2, 4..=4, 5..=5, 7..=7]);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Segment};
+use tidemark_crdt::Position;
 
 use crate::test_db::{TestDb, delete, incr};
 
@@ -161,4 +162,62 @@ async fn a_carried_segment_of_tides_that_cannot_be_rebuilt_is_gathered_again() {
     db.lose(&[lost[0], lost[1], ungathered, slots[1]]).await;
     assert!(db.repaired().await.contains(&Remedy::RestoreSegment));
     assert!(db.export().await.unwrap() == db.expected());
+}
+
+/// Stores an empty segment after the one at `key`, which it carries.
+async fn push_carrier(db: &TestDb, key: ObjectKey) -> ObjectKey {
+    let ObjectKey::Segment(position) = key else { unreachable!() };
+    let carried = Segment::decode(key, db.bytes(key).await).unwrap();
+    let carrier = Segment::empty(carried.applied).carrying(&carried);
+    let next = ObjectKey::Segment(position.next());
+    db.bucket.put(next, carrier.encode(position.next())).await.unwrap();
+    next
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_whose_carrier_may_still_come_is_given_up_only_behind_a_seal() {
+    for has_empty_segment_behind in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let bad = db.push(1, vec![incr("unanswered", 1)]).await;
+        let carrier = push_carrier(&db, bad).await;
+        if has_empty_segment_behind {
+            push_carrier(&db, carrier).await;
+        }
+        db.lose(&[carrier]).await;
+        db.flip(bad, |size| size / 2).await;
+        assert!(matches!(db.repaired().await[..], [Remedy::Retire(_)]));
+        for key in [bad, carrier] {
+            assert_eq!(db.bytes(key).await, Seal::BY_REPAIR.encode(key));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_not_ended_at_a_segment_whose_carrier_comes_during_the_repair() {
+    let mut db = TestDb::in_use().await;
+    let bad = db.push(1, vec![incr("saved", 1)]).await;
+    let carrier = push_carrier(&db, bad).await;
+    let bytes = db.bytes(carrier).await;
+    db.lose(&[carrier]).await;
+    db.flip(bad, |size| size / 2).await;
+    let owner = async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        assert!(db.bucket.create(carrier, bytes).await.unwrap());
+    };
+    let (findings, ()) = tokio::join!(repair(&db.bucket, true, Arc::new(())), owner);
+    assert_eq!(findings.unwrap()[0].remedy, Remedy::AlreadyRepaired);
+    assert!(db.export().await.unwrap().contains("saved"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_behind_two_lost_segments_is_kept_although_nothing_attests_the_second() {
+    let mut db = TestDb::in_use().await;
+    let slots = push_overlapping(&mut db, &["given-up", "saved"]).await;
+    let carried = Segment::decode(slots[1], db.bytes(slots[1]).await).unwrap();
+    let last = Position { log: 1, seq: carried.acknowledged + 2 };
+    let carrier = Segment { acknowledged: carried.acknowledged, ..Segment::empty(carried.applied) };
+    db.bucket.put(ObjectKey::Segment(last), carrier.carrying(&carried).encode(last)).await.unwrap();
+    db.lose(&slots).await;
+    assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
+    assert!(db.export().await.unwrap().contains("saved"));
 }

@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
-use tidemark_sim::{Damage, Node, Plan, Request, Violation, World};
+use tidemark_sim::{Cut, Damage, Node, PartialFault, Plan, Request, RequestKind, Violation, World};
 use tokio::time::sleep;
 
 use crate::{
@@ -198,4 +198,76 @@ fn a_replica_that_starts_while_the_gatherer_is_throttled_has_a_write_whose_segme
         assert!(shows(world, london, "last").await);
         world.quiesce().await
     });
+}
+
+/// What follows the slot of a carrier that never landed.
+#[derive(Clone, Copy, PartialEq)]
+enum Behind {
+    Nothing,
+    EmptySegment,
+    Write,
+}
+
+/// US-East stores the segment of a write but not its carrier, and is cut off. `repair` gives up that
+/// segment, which is damaged or lost. The owner then returns, and can read for `reads_lead` seconds
+/// before it can store the carrier.
+fn owner_returns_after_repair(behind: Behind, reads_lead: u64) {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        let free = save_ungathered(world).await?;
+        let carrier = ObjectKey::Segment(free.next()).to_string().leak();
+        let deny_carrier = || us_east.impair(PartialFault::denying(RequestKind::Put, carrier));
+        deny_carrier();
+        let operator = async {
+            sleep(millis(100)).await;
+            let mut impatient = world.client();
+            impatient.timeout = millis(200);
+            match behind {
+                Behind::Nothing => {}
+                Behind::EmptySegment => {
+                    impatient.read(us_east, vec![key("last")], Pull::Strong).await.unwrap_err();
+                }
+                Behind::Write => {
+                    impatient.write(us_east, set("behind", "booked")).await.unwrap_err();
+                }
+            }
+            us_east.cut_off(Cut { reads: true, writes: true, silent: false });
+            sleep(millis(200)).await;
+            // Only a later segment can show that one is lost.
+            match behind {
+                Behind::Nothing => {
+                    world.damage_for_good(ObjectKey::Segment(free), Damage::FlippedBit)
+                }
+                _ => world.lose(ObjectKey::Segment(free)),
+            }
+            world.compactors.iter().for_each(Node::resume);
+            assert!(world.repair().await.unwrap()[0].applied);
+            sleep(secs(1)).await;
+            us_east.reconnect();
+            deny_carrier();
+            sleep(secs(reads_lead)).await;
+            us_east.reconnect();
+        };
+        let mut client = world.client();
+        client.timeout = secs(60);
+        let ((), written) = futures::join!(operator, client.write(us_east, set("S1", "booked")));
+        assert!(written.is_err(), "a write that was given up is called saved");
+        world.quiesce().await?;
+        assert!(shows(world, london, "last").await && !shows(world, london, "S1").await);
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn a_write_that_repair_has_given_up_is_not_called_saved_later() {
+    for behind in [Behind::EmptySegment, Behind::Nothing] {
+        [0, 10].into_iter().for_each(|lead| owner_returns_after_repair(behind, lead));
+    }
+}
+
+/// An open bug. The bucket is the same as after two losses, when the write behind would be saved.
+#[test]
+#[should_panic(expected = "a write that was given up is called saved")]
+fn a_write_that_repair_has_given_up_before_a_gap_is_not_called_saved_later() {
+    owner_returns_after_repair(Behind::Write, 0);
 }
