@@ -1,16 +1,16 @@
 //! The first stage of an export: copies one consistent version of the database to the local disk.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
-use tidemark_bucket::{Bucket, Error as BucketError, FileBytes, Listed, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Error as BucketError, FileBytes, Nonce, ObjectKey};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
 use super::captured_sst::{CapturedLayer, CapturedSst};
 use super::fold::TideFolder;
+use super::later::LaterObjects;
 use super::ungathered::{Listing, Ungathered};
 use crate::files::{FileProgress, download};
 use crate::salvage::{lost_within, salvage};
@@ -61,7 +61,8 @@ pub(super) async fn capture(
     let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
     // Where there is no database, say so before listing anything.
     let database = bucket.manifest().await?.value.database;
-    let (listing, copies) = futures::try_join!(Listing::take(bucket), copied_tides(bucket))?;
+    let (listing, mut later) =
+        futures::try_join!(Listing::take(bucket), LaterObjects::list(bucket))?;
     // A version that is known to hold every write that was saved before the export began.
     let mut sufficient: Option<(TideNo, VersionVector)> = None;
     loop {
@@ -70,8 +71,12 @@ pub(super) async fn capture(
         let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
         // Once the snapshot has passed that version, it is enough on its own.
         if sufficient.as_ref().is_none_or(|it| tide < it.0 || !rest.vector.descends_from(&it.1)) {
-            let mut walk = Walk::through_copies(bucket, copies.clone(), &mut tides).await?;
-            rest = listing.read_ungathered(bucket, &mut walk, &mut tides).await?;
+            let mut walk =
+                Walk::through_copies(bucket, later.copied_slots.clone(), &mut tides).await?;
+            rest = listing.read_ungathered(bucket, &mut later, &mut walk, &mut tides).await?;
+            if let Some(problem) = later.check(&walk.manifest) {
+                rest.damage.insert(0, problem);
+            }
             (manifest, tide) = (walk.manifest, walk.head.tide);
             match rest.damage.first() {
                 None => sufficient = sufficient.or_else(|| Some((tide, rest.vector.clone()))),
@@ -98,19 +103,6 @@ pub(super) async fn capture(
             });
         }
     }
-}
-
-/// The slots of the tides that have a copy.
-///
-/// Only its tide shows that a proposal is saved, and nothing shows that the last tide is lost. A
-/// copy that is stored after this listing is not read, so a live gatherer cannot prolong the walk.
-async fn copied_tides(bucket: &Bucket) -> Result<BTreeSet<ObjectKey>> {
-    let listed = bucket.list(Prefix::Copies, usize::MAX).await?;
-    let slot_of = |copy: &Listed| match copy.key {
-        ObjectKey::TideCopy(tide, term) => Some(ObjectKey::Tide(term, tide)),
-        _ => None,
-    };
-    Ok(listed.iter().filter_map(slot_of).collect())
 }
 
 fn runs(

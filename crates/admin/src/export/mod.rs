@@ -6,13 +6,14 @@
 //!
 //! - `capture` copies a whole version, still compressed, to the local disk. `captured_sst` is one
 //!   SST of that version, and `fold` makes a few SSTs out of many tides. `ungathered` adds the
-//!   saved writes that are in no tide yet.
+//!   saved writes that are in no tide yet, and `later` looks for signs of a loss.
 //! - `print` merges the SSTs by key range on every core, and writes the ranges out in order. `line`
 //!   prints a large row without holding it whole.
 
 mod capture;
 mod captured_sst;
 mod fold;
+mod later;
 mod line;
 mod print;
 mod ungathered;

@@ -20,6 +20,7 @@ use tidemark_bucket::log::{Witness, last_stored, read_slot};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write};
 
+use super::later::LaterObjects;
 use crate::Result;
 use crate::verify::{Damage, Problem};
 use crate::walk::{Ancestry, Visitor, Walk};
@@ -81,6 +82,7 @@ impl Listing {
     pub async fn read_ungathered(
         &self,
         bucket: &Bucket,
+        later: &mut LaterObjects,
         walk: &mut Walk,
         visitor: &mut impl Visitor,
     ) -> Result<Ungathered> {
@@ -88,7 +90,8 @@ impl Listing {
         loop {
             let unread = self.wanted(&walk.head.vector).filter(|it| !slots.contains_key(it));
             let unread: Vec<_> = unread.collect();
-            if unread.is_empty() {
+            let has_read_later = later.read_after(bucket, walk.head.tide).await?;
+            if unread.is_empty() && !has_read_later {
                 break;
             }
             slots.extend(read_all(bucket, unread).await?);
@@ -105,7 +108,8 @@ impl Listing {
             self.take_log(walk, log, &slots, &mut ungathered);
         }
         // Only a tide that is now lost can have admitted such a log.
-        if self.0.range(walk.head.vector.next_log..).next().is_some() {
+        let has_unknown_log = self.0.range(walk.head.vector.next_log..).next().is_some();
+        if has_unknown_log || later.attest_end_of(walk) {
             ungathered.damage.push(Problem::new(walk.end(), Damage::Missing));
         }
         ungathered.damage.dedup();

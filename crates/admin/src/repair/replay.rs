@@ -60,7 +60,7 @@ impl Replay {
             return Ok(None);
         };
         // If one of the lost slots held a seal, the tides behind it never counted.
-        if history.last_stored_tide() < tide - 1 {
+        if history.tides_end().last_stored_tide() < tide - 1 {
             return Ok(None);
         }
         let (next, mut terms) = (TideId { term, tide }, vec![term]);

@@ -27,7 +27,7 @@ impl Round<'_> {
         // If the bucket lost the first copy, a tide may have taken its key after a seal won the slot.
         let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
         let is_large = damaged.is_some_and(|bytes| !may_be_seal(bytes.len() as u64));
-        let held_tide = self.history.last_stored_tide() >= slot.tide
+        let held_tide = self.history.tides_end().last_stored_tide() >= slot.tide
             || (is_large && self.history.copied_successor().is_none());
         let shows_no_seal = damaged.is_some_and(|it| reseal::successor(self.history, it).is_none());
         if (held_tide || shows_no_seal) && read_tide_copy(bucket, slot).await?.is_some() {

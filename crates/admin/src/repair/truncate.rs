@@ -35,8 +35,9 @@ impl Round<'_> {
     /// Replaces `old`, which is in the slot at which the tides end, with a seal.
     pub(super) async fn truncate(&self, old: Option<Versioned<Bytes>>) -> Result<Outcome> {
         let (bucket, history, walk) = (self.bucket, self.history, &self.history.walk);
-        let later = history.later_headers().map(|header| header.tide);
-        let last = later.fold(history.last_stored_tide().max(walk.head.tide + 1), u64::max);
+        let later = history.tides_end().later_headers().map(|header| header.tide);
+        let last =
+            later.fold(history.tides_end().last_stored_tide().max(walk.head.tide + 1), u64::max);
         let ungathered = history.segments.iter().map(|(key, content)| match (key, content) {
             (ObjectKey::Segment(at), Content::Segment { proposals, .. })
                 if !walk.head.vector.includes(*at) =>
@@ -137,7 +138,7 @@ impl Round<'_> {
         let (history, head) = (self.history, &self.history.walk.head);
         let nonce = || Nonce(self.bucket.env().random());
         let next_log = header.vector.next_log;
-        let given_out = history.later_headers().map(|later| later.vector.next_log);
+        let given_out = history.tides_end().later_headers().map(|later| later.vector.next_log);
         header.vector.next_log = given_out.fold(next_log, Ord::max);
         for key in history.segments.keys() {
             if let ObjectKey::Segment(slot) = key

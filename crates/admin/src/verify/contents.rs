@@ -74,7 +74,7 @@ impl Content {
 }
 
 /// What each of `objects` holds, unless it is gone or is an intact join request.
-pub(super) async fn read_all(
+pub(crate) async fn read_all(
     bucket: &Bucket,
     objects: Vec<Listed>,
     concurrency: usize,

@@ -9,12 +9,15 @@
 //!
 //! A slot's own copy shows nothing, since it is stored first.
 
+use std::collections::BTreeMap;
+
 use tidemark_bucket::format::{Seal, TideHeader, TideId};
 use tidemark_bucket::log::{Witness, last_stored};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
 use super::{Content, History};
+use crate::walk::Walk;
 
 impl History {
     /// The objects of `log` after the slot `after`, in order.
@@ -66,36 +69,10 @@ impl History {
         self.walk.head.vector.logs.iter().flat_map(of_log).collect()
     }
 
-    /// The headers beyond the end of the walk that may continue its chain.
-    pub fn later_headers(&self) -> impl Iterator<Item = &TideHeader> {
-        let (walk, all) = (&self.walk, self.tides.values().chain(self.copies.values()));
-        all.filter_map(Content::header).filter(move |header| {
-            let is_sealed = header.term != walk.term() && walk.terms.contains(&header.term);
-            header.tide > walk.head.tide && !is_sealed && !header.diverges_from(&walk.head)
-        })
-    }
-
-    /// The last slot of the walk's last term that is known to have held a tide.
-    pub fn last_stored_tide(&self) -> TideNo {
-        let term = self.walk.term();
-        let by_headers = self.later_headers().filter_map(|header| match header.term == term {
-            true => Some(header.acknowledged),
-            false => header.lineage.iter().find(|end| end.term == term).map(|end| end.tide),
-        });
-        let by_others =
-            self.copies.values().chain(self.segments.values()).filter_map(|it| match it {
-                Content::Segment { applied, .. } if applied.term == term => Some(applied.tide),
-                Content::Manifest(copy) if copy.header.term == term => Some(copy.header.tide),
-                _ => None,
-            });
-        let head = self.walk.head.tide;
-        let later =
-            self.tides.range(ObjectKey::Tide(term, head + 2)..=ObjectKey::Tide(term, TideNo::MAX));
-        let seals = later.filter_map(|(key, content)| match *key {
-            ObjectKey::Tide(_, tide) if content.is_seal() => Some(Witness::Seal(tide)),
-            _ => None,
-        });
-        last_stored(by_headers.chain(by_others).map(Witness::Acknowledged).chain(seals)).max(head)
+    /// What the objects show about the end of the tides.
+    pub fn tides_end(&self) -> TidesEnd<'_> {
+        let Self { walk, tides, copies, segments, .. } = self;
+        TidesEnd { walk, tides, copies, segments }
     }
 
     /// The term that the slot at which the walk ended leads to, if it has the copy of a seal.
@@ -104,21 +81,6 @@ impl History {
             Content::Seal { successor } => Some(*successor),
             _ => None,
         }
-    }
-
-    /// Whether the slot at which the walk ended is known to have been filled before it was read.
-    pub fn end_was_filled(&self) -> bool {
-        let walk = &self.walk;
-        let is_unreached = |term: Nonce| !walk.terms.contains(&term);
-        let is_unreached_seal = |(key, content): (&ObjectKey, &Content)| match *key {
-            ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
-                tide == walk.head.tide + 1 && is_unreached(term) && content.is_seal()
-            }
-            _ => false,
-        };
-        self.last_stored_tide() > walk.head.tide
-            || self.later_headers().any(|header| is_unreached(header.term))
-            || self.tides.iter().chain(&self.copies).any(is_unreached_seal)
     }
 
     /// The seals that ended the recent terms before that of the snapshot, each with a term that
@@ -145,5 +107,63 @@ impl History {
             seals.push(slot(term));
         }
         seals
+    }
+}
+
+/// The end of a walk, and objects that were stored before the walk got there.
+#[derive(Clone, Copy)]
+pub(crate) struct TidesEnd<'a> {
+    pub walk: &'a Walk,
+    pub tides: &'a BTreeMap<ObjectKey, Content>,
+    pub copies: &'a BTreeMap<ObjectKey, Content>,
+    pub segments: &'a BTreeMap<ObjectKey, Content>,
+}
+
+impl<'a> TidesEnd<'a> {
+    /// The headers beyond the end of the walk that may continue its chain.
+    pub fn later_headers(self) -> impl Iterator<Item = &'a TideHeader> {
+        let (walk, all) = (self.walk, self.tides.values().chain(self.copies.values()));
+        all.filter_map(Content::header).filter(move |header| {
+            let is_sealed = header.term != walk.term() && walk.terms.contains(&header.term);
+            header.tide > walk.head.tide && !is_sealed && !header.diverges_from(&walk.head)
+        })
+    }
+
+    /// The last slot of the walk's last term that is known to have held a tide.
+    pub fn last_stored_tide(self) -> TideNo {
+        let term = self.walk.term();
+        let by_headers = self.later_headers().filter_map(|header| match header.term == term {
+            true => Some(header.acknowledged),
+            false => header.lineage.iter().find(|end| end.term == term).map(|end| end.tide),
+        });
+        let by_others =
+            self.copies.values().chain(self.segments.values()).filter_map(|it| match it {
+                Content::Segment { applied, .. } if applied.term == term => Some(applied.tide),
+                Content::Manifest(copy) if copy.header.term == term => Some(copy.header.tide),
+                _ => None,
+            });
+        let head = self.walk.head.tide;
+        let later =
+            self.tides.range(ObjectKey::Tide(term, head + 2)..=ObjectKey::Tide(term, TideNo::MAX));
+        let seals = later.filter_map(|(key, content)| match *key {
+            ObjectKey::Tide(_, tide) if content.is_seal() => Some(Witness::Seal(tide)),
+            _ => None,
+        });
+        last_stored(by_headers.chain(by_others).map(Witness::Acknowledged).chain(seals)).max(head)
+    }
+
+    /// Whether the slot at which the walk ended is known to have been filled before it was read.
+    pub fn was_filled(self) -> bool {
+        let walk = self.walk;
+        let is_unreached = |term: Nonce| !walk.terms.contains(&term);
+        let is_unreached_seal = |(key, content): (&ObjectKey, &Content)| match *key {
+            ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
+                tide == walk.head.tide + 1 && is_unreached(term) && content.is_seal()
+            }
+            _ => false,
+        };
+        self.last_stored_tide() > walk.head.tide
+            || self.later_headers().any(|header| is_unreached(header.term))
+            || self.tides.iter().chain(self.copies).any(is_unreached_seal)
     }
 }

@@ -81,7 +81,7 @@ impl History {
 
     /// Notes whether the slot at which the tides end is damaged or missing.
     fn check_end(&mut self) {
-        if self.walk.damage.is_none() && self.end_was_filled() {
+        if self.walk.damage.is_none() && self.tides_end().was_filled() {
             self.walk.damage = Some(Damage::Missing);
         }
         let end = self.walk.end();
@@ -109,7 +109,7 @@ impl History {
                 |key: &ObjectKey| !self.tides.contains_key(key) && !self.segments.contains_key(key);
             unread.extend(slots.map(|slot| log.slot(slot)).filter(is_unread).take(MAX_MISSING));
         };
-        expect(Log::Term(self.walk.term()), head.tide + 1..=self.last_stored_tide());
+        expect(Log::Term(self.walk.term()), head.tide + 1..=self.tides_end().last_stored_tide());
         // Retired logs are checked too, unless the snapshot has all of them.
         for log in covered.logs.keys().copied().chain(covered.next_log..head.vector.next_log) {
             let covered = covered.logs.get(&log).copied().unwrap_or(0);

@@ -20,7 +20,8 @@ use std::sync::Arc;
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::TideNo;
 
-pub(crate) use self::contents::Content;
+pub(crate) use self::contents::{Content, read_all};
+pub(crate) use self::evidence::TidesEnd;
 pub(crate) use self::history::{History, MAX_MISSING};
 pub use self::problem::{Damage, Problem};
 pub(crate) use self::snapshot::Snapshot;

@@ -220,3 +220,63 @@ async fn an_export_follows_the_copy_of_a_lost_seal() {
     db.lose(&[segment, seal]).await;
     assert!(db.export().await.unwrap() == db.expected());
 }
+
+#[tokio::test]
+async fn a_lost_tide_that_only_later_tides_attest_fails_the_export() {
+    for later in ["tides", "copies", "another term"] {
+        let mut db = TestDb::in_use().await;
+        // Like an accepted proposal, this write can be read only from its tide.
+        let segment = db.push(1, vec![incr("only-in-the-tide", 1)]).await;
+        let lost = [db.tide().await, db.tide().await];
+        if later == "another term" {
+            let seal = db.take_over().await;
+            db.lose(&[seal]).await;
+        }
+        let last = db.tide().await;
+        if later == "copies" {
+            db.copy(last).await;
+            db.lose(&[last]).await;
+        }
+        db.lose(&[segment, lost[0], lost[1]]).await;
+        assert_fails_at(&db, lost[0]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lost_seal_before_later_tides_fails_the_export() {
+    let mut db = TestDb::in_use().await;
+    let seal = db.take_over().await;
+    db.tide().await;
+    db.lose(&[seal]).await;
+    assert_fails_at(&db, seal).await;
+}
+
+#[tokio::test]
+async fn tides_behind_a_slot_that_was_never_filled_do_not_fail_the_export() {
+    let mut db = TestDb::in_use().await;
+    let mut killed = db.clone();
+    killed.pipelined = true;
+    let never_stored = killed.tide().await;
+    killed.tide().await;
+    killed.tide().await;
+    db.lose(&[never_stored]).await;
+    assert!(db.export().await.unwrap() == db.expected());
+    db.take_over().await;
+    assert!(db.export().await.unwrap() == db.expected());
+    db.tide().await;
+    db.compact().await;
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test]
+async fn a_manifest_that_is_older_than_its_copy_fails_the_export() {
+    let store = Arc::new(InMemory::new());
+    let mut db = TestDb::on(store.clone()).await;
+    let old = db.bytes(ObjectKey::Manifest).await;
+    db = db.filled().await;
+    db.compact().await;
+    db.bucket.store_manifest_copy(&db.bucket.manifest().await.unwrap().value).await.unwrap();
+    db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
+    db.bucket = Bucket::new(store, Env::system(1));
+    assert_fails_at(&db, ObjectKey::Manifest).await;
+}

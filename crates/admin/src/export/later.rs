@@ -1,0 +1,82 @@
+//! Telling the end of the tides from a lost tide, and the manifest from an old one (rules X2 and X5
+//! in `docs/protocol.md`).
+//!
+//! The tides and the copies are listed before the manifest is read and the tides are walked. So a
+//! listed object that attests a slot shows that the walk should have found that slot filled. In a
+//! healthy database the walk passes nearly all that was listed, and only the rest is read here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
+use tidemark_crdt::TideNo;
+
+use crate::Result;
+use crate::verify::{Content, Problem, TidesEnd, read_all};
+use crate::walk::Walk;
+
+const MAX_CONCURRENT_READS: usize = 32;
+
+/// The tides and the copies that existed when the export began.
+pub(super) struct LaterObjects {
+    /// The slots of the tides that have a copy.
+    ///
+    /// Only its tide shows that a proposal is saved, and nothing shows that the last tide is lost. A
+    /// copy that is stored after the listing is not read, so a live gatherer cannot prolong the walk.
+    pub copied_slots: BTreeSet<ObjectKey>,
+    /// The generation of the manifest's newest copy.
+    generation: u64,
+    unread: Vec<Listed>,
+    tides: BTreeMap<ObjectKey, Content>,
+    copies: BTreeMap<ObjectKey, Content>,
+}
+
+impl LaterObjects {
+    pub async fn list(bucket: &Bucket) -> Result<Self> {
+        // In this order, the copy of each slot that a listed tide attests is listed too.
+        let mut unread = bucket.list(Prefix::Tides, usize::MAX).await?;
+        unread.extend(bucket.list(Prefix::Copies, usize::MAX).await?);
+        let (mut copied_slots, mut generation) = (BTreeSet::new(), 0);
+        for object in &unread {
+            match object.key {
+                ObjectKey::TideCopy(tide, term) => {
+                    copied_slots.insert(ObjectKey::Tide(term, tide));
+                }
+                ObjectKey::ManifestCopy(copied) => generation = generation.max(copied),
+                _ => {}
+            }
+        }
+        let (tides, copies) = (BTreeMap::new(), BTreeMap::new());
+        Ok(Self { copied_slots, generation, unread, tides, copies })
+    }
+
+    /// Reads the listed objects beyond the tide `head`. Returns whether any were still unread.
+    pub async fn read_after(&mut self, bucket: &Bucket, head: TideNo) -> Result<bool> {
+        let is_later = |object: &mut Listed| match object.key {
+            ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > head,
+            _ => false,
+        };
+        let wanted: Vec<_> = self.unread.extract_if(.., is_later).collect();
+        let has_read = !wanted.is_empty();
+        for (key, content) in read_all(bucket, wanted, MAX_CONCURRENT_READS, &()).await? {
+            match key {
+                ObjectKey::Tide(..) => self.tides.insert(key, content),
+                _ => self.copies.insert(key, content),
+            };
+        }
+        Ok(has_read)
+    }
+
+    /// Whether the slot at which `walk` ended was once filled. The walk must have been resumed after
+    /// [`Self::read_after`], since a snapshot may have passed that slot meanwhile.
+    pub fn attest_end_of(&self, walk: &Walk) -> bool {
+        let (tides, copies, segments) = (&self.tides, &self.copies, &BTreeMap::new());
+        TidesEnd { walk, tides, copies, segments }.was_filled()
+    }
+
+    /// What is wrong with `manifest`, if an older one has been put over the newest.
+    pub fn check(&self, manifest: &Manifest) -> Option<Problem> {
+        let why = "it is older than its newest copy";
+        (manifest.generation < self.generation).then(|| Problem::corrupt(ObjectKey::Manifest, why))
+    }
+}
