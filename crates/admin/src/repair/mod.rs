@@ -49,7 +49,8 @@ use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
 
 pub use self::finding::{Finding, LostWrites, Remedy};
-use crate::verify::{Content, Damage, History, Problem, Snapshot, check_manifest};
+use self::rows::Written;
+use crate::verify::{Damage, History, Problem, Snapshot, check_manifest};
 use crate::walk::Walk;
 use crate::{Progress, Result};
 
@@ -277,19 +278,14 @@ impl<'a> Round<'a> {
         first: ObjectKey,
         handled: &mut BTreeSet<ObjectKey>,
     ) -> Result<Outcome> {
-        let History { walk, problems, segments, .. } = self.history;
+        let History { walk, problems, .. } = self.history;
         let keys: Vec<_> = (problems.iter().filter(|problem| problem.damage == Damage::Foreign))
             .map(|problem| problem.key)
             .filter(
                 |key| !matches!(key, ObjectKey::Segment(at) if at.log < walk.head.vector.next_log),
             )
             .collect();
-        let writes_of = |key| match segments.get(key) {
-            Some(Content::Segment { writes, .. }) => *writes,
-            _ => 0,
-        };
-        let (writes, rows) =
-            (keys.iter().map(writes_of).sum(), rows::rows_in(self.bucket, keys.clone()).await?);
+        let Written { writes, rows, .. } = self.written_in(keys.clone(), &walk.head.vector).await?;
         let remedy = Remedy::Discard { objects: keys.len(), writes, rows };
         let act = self.may_give_up(first);
         if act {

@@ -1,42 +1,102 @@
-//! Naming the rows that a remedy may change.
+//! Naming the rows that a remedy may change, and counting the writes.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Segment, Slot, Tide};
-use tidemark_bucket::log::read_confirmed;
+use tidemark_bucket::log::{read_carried, read_confirmed};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
-use tidemark_crdt::RowKey;
+use tidemark_crdt::{Position, RowKey, VersionVector};
 
+use super::Round;
 use super::rebuild::decode_rows;
 use crate::Result;
+use crate::verify::Content;
 
 const MAX_CONCURRENT_READS: usize = 32;
 
-/// The rows that are written in those of `objects` that are intact segments, tides or their copies.
-pub(super) async fn rows_in(bucket: &Bucket, objects: Vec<ObjectKey>) -> Result<BTreeSet<RowKey>> {
-    let reads = futures::stream::iter(objects).map(|key| rows_of(bucket, key));
-    let mut rows: BTreeSet<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).try_concat().await?;
-    rows.retain(|row| !RowKey::is_receipt(row.as_bytes()));
-    Ok(rows)
+/// What some segments and tides hold.
+#[derive(Default)]
+pub(super) struct Written {
+    pub rows: BTreeSet<RowKey>,
+    /// The writes in the segments.
+    pub writes: usize,
+    /// How many of those are proposals.
+    pub proposals: usize,
 }
 
-async fn rows_of(bucket: &Bucket, key: ObjectKey) -> Result<BTreeSet<RowKey>> {
+impl Round<'_> {
+    /// What those of `objects` hold that are segments, tides or their copies, and can be read. A
+    /// segment that only one of them carries counts too, unless `kept` includes it.
+    pub(super) async fn written_in(
+        &self,
+        objects: impl IntoIterator<Item = ObjectKey>,
+        kept: &VersionVector,
+    ) -> Result<Written> {
+        let only_carried = |key: &ObjectKey| {
+            let &ObjectKey::Segment(slot) = key else { return None };
+            let before = Position { seq: slot.seq.checked_sub(1)?, ..slot };
+            let is_wanted = self.is_only_carried(before) && !kept.includes(before);
+            is_wanted.then_some(ObjectKey::Segment(before))
+        };
+        let mut objects = BTreeSet::from_iter(objects);
+        objects.extend(Vec::from_iter(objects.iter().filter_map(only_carried)));
+        let reads = futures::stream::iter(objects).map(|key| {
+            let is_carried = matches!(key, ObjectKey::Segment(slot) if self.is_only_carried(slot));
+            read(self.bucket, key, is_carried)
+        });
+        let (mut reads, mut all) =
+            (reads.buffer_unordered(MAX_CONCURRENT_READS), Written::default());
+        while let Some(Written { rows, writes, proposals }) = reads.try_next().await? {
+            all.rows.extend(rows.into_iter().filter(|row| !RowKey::is_receipt(row.as_bytes())));
+            all.writes += writes;
+            all.proposals += proposals;
+        }
+        Ok(all)
+    }
+
+    /// Whether the segment of `slot` is in the next slot, and not in its own.
+    fn is_only_carried(&self, slot: Position) -> bool {
+        let held = self.history.segments.get(&ObjectKey::Segment(slot));
+        self.history.is_carried(slot) && !matches!(held, Some(Content::Segment { .. }))
+    }
+}
+
+/// Reads the object at `key`, or the segment from the next slot if it `is_carried`.
+async fn read(bucket: &Bucket, key: ObjectKey, is_carried: bool) -> Result<Written> {
     let decode = |bytes| match key {
         ObjectKey::Segment(_) => Ok(match Slot::<Segment>::decode(key, bytes)? {
-            Slot::Filled(it) => it.writes.iter().flat_map(|write| write.rows()).cloned().collect(),
-            Slot::Sealed(_) => BTreeSet::new(),
+            Slot::Filled(segment) => Written::in_segment(&segment),
+            Slot::Sealed(_) => Written::default(),
         }),
         ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
-            Ok(match Slot::<Tide>::decode(ObjectKey::Tide(term, tide), bytes)? {
+            let rows = match Slot::<Tide>::decode(ObjectKey::Tide(term, tide), bytes)? {
                 Slot::Filled(tide) => decode_rows(&tide)?.into_keys().collect(),
                 Slot::Sealed(_) => BTreeSet::new(),
-            })
+            };
+            Ok(Written { rows, ..Written::default() })
         }
-        _ => Ok(BTreeSet::new()),
+        _ => Ok(Written::default()),
     };
-    match read_confirmed(bucket, key, decode).await {
-        Err(BucketError::Corrupt { .. }) => Ok(BTreeSet::new()),
-        read => Ok(read?.map(|(rows, _)| rows).unwrap_or_default()),
+    let found = match key {
+        ObjectKey::Segment(slot) if is_carried => {
+            let carried = read_carried(bucket, slot).await;
+            carried.map(|it| it.map(|[segment, _]| Written::in_segment(&segment)))
+        }
+        _ => read_confirmed(bucket, key, decode).await.map(|it| it.map(|(written, _)| written)),
+    };
+    match found {
+        Err(BucketError::Corrupt { .. }) => Ok(Written::default()),
+        found => Ok(found?.unwrap_or_default()),
+    }
+}
+
+impl Written {
+    fn in_segment(Segment { writes, .. }: &Segment) -> Self {
+        Self {
+            rows: writes.iter().flat_map(|write| write.rows()).cloned().collect(),
+            writes: writes.len(),
+            proposals: writes.iter().filter(|write| write.is_proposal()).count(),
+        }
     }
 }

@@ -24,7 +24,7 @@ use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::{Bucket, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
-use super::rows::rows_in;
+use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
 use crate::verify::{Content, Damage, MAX_MISSING};
@@ -165,14 +165,11 @@ impl Round<'_> {
 
     /// Rewrites the segments in `slots` as if their replica had applied no tide after `common`.
     async fn restamp(&self, slots: &[Position], common: TideNo) -> Result<Outcome> {
-        let writes_in = |&slot| match self.history.segments.get(&ObjectKey::Segment(slot)) {
-            Some(Content::Segment { writes, .. }) => *writes,
-            _ => 0,
-        };
         let (first, last) = (slots[0], slots[slots.len() - 1]);
-        let (log, writes) = (first.log, slots.iter().map(writes_in).sum());
-        let rows =
-            rows_in(self.bucket, slots.iter().copied().map(ObjectKey::Segment).collect()).await?;
+        let (log, keys) =
+            (first.log, Vec::from_iter(slots.iter().copied().map(ObjectKey::Segment)));
+        let Written { writes, rows, .. } =
+            self.written_in(keys, &self.history.walk.head.vector).await?;
         let remedy =
             Remedy::Restamp { log, slots: first.seq..=last.seq, writes, tide: common, rows };
         if !self.may_give_up(ObjectKey::Segment(first)) {

@@ -19,13 +19,11 @@ use tidemark_bucket::format::{
     GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, TideId, invariants,
 };
 use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
-use tidemark_crdt::RowKey;
 
 use super::replay::{Replay, store_tide};
-use super::rows::rows_in;
+use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
-use crate::verify::Content;
 
 /// A process that is beyond the lost tide writes a tide within this time: either it gathers
 /// already, or it takes over.
@@ -38,26 +36,18 @@ impl Round<'_> {
         let later = history.tides_end().later_headers().map(|header| header.tide);
         let last =
             later.fold(history.tides_end().last_stored_tide().max(walk.head.tide + 1), u64::max);
-        let ungathered = history.segments.iter().map(|(key, content)| match (key, content) {
-            (ObjectKey::Segment(at), Content::Segment { proposals, .. })
-                if !walk.head.vector.includes(*at) =>
-            {
-                *proposals
-            }
-            _ => 0,
-        });
         let gatherer = GathererInfo::new(Role::Compactor, "repair");
         let first = walk.head.succeeded_by(Nonce(bucket.env().random()), gatherer);
         let replay = Replay::plan(bucket, history, &first).await?;
         let kept = replay.as_ref().map_or(&*walk.head, |replay| &replay.last);
-        let mut rows = self.rows_after(kept).await?;
+        let Written { mut rows, proposals, .. } = self.written_after(kept).await?;
         let remedy = match &replay {
             Some(replay) => {
                 rows.extend(replay.rows.iter().cloned());
                 let (lost, terms) = (replay.lost.clone(), replay.terms.clone());
                 Remedy::Replay { lost, kept: kept.tide, terms, rows }
             }
-            None => Remedy::Truncate { after: kept.tide, last, proposals: ungathered.sum(), rows },
+            None => Remedy::Truncate { after: kept.tide, last, proposals, rows },
         };
         if !self.may_give_up(walk.end()) {
             return Ok((remedy, false));
@@ -108,8 +98,8 @@ impl Round<'_> {
         Ok((remedy, true))
     }
 
-    /// The rows that are written after the tide `kept`, in a tide or in a segment.
-    async fn rows_after(&self, kept: &TideHeader) -> Result<BTreeSet<RowKey>> {
+    /// What is written after the tide `kept`, in a tide or in a segment.
+    async fn written_after(&self, kept: &TideHeader) -> Result<Written> {
         let history = self.history;
         let objects =
             history.segments.keys().chain(history.tides.keys()).chain(history.copies.keys());
@@ -118,7 +108,7 @@ impl Round<'_> {
             ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > kept.tide,
             _ => false,
         });
-        rows_in(self.bucket, later.collect()).await
+        self.written_in(Vec::from_iter(later), &kept.vector).await
     }
 
     /// The objects of the tide log, and the copies, that lie beyond the last tide of the walk.

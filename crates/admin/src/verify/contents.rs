@@ -20,14 +20,11 @@ use crate::{Progress, Result};
 /// What an object was found to hold.
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    /// Some fields of a [`Segment`], and the number of its writes.
+    /// Some fields of a [`Segment`].
     Segment {
         applied: TideId,
         acknowledged: Seq,
         floor: TideNo,
-        writes: usize,
-        /// How many of the writes are proposals.
-        proposals: usize,
         /// Whether it carries the segment before it.
         is_carrier: bool,
     },
@@ -59,10 +56,9 @@ impl Content {
     }
 
     fn of_segment(segment: Segment, position: Position) -> Result<Self, BucketError> {
-        let (writes, is_carrier) = (segment.writes.len(), segment.previous(position)?.is_some());
+        let is_carrier = segment.previous(position)?.is_some();
         let Segment { applied, acknowledged, floor, .. } = segment;
-        let proposals = segment.writes.iter().filter(|write| write.is_proposal()).count();
-        Ok(Self::Segment { applied, acknowledged, floor, writes, proposals, is_carrier })
+        Ok(Self::Segment { applied, acknowledged, floor, is_carrier })
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Segment};
-use tidemark_crdt::Position;
+use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 
 use crate::test_db::{TestDb, delete, incr};
 
@@ -220,4 +220,54 @@ async fn a_write_behind_two_lost_segments_is_kept_although_nothing_attests_the_s
     db.lose(&slots).await;
     assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
     assert!(db.export().await.unwrap().contains("saved"));
+}
+
+/// The plan of a dry run, as the operator reads it.
+async fn plan(db: &TestDb) -> String {
+    let findings = repair(&db.bucket, false, Arc::new(())).await.unwrap();
+    findings.iter().map(|finding| format!("{finding}\n")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plan_counts_and_names_a_keyed_write_that_only_its_carrier_has() {
+    for is_lost in [true, false] {
+        let mut db = TestDb::in_use().await;
+        let key = db.push(1, vec![]).await;
+        let ObjectKey::Segment(position) = key else { unreachable!() };
+        let write = Write::new(db.header.tide, 1, vec![incr("precious", 1)]);
+        let row = WriteKey::from_bytes(b"once").unwrap().receipt_row().clone();
+        let decision = Decision::SavedInTide(0);
+        let receipt = Receipt { decision, checksum: 0, proposal: None, until: None };
+        let commit_mode = CommitMode { is_proposal: true, receipt: Some((row, receipt)) };
+        let writes = vec![Arc::new(Write { commit_mode, ..write })];
+        let segment = Segment { writes, ..Segment::decode(key, db.bytes(key).await).unwrap() };
+        db.bucket.put(key, segment.encode(position)).await.unwrap();
+        push_carrier(&db, key).await;
+        let tide = db.tide().await;
+        db.flip(tide, |_| 12).await;
+        match is_lost {
+            true => db.lose(&[key]).await,
+            false => db.flip(key, |size| size / 2).await,
+        }
+        let plan = plan(&db).await;
+        assert!(plan.contains("Up to 1 keyed") && plan.contains("precious"), "{plan}");
+        assert!(!plan.contains("unknown writes"), "{plan}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plan_names_the_carried_rows_of_another_chain() {
+    for is_in_new_log in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let mut other = db.clone();
+        let log = if is_in_new_log { other.admit("london-3") } else { 1 };
+        let lost = [other.tide().await, other.tide().await];
+        let segment = other.push(log, vec![incr("precious", 1)]).await;
+        push_carrier(&other, segment).await;
+        other.lose(&[lost[0], lost[1], segment]).await;
+        db.take_over().await;
+        db.tide().await;
+        let plan = plan(&db).await;
+        assert!(plan.contains("precious"), "{plan}");
+    }
 }
