@@ -49,10 +49,12 @@ pub enum Remedy {
         /// The rows that may change.
         rows: BTreeSet<RowKey>,
     },
-    /// Put the manifest's newest copy back.
+    /// Put a copy of the manifest back.
     RestoreManifest {
         /// The copy's generation.
         generation: u64,
+        /// False if there is a newer copy, which is damaged or lacks a file.
+        is_newest: bool,
     },
     /// Put the tide's copy back.
     RestoreTide,
@@ -70,6 +72,8 @@ pub enum Remedy {
         proposals: usize,
         /// The rows that may change.
         rows: BTreeSet<RowKey>,
+        /// Whether segments of those tides may be gone, so that other rows may change too.
+        lacks_segments: bool,
     },
     /// Store the writes of some lost tides as one tide, and the later tides as they are, in a new term.
     Replay {
@@ -90,6 +94,8 @@ pub enum Remedy {
         writes: usize,
         /// The rows that are written in those objects.
         rows: BTreeSet<RowKey>,
+        /// Whether a manifest's copy is among them. The rows of its snapshot are not named.
+        has_snapshot: bool,
     },
     /// Make the tide again from the segments.
     Rebuild,
@@ -133,7 +139,7 @@ pub struct LostWrites {
 impl Remedy {
     /// Whether to apply the remedy gives up writes, or their order.
     pub fn loses_anything(&self) -> bool {
-        use Remedy::{Discard, Replay, Restamp, Retire, Skip, Truncate};
+        use Remedy::{Discard, Replay, Restamp, RestoreManifest, Retire, Skip, Truncate};
         matches!(
             self,
             Retire(_)
@@ -142,6 +148,7 @@ impl Remedy {
                 | Truncate { .. }
                 | Replay { .. }
                 | Discard { .. }
+                | RestoreManifest { is_newest: false, .. }
         )
     }
 }
@@ -162,6 +169,10 @@ impl Finding {
     }
 }
 
+const SEGMENTS_ARE_GONE: &str = "  Lost: unknown writes, in any number, whose segments are swept or \
+                                 lost. Their rows cannot be named. Prefer a backup, if you have one.\n";
+const SNAPSHOT_IS_GIVEN_UP: &str =
+    "  Lost: any unknown writes that only the snapshot of that history has.\n";
 const EXPORT_ADVICE: &str = "save all that is left with `tidemark export --skip-corrupt`, and \
                              import that into a new database";
 
@@ -198,10 +209,19 @@ impl Finding {
                 Slots(slots),
                 Rows(rows)
             ),
-            Remedy::RestoreManifest { generation } => write!(
-                f,
-                "  Lost: nothing.\n{action}put back the manifest's copy, of generation {generation}."
-            ),
+            Remedy::RestoreManifest { generation, is_newest } => {
+                let lost = match is_newest {
+                    true => "nothing",
+                    false => {
+                        "any unknown writes that only a newer snapshot has, whose copy of the manifest \
+                         cannot be used. There are none unless later tides have been swept"
+                    }
+                };
+                write!(
+                    f,
+                    "  Lost: {lost}.\n{action}put back the manifest's copy, of generation {generation}."
+                )
+            }
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
             Remedy::RestoreSegment => {
                 write!(f, "  Lost: nothing.\n{action}store it again from the next segment.")
@@ -209,14 +229,15 @@ impl Finding {
             Remedy::RestoreFile => {
                 write!(f, "  Lost: nothing.\n{action}store it again from its intact twin.")
             }
-            Remedy::Truncate { after, last, proposals, rows } => write!(
+            Remedy::Truncate { after, last, proposals, rows, lacks_segments } => write!(
                 f,
                 "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
                  still exist, but lose their order across logs. Up to {proposals} keyed writes that \
-                 were saved in log 0 are lost; it is safe to send them again.\n{}  \
+                 were saved in log 0 are lost; it is safe to send them again.\n{}{}  \
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term after tide {after}, and delete the later tides.",
                 after + 1,
+                if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
                 Rows(rows)
             ),
             Remedy::Replay { lost, kept, rows, .. } => write!(
@@ -230,8 +251,12 @@ impl Finding {
                 lost.end(),
                 Rows(rows)
             ),
-            Remedy::Discard { objects, writes, rows } => {
+            Remedy::Discard { objects, writes, rows, has_snapshot } => {
+                if *has_snapshot {
+                    f.write_str(SNAPSHOT_IS_GIVEN_UP)?;
+                }
                 match (writes, rows.len()) {
+                    (0, 0) if *has_snapshot => {}
                     (0, 0) => writeln!(f, "  Lost: nothing.")?,
                     _ => write!(
                         f,

@@ -7,9 +7,9 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Manifest, invariants};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix, Versioned};
 
-use super::{Finding, Outcome, Remedy, replace};
-use crate::Result;
+use super::{Finding, Outcome, Remedy, announce, replace};
 use crate::verify::{Content, History, Problem};
+use crate::{Progress, Result};
 
 /// Added to the generation and the epoch of the copy, because later ones may have been published
 /// and never copied. If an epoch were claimed twice, its first compactor could resume and sweep the
@@ -47,33 +47,62 @@ pub(super) async fn restore_lost(
     let opened = copy.opened || !bucket.list(Prefix::Tides, 1).await?.is_empty();
     let new = Manifest { opened, ..successor_of(&copy) };
     let applied = act && publish(bucket, old, &new).await?;
-    Ok(((Remedy::RestoreManifest { generation: copy.generation }, applied), Some(new)))
+    Ok((
+        (Remedy::RestoreManifest { generation: copy.generation, is_newest: true }, applied),
+        Some(new),
+    ))
 }
 
-/// Puts the newest copy back if an older manifest was put over it, unless the tides have taken
-/// another course since, or its files are gone. All other damage may only follow from that.
+/// If an older manifest was put over the newest, puts back the newest copy that is intact and has
+/// its files, unless the tides have taken another course since. All other damage may only follow
+/// from that.
 pub(super) async fn restore_later(
     bucket: &Bucket,
     history: &History,
     act: bool,
+    progress: &dyn Progress,
 ) -> Result<Option<Finding>> {
-    let walk = &history.walk;
-    let Some(Content::Manifest(copy)) = history.copies.values().next_back() else {
-        return Ok(None);
-    };
-    if copy.generation <= walk.manifest.generation || copy.header.diverges_from(&walk.head) {
-        return Ok(None);
-    }
+    let Some((copy, newest)) = later_copy(bucket, history).await? else { return Ok(None) };
     let old = bucket.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
-    let is_ahead = copy.generation > Manifest::decode(&old.value)?.generation;
-    if !is_ahead || !has_all_files(bucket, copy).await? {
+    if copy.generation <= Manifest::decode(&old.value)?.generation {
         return Ok(None);
     }
-    Ok(Some(Finding {
+    let is_newest = copy.generation == newest;
+    let mut finding = Finding {
         problem: Problem::corrupt(ObjectKey::Manifest, "it is older than its newest copy"),
-        remedy: Remedy::RestoreManifest { generation: copy.generation },
-        applied: act && publish(bucket, Some(old), &successor_of(copy)).await?,
-    }))
+        remedy: Remedy::RestoreManifest { generation: copy.generation, is_newest },
+        applied: false,
+    };
+    if act {
+        if !is_newest {
+            announce(bucket, progress, &finding).await?;
+        }
+        // Each new epoch has taken a generation, so the epoch has risen by no more than this.
+        let epoch = copy.epoch + (newest - copy.generation);
+        let new = successor_of(&Manifest { generation: newest, epoch, ..copy.clone() });
+        finding.applied = publish(bucket, Some(old), &new).await?;
+    }
+    Ok(Some(finding))
+}
+
+/// The copy for [`restore_later`], and the generation of the newest copy, usable or not.
+async fn later_copy<'a>(
+    bucket: &Bucket,
+    history: &'a History,
+) -> Result<Option<(&'a Manifest, u64)>> {
+    let (walk, mut newest) = (&history.walk, 0);
+    for (key, content) in history.copies.iter().rev() {
+        let &ObjectKey::ManifestCopy(generation) = key else { continue };
+        newest = newest.max(generation);
+        let Content::Manifest(copy) = content else { continue };
+        if generation <= walk.manifest.generation || copy.header.diverges_from(&walk.head) {
+            break;
+        }
+        if has_all_files(bucket, copy).await? {
+            return Ok(Some((copy, newest)));
+        }
+    }
+    Ok(None)
 }
 
 async fn publish(bucket: &Bucket, old: Option<Versioned<Bytes>>, new: &Manifest) -> Result<bool> {

@@ -84,7 +84,9 @@ pub async fn repair(
     // read.
     loop {
         let history = History::check(bucket, &*progress).await?;
-        if let Some(finding) = manifest::restore_later(bucket, &history, accept_loss).await? {
+        if let Some(finding) =
+            manifest::restore_later(bucket, &history, accept_loss, &*progress).await?
+        {
             let is_restored = finding.applied;
             findings.push(finding);
             if !is_restored {
@@ -213,16 +215,11 @@ impl<'a> Round<'a> {
         self.act && is_shown && (walk.damage.is_none() || key == walk.end())
     }
 
-    /// Tells the operator what is about to be lost, since the repair may not get to its end. The
-    /// text is stored in the bucket too, since the output may be lost with the operator's machine.
     async fn announce(&self, key: ObjectKey, remedy: &Remedy) -> Result<()> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        let (text, id) = (finding.to_string(), Nonce(self.bucket.env().random()));
-        self.progress.announce(&text);
-        self.bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
-        Ok(())
+        announce(self.bucket, self.progress, &finding).await
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {
@@ -286,7 +283,8 @@ impl<'a> Round<'a> {
             )
             .collect();
         let Written { writes, rows, .. } = self.written_in(keys.clone(), &walk.head.vector).await?;
-        let remedy = Remedy::Discard { objects: keys.len(), writes, rows };
+        let has_snapshot = keys.iter().any(|key| matches!(key, ObjectKey::ManifestCopy(_)));
+        let remedy = Remedy::Discard { objects: keys.len(), writes, rows, has_snapshot };
         let act = self.may_give_up(first);
         if act {
             self.announce(first, &remedy).await?;
@@ -295,6 +293,15 @@ impl<'a> Round<'a> {
         handled.extend(keys);
         Ok((remedy, act))
     }
+}
+
+/// Tells the operator what is about to be lost, since the repair may not get to its end. The text is
+/// stored in the bucket too, since the output may be lost with the operator's machine.
+async fn announce(bucket: &Bucket, progress: &dyn Progress, finding: &Finding) -> Result<()> {
+    let (text, id) = (finding.to_string(), Nonce(bucket.env().random()));
+    progress.announce(&text);
+    bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
+    Ok(())
 }
 
 /// Puts `new` at `key` if that still holds `old`, and says whether `new` is there now.

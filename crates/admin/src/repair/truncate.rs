@@ -2,8 +2,8 @@
 //!
 //! A tide counts only on top of the one before, so all later tides are given up too, unless
 //! `replay` can keep them. Their writes are still in the logs, because a segment is swept only once
-//! the snapshot has it, and the next gatherer takes them from there. The exception is a bucket that
-//! was put back to an old copy.
+//! the snapshot has it, and the next gatherer takes them from there. The exception is a bucket or a
+//! manifest that was put back to an old copy, and the plan then says that unknown writes are lost.
 //!
 //! Proposals are lost, since the next gatherer drops all that are older than its term. So are their
 //! receipts, which makes it safe to send those writes again.
@@ -16,14 +16,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, TideId, invariants,
+    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Slot, Tide, TideHeader, TideId,
+    invariants,
 };
-use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
+use tidemark_bucket::log::{read_slot, read_tide_copy};
+use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey, Prefix, Versioned};
+use tidemark_crdt::{Position, VersionVector};
 
 use super::replay::{Replay, store_tide};
 use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
+use crate::verify::Content;
 
 /// A process that is beyond the lost tide writes a tide within this time: either it gathers
 /// already, or it takes over.
@@ -47,7 +51,10 @@ impl Round<'_> {
                 let (lost, terms) = (replay.lost.clone(), replay.terms.clone());
                 Remedy::Replay { lost, kept: kept.tide, terms, rows }
             }
-            None => Remedy::Truncate { after: kept.tide, last, proposals, rows },
+            None => {
+                let lacks_segments = self.lacks_segments().await?;
+                Remedy::Truncate { after: kept.tide, last, proposals, rows, lacks_segments }
+            }
         };
         if !self.may_give_up(walk.end()) {
             return Ok((remedy, false));
@@ -109,6 +116,46 @@ impl Round<'_> {
             _ => false,
         });
         self.written_in(Vec::from_iter(later), &kept.vector).await
+    }
+
+    /// Whether the tides after the end of the walk may have included a segment that is gone.
+    async fn lacks_segments(&self) -> Result<bool> {
+        let (history, head) = (self.history, &self.history.walk.head);
+        // The segments that a later snapshot includes are swept.
+        let may_be_later = |(key, content): (&ObjectKey, &Content)| {
+            matches!(key, ObjectKey::ManifestCopy(_))
+                && content.header().is_none_or(|header| header.tide > head.tide)
+        };
+        if history.copies.iter().any(may_be_later) {
+            return Ok(true);
+        }
+        let Some(last) = history.tides_end().later_headers().max_by_key(|it| it.tide) else {
+            return Ok(false);
+        };
+        let Some(reached) = self.vector_of(last.id()).await? else { return Ok(true) };
+        let mut logs =
+            head.vector.logs.keys().copied().chain(head.vector.next_log..reached.next_log);
+        Ok(logs.any(|log| {
+            let before = head.vector.logs.get(&log).copied().unwrap_or(0);
+            // A vector does not say where a retired log ended.
+            let last_found = || history.slots_after(log, before).last().map(|(seq, _)| seq);
+            let end = reached.logs.get(&log).copied().or_else(last_found).unwrap_or(before + 1);
+            (before + 1..=end).map(|seq| Position { log, seq }).any(|slot| {
+                let held = history.segments.get(&ObjectKey::Segment(slot));
+                matches!(held, None | Some(Content::Damaged(_))) && !history.is_carried(slot)
+            })
+        }))
+    }
+
+    /// The whole vector of the tide `id`, which [`Content`] does not keep.
+    async fn vector_of(&self, id: TideId) -> Result<Option<VersionVector>> {
+        Ok(match read_slot::<Tide>(self.bucket, id.key()).await {
+            Ok(Some(Slot::Filled(tide))) => Some(tide.header.vector.clone()),
+            Ok(_) | Err(BucketError::Corrupt { .. }) => {
+                read_tide_copy(self.bucket, id).await?.map(|(header, _)| header.vector)
+            }
+            Err(error) => return Err(error.into()),
+        })
     }
 
     /// The objects of the tide log, and the copies, that lie beyond the last tide of the walk.

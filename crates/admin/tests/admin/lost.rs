@@ -227,7 +227,10 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
 
     let remedies = db.repaired().await;
     let rows = [row("a")].into();
-    assert_eq!(remedies[0], Remedy::Truncate { after, last: after + 4, proposals: 0, rows });
+    assert_eq!(
+        remedies[0],
+        Remedy::Truncate { after, last: after + 4, proposals: 0, rows, lacks_segments: false }
+    );
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
     assert!(db.export().await.unwrap() == db.expected());
@@ -405,7 +408,10 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     db.tide().await;
     assert_eq!(db.named().await, foreign);
     let rows = [row("a")].into();
-    assert_eq!(db.repaired().await, [Remedy::Discard { objects: 3, writes: 1, rows }]);
+    assert_eq!(
+        db.repaired().await,
+        [Remedy::Discard { objects: 3, writes: 1, rows, has_snapshot: false }]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -598,4 +604,58 @@ async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
     db.bucket.put(slot, vec![0; 4096].into()).await.unwrap();
     assert_eq!(db.repaired().await, [Remedy::Reseal]);
     assert_eq!(db.bytes(slot).await, original);
+}
+
+/// A database whose first manifest, with no rows, is put over the newest. Returns the copies of the
+/// last two manifests, which name the same file. Only what that file lacks has not been swept.
+async fn with_first_manifest_put_back(has_later_tide: bool) -> (TestDb, [ObjectKey; 2]) {
+    let store = Arc::new(InMemory::new());
+    let db = TestDb::on(store.clone()).await;
+    let first = db.bytes(ObjectKey::Manifest).await;
+    let mut db = db.filled().await;
+    db.compact().await;
+    if has_later_tide {
+        db.tide().await;
+    }
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        db.publish(|same| same).await;
+        let manifest = db.bucket.manifest().await.unwrap().value;
+        db.bucket.store_manifest_copy(&manifest).await.unwrap();
+        copies.push(ObjectKey::ManifestCopy(manifest.generation));
+    }
+    db.bucket.put(ObjectKey::Manifest, first).await.unwrap();
+    db.bucket = Bucket::new(store, Env::system(1));
+    (db, copies.try_into().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_manifest_is_replaced_by_an_earlier_copy_if_the_newest_is_damaged() {
+    let (db, [_, newest]) = with_first_manifest_put_back(true).await;
+    db.flip(newest, |size| size / 2).await;
+    let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+    assert!(matches!(findings[0].remedy, Remedy::RestoreManifest { .. }), "{findings:?}");
+    assert!(findings.iter().all(|finding| !finding.is_open()), "{findings:?}");
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plan_says_that_unknown_writes_are_lost_with_a_snapshot() {
+    for (has_later_tide, fault) in
+        [(true, "damaged"), (false, "damaged"), (true, "lost"), (false, "without its file")]
+    {
+        let (db, copies) = with_first_manifest_put_back(has_later_tide).await;
+        for copy in copies {
+            match fault {
+                "damaged" => db.flip(copy, |size| size / 2).await,
+                "lost" => db.lose(&[copy]).await,
+                _ => {
+                    let copy = Manifest::decode(&db.bytes(copy).await).unwrap();
+                    db.lose(&copy.files().next().unwrap().name.keys()).await;
+                }
+            }
+        }
+        let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0).to_string();
+        assert!(plan.contains("unknown writes"), "{fault}: {plan}");
+    }
 }
