@@ -1,11 +1,13 @@
-# `verify` failed after `repair` had finished
+# `verify` went on failing after `repair` had succeeded
 
-**How it showed.** Once, by hand, over a segment that a tide already included. `repair` said that there was nothing to repair.
+**How it showed.** A killed gatherer left a tide behind a slot that it had never filled, and that tide was damaged. `repair` had nothing to do, and `verify` failed. It has no script.
 
-**The cause.** `verify` failed over any bad object, and `repair` leaves those that are not needed to the sweeper.
+**Cause.** Each command had its own rule for such a tide. `verify` called it needed, and `repair` did not.
 
-**The fix.** `verify` still names such objects, but succeeds if there are no others. An object that may be a seal is not among them.
+**Fix** (`is_needed` in `admin/src/verify/history.rs`). A tide beyond the end of the chain is needed only if that end is damaged, or is known to have been filled. `repair` uses the same rule.
 
-**The test** is `a_bad_segment_that_a_tide_includes_costs_nothing`.
+**Test.** `a_damaged_tide_beyond_the_end_of_the_chain_is_harmless`.
 
-**The cost.** The exit status of `verify` no longer shows damage that does no harm.
+**Cost.** None. `verify` still names the tide.
+
+**Found by** a tester of the operator's tools.

@@ -257,7 +257,6 @@ impl<'a> Round<'a> {
                     self.repair_segment(slot, damage, &mut handled).await?
                 }
                 _ if *damage == Damage::Foreign => self.discard_foreign(*key, &mut handled).await?,
-                ObjectKey::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
                 _ => (Remedy::Unrepairable("it was written that way"), false),
             };
             findings.push(Finding { problem: problem.clone(), remedy, applied });

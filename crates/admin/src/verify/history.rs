@@ -229,7 +229,10 @@ impl History {
     fn is_needed(&self, key: ObjectKey) -> bool {
         let head = &self.walk.head;
         match key {
-            ObjectKey::Tide(_, tide) => tide > head.tide && !self.is_behind_seal(key),
+            // Nothing behind a slot that was never filled has counted (rule L3).
+            ObjectKey::Tide(_, tide) => {
+                self.walk.damage.is_some() && tide > head.tide && !self.is_behind_seal(key)
+            }
             ObjectKey::Segment(slot) => !head.vector.includes(slot) && !self.is_behind_seal(key),
             _ => false,
         }

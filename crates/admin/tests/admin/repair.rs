@@ -269,3 +269,15 @@ async fn a_bad_snapshot_file_or_twin_costs_nothing_and_is_stored_again_from_the_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_tide_beyond_the_end_of_the_chain_is_harmless() {
+    let mut db = TestDb::in_use().await;
+    db.pipelined = true;
+    let (never_stored, behind) = (db.tide().await, db.tide().await);
+    db.lose(&[never_stored]).await;
+    db.flip(behind, |size| size / 2).await;
+    assert_eq!(repair_one(&db, behind).await.remedy, Remedy::Unneeded);
+    let report = verify(&db.bucket, Arc::new(())).await.unwrap();
+    assert!(report.is_harmless && report.problems.len() == 1, "{report:?}");
+}
