@@ -245,8 +245,8 @@ impl Finding {
                 "  Lost: the order across logs of the writes in tides {} to {} and after tide {kept}, \
                  and any keyed writes that were saved in log 0 there; it is safe to send those again.\n{}  \
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
-                 {action}begin a new term with the writes of the lost tides, and keep the later tides \
-                 up to {kept} in it.",
+                 {action}begin a new term with the writes of the lost tides, keep the later tides \
+                 up to {kept} in it, and delete them from the old term.",
                 lost.start(),
                 lost.end(),
                 Rows(rows)

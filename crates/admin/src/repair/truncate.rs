@@ -71,6 +71,17 @@ impl Round<'_> {
             return Ok((Remedy::Blocked(why), false));
         }
 
+        // The seals that lead to the new term lie at the same number as its first tide.
+        let leads_to_new_term = |key: &ObjectKey| {
+            let mut slots = walk.terms.iter().map(|&term| TideId { term, tide: first.tide });
+            slots.any(|slot| [slot.key(), slot.copy_key()].contains(key))
+        };
+        let leftovers = Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key)));
+        if !leftovers.is_empty() {
+            // If the policy allows no deletes, fail before any change. No term has these keys.
+            let unused = TideId { term: Nonce(bucket.env().random()), ..first.id() };
+            bucket.delete(&[unused.key(), unused.copy_key()]).await?;
+        }
         self.announce(walk.end(), &remedy).await?;
         // In this order a crash leaves only more later tides, which the next repair deletes.
         let header = self.admit_lost_logs(match replay {
@@ -93,15 +104,8 @@ impl Round<'_> {
             bucket.delete(&Vec::from_iter((first.tide..=header.tide).flat_map(keys))).await?;
             return Ok((Remedy::Blocked("another process has got past it meanwhile"), false));
         }
-        // The seals that lead to the new term lie at the same number as its first tide.
-        let leads_to_new_term = |key: &ObjectKey| {
-            let mut slots = walk.terms.iter().map(|&term| TideId { term, tide: first.tide });
-            slots.any(|slot| [slot.key(), slot.copy_key()].contains(key))
-        };
         bucket.put(ObjectKey::TideCopy(first.tide, walk.term()), seal.encode(key)).await?;
-        bucket
-            .delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key))))
-            .await?;
+        bucket.delete(&leftovers).await?;
         Ok((remedy, true))
     }
 

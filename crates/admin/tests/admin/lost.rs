@@ -14,6 +14,7 @@ use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 use tokio::time::sleep;
 
+use crate::store::{Action, Intercepted};
 use crate::test_db::{TestDb, delete, incr, row};
 
 #[tokio::test(start_paused = true)]
@@ -658,4 +659,20 @@ async fn the_plan_says_that_unknown_writes_are_lost_with_a_snapshot() {
         let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0).to_string();
         assert!(plan.contains("unknown writes"), "{fault}: {plan}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_may_not_delete_the_old_tides_fails_before_it_changes_anything() {
+    let store = InMemory::new();
+    let mut db = TestDb::on(Arc::new(store.clone())).await.filled().await;
+    let lost = [db.tide().await, db.tide().await];
+    db.tide().await;
+    db.lose(&lost).await;
+    let denying = Intercepted::new(|_| async { Action::Pass }).over(&store).without_deletes();
+    let operator = Bucket::new(Arc::new(denying), Env::system(2));
+    let plan = repair(&operator, false, Arc::new(())).await.unwrap().remove(0);
+    repair(&operator, true, Arc::new(())).await.unwrap_err();
+    assert_eq!(db.named().await, lost);
+    assert!(plan.to_string().contains("delete"), "{plan}");
+    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
 }

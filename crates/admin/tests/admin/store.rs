@@ -4,9 +4,9 @@ use std::fmt;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -32,6 +32,7 @@ pub enum Action {
 
 pub struct Intercepted {
     inner: InMemory,
+    denies_deletes: bool,
     hook: Box<dyn Fn(Request) -> BoxFuture<'static, Action> + Send + Sync>,
 }
 
@@ -39,12 +40,21 @@ impl Intercepted {
     pub fn new<F: Future<Output = Action> + Send + 'static>(
         hook: impl Fn(Request) -> F + Send + Sync + 'static,
     ) -> Self {
-        Self { inner: InMemory::new(), hook: Box::new(move |request| hook(request).boxed()) }
+        Self {
+            inner: InMemory::new(),
+            denies_deletes: false,
+            hook: Box::new(move |request| hook(request).boxed()),
+        }
     }
 
     /// Serves the objects of `inner`, which the test can also reach directly.
     pub fn over(self, inner: &InMemory) -> Self {
         Self { inner: inner.clone(), ..self }
+    }
+
+    /// Denies every delete, as a policy may.
+    pub fn without_deletes(self) -> Self {
+        Self { denies_deletes: true, ..self }
     }
 }
 
@@ -93,6 +103,13 @@ impl ObjectStore for Intercepted {
         &self,
         all: BoxStream<'static, Answer<Path>>,
     ) -> BoxStream<'static, Answer<Path>> {
+        if self.denies_deletes {
+            let deny = |path: Answer<Path>| {
+                let (path, source) = (path?.to_string(), "denied by the test".into());
+                Err(object_store::Error::PermissionDenied { path, source })
+            };
+            return all.map(deny).boxed();
+        }
         self.inner.delete_stream(all)
     }
 
