@@ -914,3 +914,9 @@ Nothing now limits the lineage while the tidemark stands still.
 In `loss` 1300001434 and 1300001280 at `a5cbff8`, and 1400001377 and 1400002460 at `19d1b6f`, a log's last two segments were lost and nothing was stored behind them.
 No object showed that either had been stored, so no engine could find their writes. That is [a documented limit](../docs/lost-objects.md#limits). The last two runs pass with this change alone.
 Any segment that is still in the bucket counts as before, and so does every single loss.
+
+## A damaged last segment
+
+| Test | Change | Reason |
+|---|---|---|
+| `corrupt_and_lost_segments_cost_only_their_own_writes` | The last of its four bad segments may be given up by retiring the log. The slots that are given up, and the rows that are left, are the same. | [An empty segment there was the bug](bugs/write_is_told_saved_after_repair_emptied_it.md). |

@@ -10,6 +10,7 @@
 //! | A missing or corrupt segment that the next one carries | `carried`: store it again from there | Nothing |
 //! | Any other such segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
+//! | A bad segment with no carrier, and no write behind it | The same | Its own writes |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
 //! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |
 //! | A snapshot file, or its twin | Store the other one's bytes there | Nothing |
@@ -48,7 +49,8 @@ use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
 
 pub use self::finding::{Finding, LostWrites, Remedy};
-use crate::verify::{Content, Damage, History, Problem, Snapshot, check_manifest};
+use self::rows::Written;
+use crate::verify::{Damage, History, Problem, Snapshot, check_manifest};
 use crate::walk::Walk;
 use crate::{Progress, Result};
 
@@ -82,7 +84,9 @@ pub async fn repair(
     // read.
     loop {
         let history = History::check(bucket, &*progress).await?;
-        if let Some(finding) = manifest::restore_later(bucket, &history, accept_loss).await? {
+        if let Some(finding) =
+            manifest::restore_later(bucket, &history, accept_loss, &*progress).await?
+        {
             let is_restored = finding.applied;
             findings.push(finding);
             if !is_restored {
@@ -211,16 +215,11 @@ impl<'a> Round<'a> {
         self.act && is_shown && (walk.damage.is_none() || key == walk.end())
     }
 
-    /// Tells the operator what is about to be lost, since the repair may not get to its end. The
-    /// text is stored in the bucket too, since the output may be lost with the operator's machine.
     async fn announce(&self, key: ObjectKey, remedy: &Remedy) -> Result<()> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        let (text, id) = (finding.to_string(), Nonce(self.bucket.env().random()));
-        self.progress.announce(&text);
-        self.bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
-        Ok(())
+        announce(self.bucket, self.progress, &finding).await
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {
@@ -258,7 +257,6 @@ impl<'a> Round<'a> {
                     self.repair_segment(slot, damage, &mut handled).await?
                 }
                 _ if *damage == Damage::Foreign => self.discard_foreign(*key, &mut handled).await?,
-                ObjectKey::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
                 _ => (Remedy::Unrepairable("it was written that way"), false),
             };
             findings.push(Finding { problem: problem.clone(), remedy, applied });
@@ -276,20 +274,16 @@ impl<'a> Round<'a> {
         first: ObjectKey,
         handled: &mut BTreeSet<ObjectKey>,
     ) -> Result<Outcome> {
-        let History { walk, problems, segments, .. } = self.history;
+        let History { walk, problems, .. } = self.history;
         let keys: Vec<_> = (problems.iter().filter(|problem| problem.damage == Damage::Foreign))
             .map(|problem| problem.key)
             .filter(
                 |key| !matches!(key, ObjectKey::Segment(at) if at.log < walk.head.vector.next_log),
             )
             .collect();
-        let writes_of = |key| match segments.get(key) {
-            Some(Content::Segment { writes, .. }) => *writes,
-            _ => 0,
-        };
-        let (writes, rows) =
-            (keys.iter().map(writes_of).sum(), rows::rows_in(self.bucket, keys.clone()).await?);
-        let remedy = Remedy::Discard { objects: keys.len(), writes, rows };
+        let Written { writes, rows, .. } = self.written_in(keys.clone(), &walk.head.vector).await?;
+        let has_snapshot = keys.iter().any(|key| matches!(key, ObjectKey::ManifestCopy(_)));
+        let remedy = Remedy::Discard { objects: keys.len(), writes, rows, has_snapshot };
         let act = self.may_give_up(first);
         if act {
             self.announce(first, &remedy).await?;
@@ -298,6 +292,15 @@ impl<'a> Round<'a> {
         handled.extend(keys);
         Ok((remedy, act))
     }
+}
+
+/// Tells the operator what is about to be lost, since the repair may not get to its end. The text is
+/// stored in the bucket too, since the output may be lost with the operator's machine.
+async fn announce(bucket: &Bucket, progress: &dyn Progress, finding: &Finding) -> Result<()> {
+    let (text, id) = (finding.to_string(), Nonce(bucket.env().random()));
+    progress.announce(&text);
+    bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
+    Ok(())
 }
 
 /// Puts `new` at `key` if that still holds `old`, and says whether `new` is there now.

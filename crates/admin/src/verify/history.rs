@@ -84,7 +84,7 @@ impl History {
 
     /// Notes whether the slot at which the tides end is damaged or missing.
     fn check_end(&mut self) {
-        if self.walk.damage.is_none() && self.end_was_filled() {
+        if self.walk.damage.is_none() && self.tides_end().was_filled() {
             self.walk.damage = Some(Damage::Missing);
         }
         let end = self.walk.end();
@@ -112,7 +112,7 @@ impl History {
                 |key: &ObjectKey| !self.tides.contains_key(key) && !self.segments.contains_key(key);
             unread.extend(slots.map(|slot| log.slot(slot)).filter(is_unread).take(MAX_MISSING));
         };
-        expect(Log::Term(self.walk.term()), head.tide + 1..=self.last_stored_tide());
+        expect(Log::Term(self.walk.term()), head.tide + 1..=self.tides_end().last_stored_tide());
         // Retired logs are checked too, unless the snapshot has all of them.
         for log in covered.logs.keys().copied().chain(covered.next_log..head.vector.next_log) {
             let covered = covered.logs.get(&log).copied().unwrap_or(0);
@@ -232,7 +232,10 @@ impl History {
     fn is_needed(&self, key: ObjectKey) -> bool {
         let head = &self.walk.head;
         match key {
-            ObjectKey::Tide(_, tide) => tide > head.tide && !self.is_behind_seal(key),
+            // Nothing behind a slot that was never filled has counted (rule L3).
+            ObjectKey::Tide(_, tide) => {
+                self.walk.damage.is_some() && tide > head.tide && !self.is_behind_seal(key)
+            }
             ObjectKey::Segment(slot) => !head.vector.includes(slot) && !self.is_behind_seal(key),
             _ => false,
         }
