@@ -8,6 +8,6 @@
 
 **Test.** `a_counter_that_could_wrap_is_refused`.
 
-**Cost.** Such input is refused, even in a backup.
+**Cost.** Such input is refused. At first a backup was too, although an increment can take a counter past the limit. A second tester found that, and backups are now exempt (`only_a_backup_may_have…`).
 
 **Found by** a tester of the operator's tools.

@@ -23,7 +23,7 @@ out, the newest goes first. Reads and writes have a queue each, and those that h
 | 2.5 s, after | 40 | 0 | 11 to 27 s | 0 |
 | 3.2 s, after | 12 | 0 | 21 to 31 s | 0 |
 
-With no limit on new connections at all, six runs took 13 to 23 s. That is five to nine round trips, and more than the 10 s that are promised for a store of usual speed.
+With no limit on new connections at all, six runs took 13 to 23 s. That is five to nine round trips, and more than the 10 s that are promised. So the script stays as an expected failure, with that limit in place of 45 s.
 
 **Tests.** `a_late_answer_costs_its_connection_only_if_other_answers_are_prompt`, `the_oldest_read_goes_first_unless_it_would_time_out` and
 `slow_reads_do_not_keep_writes_waiting_nor_slow_writes_reads`. The first two also show that the rules do not act on a healthy store.

@@ -301,17 +301,21 @@ async fn a_watch_names_a_large_row_that_it_cannot_fetch_in_time_and_goes_on() {
     replica.ready().await;
     let prefix = RowKey::prefix("t", "").unwrap();
     let mut watch = replica.watch(prefix, None, &RequestOptions::default()).await.unwrap();
-    save(&writer, "m", 0..1, add).await;
-    save(&writer, "z", 0..1, add).await;
-    let mut named = BTreeSet::new();
-    loop {
-        match watch.next().await.expect("the watch goes on") {
-            Event::TooLarge { key, .. } => drop(named.insert(key)),
-            Event::Change { row, .. } => break assert!(row == row_of("z", [0])),
-            _ => {}
+    // Only the first change to the row is waited for.
+    for (round, limit) in [(0, 10), (1, 3), (2, 3)] {
+        save(&writer, "m", round..round + 1, add).await;
+        save(&writer, "z", round..round + 1, add).await;
+        let (mut named, began) = (BTreeSet::new(), Instant::now());
+        loop {
+            match watch.next().await.expect("the watch goes on") {
+                Event::TooLarge { key, .. } => drop(named.insert(key)),
+                Event::Change { row, .. } => break assert!(row == row_of("z", 0..=round)),
+                _ => {}
+            }
         }
+        assert_eq!(named, [key("m")].into());
+        assert!(began.elapsed().as_secs() < limit, "round {round}: {:?}", began.elapsed());
     }
-    assert_eq!(named, [key("m")].into());
 }
 
 #[tokio::test(start_paused = true)]

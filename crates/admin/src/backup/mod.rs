@@ -204,7 +204,9 @@ pub(crate) fn read_rows<T>(
 ) -> Result<(T, KeySettings)> {
     let (mut input, mut first) = (BufReader::new(input), Vec::new());
     // Blank lines alone count as no input.
-    while first.trim_ascii().is_empty() && first.len() < MAX_HEADER as usize {
+    let mut checked = 0;
+    while first[checked..].trim_ascii().is_empty() {
+        checked = first.len();
         let read = input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first);
         if read.map_err(Error::Input)? == 0 {
             return Err(Error::EmptyInput);

@@ -30,6 +30,7 @@ pub(super) fn spill_row(
     input: &mut impl BufRead,
     line: u64,
     memory: usize,
+    is_backup: bool,
     scratch: &Scratch,
     deadlines: &DeadlineTally,
 ) -> Result<Option<Spill>> {
@@ -39,7 +40,7 @@ pub(super) fn spill_row(
         return Ok(None);
     }
     let batch = Batch::new(memory, scratch);
-    let mut sorter = Sorter { batch, count: 0, allowance: &allowance, failure: None };
+    let mut sorter = Sorter { batch, count: 0, is_backup, allowance: &allowance, failure: None };
     let mut parser = serde_json::Deserializer::from_reader(text);
     let parsed = parser.deserialize_map(&mut sorter).and_then(|key| parser.end().map(|()| key));
     let key = parsed.map_err(|error| match sorter.failure.take() {
@@ -107,6 +108,7 @@ impl<R: BufRead> Read for Line<'_, R> {
 struct Sorter<'a> {
     batch: Batch<'a>,
     count: u64,
+    is_backup: bool,
     allowance: &'a Cell<usize>,
     /// Why parsing was stopped, if the input is not the cause.
     failure: Option<Error>,
@@ -191,7 +193,8 @@ impl<'de> Visitor<'de> for Fields<'_, '_> {
                 }
                 FieldKind::Counter => {
                     let count = map.next_value()?;
-                    super::parse::check_counter(count).map_err(de::Error::custom)?;
+                    super::parse::check_counter(count, sorter.is_backup)
+                        .map_err(de::Error::custom)?;
                     sorter.add(kind, &field, None, &count)?
                 }
                 FieldKind::Set => {

@@ -89,7 +89,8 @@ pub(super) fn sort(
             scope.spawn(|| report(parse_chunks(batch, &receiver, receipts, deadlines, &failure)));
         }
         let input = BufReader::new(Reported { input, progress });
-        report(distribute_chunks(input, share, sender, scratch, deadlines, &failure));
+        let is_backup = receipts.is_some();
+        report(distribute_chunks(input, share, is_backup, sender, scratch, deadlines, &failure));
     });
     failure.0.into_inner().map_or(Ok(spills.into_inner()), Err)
 }
@@ -111,6 +112,7 @@ impl<R: Read> Read for Reported<'_, R> {
 fn distribute_chunks(
     mut input: impl BufRead,
     share: usize,
+    is_backup: bool,
     chunks: SyncSender<Chunk>,
     scratch: &Scratch,
     deadlines: &DeadlineTally,
@@ -130,8 +132,14 @@ fn distribute_chunks(
             None if text.len() <= max_line => continue,
             None => {
                 let mut line = text.as_slice().chain(&mut input);
-                let row =
-                    long_line::spill_row(&mut line, first_line, share / 4, scratch, deadlines);
+                let row = long_line::spill_row(
+                    &mut line,
+                    first_line,
+                    share / 4,
+                    is_backup,
+                    scratch,
+                    deadlines,
+                );
                 spills.extend(row?);
                 (text, first_line) = (Vec::new(), first_line + 1);
                 continue;
@@ -179,7 +187,8 @@ fn add_lines(
                 receipts.parse_line(text).map_err(|why| Error::BadLine { line, why })?;
             batch.add(line, key.as_bytes(), |out| row.encode(out))?;
         } else if !text.is_empty() {
-            let (key, value) = parse(text).map_err(|why| Error::BadLine { line, why })?;
+            let (key, value) =
+                parse(text, receipts.is_some()).map_err(|why| Error::BadLine { line, why })?;
             deadlines.note(line, value.registers.get(DEADLINE_FIELD));
             let row = Row::from(value);
             // A row without fields is not stored, but its key can still be a duplicate.
@@ -193,24 +202,37 @@ fn add_lines(
     Ok(())
 }
 
-fn parse(line: &[u8]) -> Result<(RowKey, RowValue), String> {
+fn parse(line: &[u8], is_backup: bool) -> Result<(RowKey, RowValue), String> {
     let line = str::from_utf8(line).map_err(|_| "it is not UTF-8")?;
     // Serde would also take an array of the fields in order.
     if !line.trim_ascii_start().starts_with('{') {
         return Err("a row must be a JSON object".into());
     }
     let value: RowValue = serde_json::from_str(line).map_err(|error| describe(&error))?;
-    value.counters.values().try_for_each(|&count| check_counter(count))?;
+    value.counters.values().try_for_each(|&count| check_counter(count, is_backup))?;
     Ok((value.check().map_err(|why| why.to_string())?, value))
 }
 
-/// Refuses a count so near the limit of 128 bits that increments could make it wrap.
-pub(super) fn check_counter(count: i128) -> Result<(), &'static str> {
-    let is_safe = count.unsigned_abs() <= 10u128.pow(38);
+/// Refuses a count so near the limit of 128 bits that increments could make it wrap. A backup
+/// may have any count, since increments may have taken it past this limit.
+pub(super) fn check_counter(count: i128, is_backup: bool) -> Result<(), &'static str> {
+    let is_safe = is_backup || count.unsigned_abs() <= 10u128.pow(38);
     is_safe.then_some(()).ok_or("a counter must be between -10^38 and 10^38")
 }
 
 /// The parser sees each line alone, and would call them all line 1.
 pub(super) fn describe(error: &serde_json::Error) -> String {
     error.to_string().replace(" at line 1 column ", " at column ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_backup_may_have_a_counter_beyond_the_limit() {
+        let line =
+            format!(r#"{{"table":"t","key":"k","counters":{{"n":{}}}}}"#, 10i128.pow(38) + 1);
+        assert!(parse(line.as_bytes(), true).is_ok() && parse(line.as_bytes(), false).is_err());
+    }
 }

@@ -81,7 +81,9 @@ async fn loose_input_is_normalized() {
 #[tokio::test]
 async fn blank_lines_alone_are_refused() {
     let db = TestDb::new().await;
-    assert!(matches!(db.import("\n \r\n", &low_memory()).await, Err(Error::EmptyInput)));
+    for input in ["\n".into(), "\n \r\n".repeat(5000), " ".repeat(10_000)] {
+        assert!(matches!(db.import(&input, &low_memory()).await, Err(Error::EmptyInput)));
+    }
     let after_blank_lines = format!("\n\n{}", lines(2).concat());
     assert_eq!(db.import(&after_blank_lines, &low_memory()).await.unwrap().rows, 2);
 }

@@ -55,6 +55,9 @@ const READ_MEMORY: usize = 256 << 10;
 /// long, is named as too large. Otherwise every resumed watch would stall at the same row.
 const SLOW_ROW_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_SLOW_ROW_MEMORY: usize = 1 << 20;
+/// For this long afterwards such rows are named at once, or one that keeps changing would delay
+/// every round.
+const SLOW_ROW_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// The maximum number of rows that are delivered ahead of their tide at one time.
 const MAX_DELIVERED_EARLY: usize = 256;
 
@@ -80,6 +83,8 @@ pub struct Watch {
     next_heartbeat: Instant,
     /// Since when the watch has been trying to read the next rows.
     reading_since: Option<Instant>,
+    /// When a row last took too long, and was named as too large.
+    slow_row_at: Option<Instant>,
     /// Since when the watch has been trying to list the next keys.
     listing_since: Option<Instant>,
     /// A tide that is still to be delivered, and when the watch first saw it.
@@ -150,6 +155,7 @@ impl Replica {
             row_memory: TYPICAL_ROW_MEMORY,
             next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,
             reading_since: None,
+            slow_row_at: None,
             listing_since: None,
             pending_tide: None,
             ended: false,
@@ -316,16 +322,18 @@ impl Watch {
             // A read of no rows still gives a version that is no older than those delivered before.
             let keys = if self.content == Content::Rows { keys } else { &[] };
             let mut estimate = batch_estimate(keys.len(), 2 * READ_MEMORY, Priority::Background);
-            if self.reading_since.is_some_and(|since| since.elapsed() >= SLOW_ROW_TIMEOUT) {
+            let is_slow = self.reading_since.is_some_and(|at| at.elapsed() >= SLOW_ROW_TIMEOUT);
+            if is_slow || self.slow_row_at.is_some_and(|at| at.elapsed() < SLOW_ROW_RETRY_DELAY) {
                 estimate.max = estimate.max.min(MAX_SLOW_ROW_MEMORY);
             }
             // The heartbeat cancels a read that is too slow. The next read then has fewer rows.
             let row_memory = self.row_memory;
             self.row_memory = row_memory.max(READ_MEMORY / count.div_ceil(2));
-            // Boxed, or the future's type is nested too deeply for a caller to spawn it.
             let shared = &self.replica.shared;
+            // Boxed, or the future's type is nested too deeply for a caller to spawn it.
             let mut answer = read_rows(shared, keys, &options, estimate).boxed().await;
             if keys.len() == 1 && matches!(answer, Err(Error::TooLarge)) {
+                self.slow_row_at = is_slow.then(Instant::now).or(self.slow_row_at);
                 let no_rows = read_rows(shared, &[], &options, estimate).boxed().await;
                 answer = no_rows.map(|it| ReadResult { value: vec![Found::TooLarge], ..it });
             }
