@@ -77,6 +77,8 @@ const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
 /// grows by this for each live log, up to [`MAX_THROTTLED_STAGGER`].
 const THROTTLED_STAGGER_PER_LOG: Duration = Duration::from_millis(250);
 const MAX_THROTTLED_STAGGER: Duration = Duration::from_secs(6);
+/// In a fleet of up to this many live logs, the standbys' checks add little to the store's load.
+const MAX_SMALL_FLEET: usize = 8;
 /// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a compactor repeats its request that a gathering replica step down.
@@ -279,7 +281,7 @@ impl Standby {
         let is_long = at.silence.is_some_and(|(first, last)| last - first >= MIN_REPLICA_SILENCE);
         let size = self.bucket.head(ObjectKey::TideCopy(at.header.tide + 1, at.term));
         is_long
-            && !self.bucket.limits_reads()
+            && !self.waits_for_slow_sealer(at)
             && matches!(timeout(REPLICA_POLL_INTERVAL, size).await, Ok(Ok(Some(Seal::SIZE))))
     }
 
@@ -593,9 +595,18 @@ impl Standby {
     /// A standby that died halfway through its seal has been silent since it stored the copy. A
     /// replica has no time for a second timeout, but it still waits for its stagger.
     fn start_of_wait(&self, at: &Progress, first: Instant) -> Instant {
-        let counts = self.rank() == Role::Replica && !self.bucket.limits_reads();
+        let counts = self.rank() == Role::Replica && !self.waits_for_slow_sealer(at);
         let begun_at = at.seal_begun_at.filter(|_| counts).unwrap_or(first);
         first - (first - begun_at).min(REPLICA_TAKEOVER_TIMEOUT)
+    }
+
+    /// Whether a seal that is only in its copy may be that of a standby which the store throttles.
+    ///
+    /// Reads stay limited for 9 s after the last 503, and a far replica cannot wait that long. In a
+    /// large fleet it still does: there, some process always has no recent 503 by chance.
+    fn waits_for_slow_sealer(&self, at: &Progress) -> bool {
+        let is_large = at.header.vector.logs.len() > MAX_SMALL_FLEET;
+        self.bucket.limits_reads() && (is_large || self.bucket.was_read_throttled())
     }
 
     /// How long a silence must last before this process prepares to take over at `timeout`.

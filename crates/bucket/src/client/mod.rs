@@ -313,6 +313,11 @@ impl Bucket {
         self.shared.sender.monitor().throttling(Direction::Writes).is_overloaded(Instant::now())
     }
 
+    /// Whether the store has just throttled any of this process's reads.
+    pub fn was_read_throttled(&self) -> bool {
+        self.shared.sender.monitor().throttling(Direction::Reads).has_recent_503(Instant::now())
+    }
+
     /// Whether the store has just throttled any of this process's writes.
     pub fn was_write_throttled(&self) -> bool {
         self.shared.sender.monitor().throttling(Direction::Writes).has_recent_503(Instant::now())
