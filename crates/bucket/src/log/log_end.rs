@@ -31,8 +31,9 @@ const HASTY_HEAD_START: Duration = Duration::from_millis(100);
 /// While the probes go on, a LIST that has failed or has taken this long is sent again.
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const LIST_BACKOFF: Backoff = Backoff::from_millis(400);
-/// Many logs may be ending at once, so each probes only this many slots at a time.
-const MAX_PROBES_AT_ONCE: usize = 64;
+/// Many logs may be ending at once, so each probes only this many slots at a time. That is enough
+/// for all of [`distances_without_list`], so that a strong read waits for only one round of probes.
+const MAX_PROBES_AT_ONCE: usize = 88;
 /// The pause before each probe of a log while the store throttles.
 const THROTTLED_PROBE_BACKOFF: Backoff = Backoff::from_millis(500);
 /// Probes that were sent together are given up this soon after the store begins to throttle.
