@@ -237,3 +237,16 @@ At `a5cbff8`, 15,500 runs from seed 1300000000 had eight failures.
 | `loss` 1300001434, and by its faults 1300001280 | A strong read missed a write whose segment and carrier were lost, with nothing behind them. **Open**: the oracle's `behind_double_holes` seems to count the lost carrier as evidence. |
 | `loss` 1300001085 | **Open**, and not traced: after a lost tide, a replica that had been cut off and paused said 221 ms, and was 1.5 s behind. |
 | Four of `faults`, `keyed` and `partial` | **Open.** A strong read timed out. |
+
+## Runs that were not normal in time
+
+Of 37,000 runs from seed 1400000000, 21 missed a deadline after the faults had ended. Each open cause has a scenario in
+[`late_recovery.rs`](../testing/sim/tests/scenarios/late_recovery.rs) that is expected to fail.
+
+| Runs | What the traces show |
+|---|---|
+| `faults` 1400001901, `keyed` 1400000351 and 1400004303 | Far replicas [waited twice behind half a seal](bugs/past_throttling_doubles_the_wait.md). Fixed for up to 8 logs. |
+| 6 of `faults` and `keyed` | A far replica gathered while LIST failed, and [each search took two rounds of probes](bugs/far_drain_probes_in_two_rounds.md). Fixed. |
+| `keyed` 1400001319, `clocks` 1400000961 and 1400001186, `restore` 1400001140 | **Open**, though the second and fourth now take another course, and `faults` 1400000464 fails instead. With a far gatherer a strong read takes about 3 s, and more if it must wait for an earlier drain. Long gaps, failing LISTs or the sealing of dead logs then use up its 5 s. Drains that overlap would cure it, but that changes rule R5, and was not tried. |
+| `partial` 1400000017, 1400000922, 1400001183, 1400001387, 1400003616 and 1400004415 | **Open.** A gatherer alone got 503s, and [gave way late](bugs/throttled_gatherer_gives_up_late.md), 13 to 28 s after they began. A strong read fell into the takeover. |
+| `partial` 1400002267 and 1400002306 | **Open.** The compactor got 503s for 80% of its reads of snapshot files, and was still merging after two minutes. [The rule for that](bugs/throttled_compactor_keeps_its_epoch.md) counts only 503s for tides and segments. It was not widened: a store may limit the snapshot's prefix for everyone, and each change of compactor discards work. |

@@ -18,6 +18,7 @@ mod histories;
 mod holes;
 mod keyed;
 mod large_tides;
+mod late_recovery;
 mod log_ends;
 mod lost_segments;
 mod lost_tides;

@@ -1,0 +1,131 @@
+//! Cases from random runs in which every answer was right, but the fleet was not normal in time.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{
+    Effect, Failure, Level, Node, PartialFault, Plan, Promise, Region, ReplicaPlan, RequestKind,
+    Violation, Workload, World, simulate,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{all_ready, check_each, expect, gatherer, millis, seals_term, secs, short_timers};
+
+fn far_replicas(count: usize) -> Plan {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); count];
+    Plan { replicas, ..Plan::default() }
+}
+
+fn throttling(kind: RequestKind, prefix: &'static str, share: f64) -> PartialFault {
+    PartialFault { share, effect: Effect::Unavailable, ..PartialFault::denying(kind, prefix) }
+}
+
+/// The replicas' reads are throttled until a standby dies between the two PUTs of its seal.
+async fn half_a_seal_after_throttling(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.replicas.iter().for_each(|it| it.impair(throttling(RequestKind::Get, "", 0.5)));
+    sleep(secs(8)).await;
+    let first = gatherer(world);
+    let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+    first.kill();
+    second.pause_at(false, seals_term).await;
+    second.kill();
+    world.replicas.iter().for_each(Node::reconnect);
+    world.client().write(&world.replicas[0], Vec::new()).await.ok();
+    Ok(())
+}
+
+fn recovers_from_half_a_seal(replicas: usize) {
+    let scenario = async |world: &World| {
+        half_a_seal_after_throttling(world).await?;
+        world.catches_up_within(secs(10)).await
+    };
+    check_each(0..20, |seed| simulate(seed, far_replicas(replicas), Level::INFO, scenario));
+}
+
+#[test]
+fn throttling_that_has_ended_does_not_double_the_wait_behind_half_a_seal() {
+    recovers_from_half_a_seal(2);
+}
+
+/// Still open. In a fleet of this size, a standby stays patient for as long as it limits its reads.
+#[test]
+#[should_panic(expected = "lacks write")]
+fn a_larger_far_fleet_recovers_in_time_from_half_a_seal_after_throttling() {
+    recovers_from_half_a_seal(9);
+}
+
+/// Makes strong reads at every replica, at random times, for this long.
+async fn strong_reads_succeed(world: &World, time: Duration) -> Result<(), Violation> {
+    let end = Instant::now() + time;
+    let read_at = async |replica| {
+        while Instant::now() < end {
+            sleep(world.rng().millis(0..=2_000)).await;
+            if let Err(error) = world.client().read(replica, Vec::new(), Pull::Strong).await {
+                let detail = format!("a strong read fails: {error:?}");
+                return Err(Violation { promise: Promise::Available, detail });
+            }
+        }
+        Ok(())
+    };
+    try_join_all(world.replicas.iter().map(read_at)).await.map(drop)
+}
+
+fn strong_reads_with_a_far_gatherer(plan: Plan, list: Failure, time: Duration) {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        world.compactors.iter().for_each(Node::kill);
+        world.fail_requests(RequestKind::List, list);
+        sleep(secs(10)).await;
+        strong_reads_succeed(world, time).await
+    };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+#[test]
+fn strong_reads_with_a_far_gatherer_are_in_time_while_list_fails() {
+    for list in [Failure::Error, Failure::Hang] {
+        strong_reads_with_a_far_gatherer(far_replicas(3), list, secs(10));
+    }
+}
+
+/// Still open. A read that comes just after a drain has begun waits for two drains.
+#[test]
+#[should_panic(expected = "a strong read fails: Timeout")]
+fn strong_reads_with_a_far_gatherer_and_a_long_tide_gap_are_in_time() {
+    let plan = Plan { tide_gap: Some(millis(300)), push_gap: Some(millis(20)), ..far_replicas(6) };
+    strong_reads_with_a_far_gatherer(plan, Failure::Hang, secs(60));
+}
+
+/// Still open. The gatherer stops only when chance holds up a tide for long enough.
+#[test]
+#[should_panic(expected = "a strong read fails: Timeout")]
+fn strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s() {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        world.compactors[0].impair(throttling(RequestKind::Put, "tides/", 0.8));
+        sleep(secs(10)).await;
+        strong_reads_succeed(world, secs(20)).await
+    };
+    let plan = Plan { compactors: 1, ..Plan::default() };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+/// Still open. Its merges crawl, but none fails, and each request that is served is prompt.
+#[test]
+#[should_panic(expected = "it has given up its epoch")]
+fn a_compactor_that_alone_gets_503s_for_most_reads_of_files_gives_way() {
+    let scenario = async |world: &World| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let name = world.manifest().compactor.clone();
+        let sick = world.compactors.iter().find(|it| it.name() == name).unwrap();
+        sick.impair(throttling(RequestKind::Get, "snapshots/", 0.8));
+        let has_given_way = || world.manifest().compactor != name;
+        expect(world, secs(60), "it has given up its epoch", has_given_way).await
+    };
+    check_each(0..6, |seed| simulate(seed, short_timers(), Level::INFO, scenario));
+}
