@@ -72,11 +72,13 @@ impl Register {
         }
     }
 
-    /// The highest-ranking write. The layer must be one tide.
-    pub fn newest_write(&self) -> Option<RegisterWrite> {
-        let (Origin { log, seen, tide }, timestamp) =
-            self.0.iter().max_by_key(|each| each.rank())?.stamp?;
-        Some(RegisterWrite { timestamp, log, tide, seen: seen.unwrap_or(tide.saturating_sub(1)) })
+    /// The writes that may still win. The layer must be one tide.
+    pub fn writes(&self) -> impl Iterator<Item = RegisterWrite> {
+        self.0.iter().filter_map(|candidate| {
+            let (Origin { log, seen, tide }, timestamp) = candidate.stamp?;
+            let seen = seen.unwrap_or(tide.saturating_sub(1));
+            Some(RegisterWrite { timestamp, log, tide, seen })
+        })
     }
 
     /// Every value that could turn out to be the winner.

@@ -138,9 +138,9 @@ impl Row {
         self.tombstone
     }
 
-    /// The highest-ranking write to the register `field`, in the delta of one tide.
-    pub fn newest_write(&self, field: &Text) -> Option<RegisterWrite> {
-        self.registers.get(field)?.newest_write()
+    /// The writes to the register `field` that may still win, in the delta of one tide.
+    pub fn writes_to(&self, field: &Text) -> Vec<RegisterWrite> {
+        self.registers.get(field).map_or(Vec::new(), |register| register.writes().collect())
     }
 
     /// The adds of `member` to the set `field`, in the delta of one tide.

@@ -8,21 +8,27 @@
 //! the Thomas write rule. The result is the same as if the write had been concurrent with them.
 //!
 //! An operation is left out only if the write certainly did not have to see the other. That never
-//! depends on comparing the clocks of two machines.
+//! depends on comparing the clocks of two machines. A write is refused if the tides that would tell
+//! have left the memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{
-    Change, ElementRange, GATHERER_LOG, LogId, Op, Position, RegisterWrite, Row, RowKey, SetAdd,
-    Text, TideNo, Timestamp,
+    Change, ElementKey, ElementRange, FieldKind, GATHERER_LOG, LogId, Op, Position, RegisterWrite,
+    Row, RowKey, SetAdd, Text, TideNo, Timestamp, Tombstone,
 };
 use tokio::time::Instant;
 
 use super::layers::TidePin;
+use super::own_log::{ArrivalOrder, OwnChange};
 use super::{ClockReadings, Drained, OwnOp, State};
 use crate::{Error, RequestOptions};
+
+/// The most ranges in which a row's change is read, if a tide has it in parts. A write to a few
+/// elements decodes only their parts, and a write to many decodes each part about once.
+const MAX_RANGES: usize = 8;
 
 /// The moment at which a write reached the replica. See [`Replica::arrival`](crate::Replica::arrival).
 pub struct Arrival {
@@ -114,11 +120,35 @@ struct Changes<'a> {
     added: BTreeSet<(&'a Text, &'a Text)>,
 }
 
+impl Changes<'_> {
+    /// The elements that a later change may overrule, in order.
+    fn elements(&self) -> Vec<ElementKey> {
+        let element =
+            |kind, field: &Text, member| ElementKey { kind, field: field.clone(), member };
+        let registers =
+            self.registers.iter().map(|field| element(FieldKind::Register, field, Text::default()));
+        // No other add has seen an add of this same write.
+        let members = (self.removed.difference(&self.added))
+            .map(|&(field, member)| element(FieldKind::Set, field, member.clone()));
+        registers.chain(members).collect()
+    }
+}
+
+/// What the tides after `after`, and then the own log, have done to a range of one row.
+struct History<'a> {
+    key: &'a RowKey,
+    range: ElementRange,
+    after: TideNo,
+    deltas: Vec<Row>,
+    /// The operations that no tide covers. Proposals are left out, since they may not count.
+    own: &'a [&'a OwnOp],
+}
+
 /// How another write stands to the one that waited.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Order {
     Seen,
-    /// Later by its timestamp, which is no proof.
+    /// Not earlier by its timestamp, which is no proof.
     Doubtful,
     Unseen,
 }
@@ -168,63 +198,96 @@ struct Check<'a> {
 
 impl Check<'_> {
     fn row(&mut self, key: &RowKey, changes: Changes) -> Result<(), Error> {
-        let Changes { registers, removed, added } = changes;
-        let (layers, from) = (self.state.layers(), self.past.header.tide);
-        // Decoding a large change would hold the lock for too long.
-        let is_whole = registers.len() + removed.len() > 0 && !layers.has_split_delta(key, from);
-        let range = if is_whole { ElementRange::ALL } else { ElementRange::EMPTY };
-        let deltas = layers.deltas_after(key, &range, from);
-        // Only a resync ends a pin. Otherwise the tides have outgrown the memory for waiting writes.
-        let deltas = deltas.ok_or_else(|| match layers.has_arrival_pin(&self.past.pin) {
-            true => Error::Overloaded,
-            false => Error::NotReady,
-        })?;
         let own = self.state.own_log().ok_or(Error::NotReady)?;
-        let own = Vec::from_iter(own.ops(key, 0));
-
-        match self.order_of_deletes(&deltas, &own) {
-            Order::Unseen => drop(self.found.deleted.insert(key.clone())),
-            Order::Doubtful => self.found.doubtful = Some(key.clone()),
-            Order::Seen if is_whole => {
-                for field in registers {
-                    if self.is_overwritten(key, field, &deltas, &own) {
+        let own = Vec::from_iter(own.ops(key, 0).filter(|op| !op.write.is_proposal()));
+        let (elements, after) = (changes.elements(), self.past.header.tide);
+        let is_split = self.state.layers().has_split_delta(key, after);
+        let per_range = elements.len().div_ceil(if is_split { MAX_RANGES } else { 1 });
+        let mut chunks = Vec::from_iter(elements.chunks(per_range.max(1)));
+        if chunks.is_empty() {
+            chunks.push(&[]);
+        }
+        for (index, elements) in chunks.into_iter().enumerate() {
+            let range = match elements.first().zip(elements.last()) {
+                Some((first, last)) => {
+                    ElementRange { from: first.clone(), until: Some(last.clone().successor()) }
+                }
+                None => ElementRange::EMPTY,
+            };
+            let deltas = self.deltas_after(key, &range, after)?;
+            let mut history = History { key, range, after, deltas, own: &own };
+            // Every range has the row's tombstones.
+            match (index == 0).then(|| self.order_of_deletes(&history)) {
+                Some(Order::Unseen) => {
+                    self.found.deleted.insert(key.clone());
+                    break;
+                }
+                Some(Order::Doubtful) => self.found.doubtful = Some(key.clone()),
+                Some(Order::Seen) | None => {}
+            }
+            for ElementKey { kind, field, member } in elements {
+                if *kind == FieldKind::Register {
+                    if self.is_overwritten(field, &mut history)? {
                         self.found.overwritten.insert((key.clone(), field.clone()));
                     }
-                }
-                // No other add has seen an add of this same write.
-                for &(field, member) in removed.difference(&added) {
-                    if self.is_added_again((field, member), &deltas, &own) {
-                        self.found.added_again.insert((key.clone(), field.clone(), member.clone()));
-                    }
+                } else if self.is_added_again(field, member, &mut history)? {
+                    self.found.added_again.insert((key.clone(), field.clone(), member.clone()));
                 }
             }
-            Order::Seen => {}
+        }
+        Ok(())
+    }
+
+    fn deltas_after(
+        &self,
+        key: &RowKey,
+        range: &ElementRange,
+        after: TideNo,
+    ) -> Result<Vec<Row>, Error> {
+        let layers = self.state.layers();
+        // Only a resync ends a pin. Otherwise the tides have outgrown their memory.
+        layers.deltas_after(key, range, after).ok_or_else(|| {
+            if layers.has_arrival_pin(&self.past.pin) { Error::Overloaded } else { Error::NotReady }
+        })
+    }
+
+    /// Makes `history` include all tides after `after`.
+    fn extend_back(&self, history: &mut History, after: TideNo) -> Result<(), Error> {
+        if after < history.after {
+            history.deltas = self.deltas_after(history.key, &history.range, after)?;
+            history.after = after;
         }
         Ok(())
     }
 
     /// The order of the delete that the write has least reason to see.
-    fn order_of_deletes(&self, deltas: &[Row], own: &[&OwnOp]) -> Order {
-        let is_later_delete = |op: &&OwnOp| {
-            *op.change() == Change::Delete
-                && op.arrival > self.past.number
-                && !op.write.is_proposal()
-        };
-        if own.iter().any(is_later_delete) {
+    fn order_of_deletes(&self, history: &History) -> Order {
+        let past = self.past;
+        let is_later = |op: &&OwnOp| *op.change() == Change::Delete && op.arrival > past.number;
+        let own_is_later = self.arrived_later(history.key, OwnChange::Delete);
+        if own_is_later == Some(true) || history.own.iter().any(is_later) {
             return Order::Unseen;
         }
-        let orders = deltas.iter().filter_map(Row::tombstone).map(|it| {
-            let mut logs = vec![it.log];
-            // If several logs deleted the row in this tide, the timestamp may be that of any. The
-            // gatherer's log stands for all those that no token names.
-            if it.other_tide > 0 && (it.log == self.past.log || self.covered_upto(it.log).is_some())
-            {
-                let named = self.awaited.options.sessions().filter_map(|it| it.own_segment);
-                logs.extend(named.map(|at| at.log).chain([self.past.log, GATHERER_LOG]));
+        let has_own = own_is_later.is_some() || self.arrival_order().is_none();
+        let orders = history.deltas.iter().filter_map(Row::tombstone).map(|it| {
+            let order =
+                |log, is_later| self.order(it.tide, log, it.min_seen, it.timestamp, is_later);
+            if it.other_tide == 0 || it.log != past.log && self.covered_upto(it.log).is_none() {
+                return order(it.log, own_is_later);
             }
-            let orders =
-                logs.into_iter().map(|log| self.order(it.tide, log, it.min_seen, it.timestamp));
-            orders.min().unwrap_or(Order::Seen)
+            // Another log deleted the row in this tide too. The gatherer's log stands for all those
+            // that no token names. If it may be the own log or a token's, the timestamp may be that
+            // of either delete.
+            let named = self.awaited.options.sessions().filter_map(|it| it.own_segment);
+            let mut logs: Vec<_> = (named.map(|at| at.log))
+                .filter(|&log| log != past.log && self.covered_upto(log).is_some())
+                .chain(has_own.then_some(past.log))
+                .filter(|&log| log != it.log)
+                .collect();
+            if !logs.is_empty() {
+                logs.push(it.log);
+            }
+            logs.into_iter().map(|log| order(log, None)).fold(order(GATHERER_LOG, None), Ord::min)
         });
         orders.max().unwrap_or(Order::Seen)
     }
@@ -232,67 +295,124 @@ impl Check<'_> {
     /// Whether the value that wins in the register `field` is newer than the write, and unseen.
     ///
     /// In doubt the write goes on. Refusing it would starve strong writes to a busy register.
-    fn is_overwritten(&self, key: &RowKey, field: &Text, deltas: &[Row], own: &[&OwnOp]) -> bool {
-        let rank = |it: &RegisterWrite| (it.timestamp, it.log);
-        let gathered = deltas.iter().filter_map(|delta| delta.newest_write(field)).max_by_key(rank);
-        let newest_own = own.iter().rfind(|op| {
-            !op.write.is_proposal()
-                && register_of(op.op()) == Some(field)
-                && gathered.is_none_or(|it| rank(&it) <= (op.write.timestamp, op.position.log))
-        });
-        let seen = match (newest_own, gathered) {
-            (Some(op), _) if op.arrival > self.past.number => op.write.seen,
-            (None, Some(it))
-                if it.timestamp > self.past.timestamp
-                    && self.order(it.tide, it.log, it.seen, it.timestamp) == Order::Unseen =>
-            {
-                it.seen
-            }
-            _ => return false,
+    fn is_overwritten(&self, field: &Text, history: &mut History) -> Result<bool, Error> {
+        let (past, key) = (self.past, history.key);
+        let is_newer = |it: &RegisterWrite| {
+            let is_later = self.arrived_later(key, OwnChange::Register(field, it.timestamp));
+            (it.log == past.log || it.timestamp >= past.timestamp)
+                && self.order(it.tide, it.log, it.seen, it.timestamp, is_later) == Order::Unseen
         };
-        // The newer value must not itself be overruled, by a delete that the write has seen.
-        let later = self.state.layers().deltas_after(key, &ElementRange::EMPTY, seen);
-        later.is_some_and(|deltas| deltas.iter().all(|delta| delta.tombstone().is_none()))
-            && own.iter().all(|op| *op.change() != Change::Delete)
+        // A delete that no tide covers overrules all values before it.
+        let mut own = history.own.rsplit(|op| *op.change() == Change::Delete);
+        let newest_own =
+            own.next().into_iter().flatten().rfind(|op| register_of(op.op()) == Some(field));
+        let mut values = Vec::new();
+        if own.next().is_none() {
+            let gathered = history.deltas.iter().flat_map(|delta| delta.writes_to(field));
+            values.extend(
+                gathered.filter(|it| it.tide > past.header.tide).map(|it| (it, is_newer(&it))),
+            );
+        }
+        values.extend(newest_own.map(|op| {
+            let (timestamp, seen, log) = (op.write.timestamp, op.write.seen, op.position.log);
+            (RegisterWrite { timestamp, log, tide: TideNo::MAX, seen }, op.arrival > past.number)
+        }));
+        values.sort_by_key(|(it, _)| (it.timestamp, it.log, it.tide, it.seen));
+        let Some(lowest) = values.iter().position(|&(_, is_newer)| is_newer) else {
+            return Ok(false);
+        };
+        // A value can only win if it has seen every delete, also those from before the arrival.
+        for &(value, is_newer) in values[lowest..].iter().rev() {
+            self.extend_back(history, value.seen)?;
+            let has_seen = |delete: Tombstone| {
+                delete.tide <= value.seen
+                    || delete.log == value.log
+                        && delete.other_tide == 0
+                        && delete.tide <= value.tide
+            };
+            if history.deltas.iter().filter_map(Row::tombstone).all(has_seen) {
+                return Ok(is_newer);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether an unseen add of `member` has seen every add that the write must take out. Whatever
     /// takes out that add takes out those too, so the remove would change no read.
-    fn is_added_again(&self, member: (&Text, &Text), deltas: &[Row], own: &[&OwnOp]) -> bool {
-        let past = self.past;
-        let gathered = deltas.iter().flat_map(|delta| delta.adds_of(member.0, member.1));
-        let (mut unseen, mut seen): (Vec<_>, Vec<_>) = gathered.partition(|add| {
-            add.log == past.log && add.seen > past.header.tide
-                || self.order(add.tide, add.log, add.seen, add.timestamp) == Order::Unseen
-        });
-        for op in own.iter().filter(|op| added_by(op.op()) == Some(member)) {
+    fn is_added_again(
+        &self,
+        field: &Text,
+        member: &Text,
+        history: &mut History,
+    ) -> Result<bool, Error> {
+        let (past, key) = (self.past, history.key);
+        let gathered = |history: &History| {
+            Vec::from_iter(history.deltas.iter().flat_map(|delta| delta.adds_of(field, member)))
+        };
+        let (mut unseen, mut seen): (Vec<_>, Vec<_>) =
+            gathered(history).into_iter().partition(|add| {
+                let is_later =
+                    self.arrived_later(key, OwnChange::Add(field, member, add.timestamp));
+                add.tide > past.header.tide
+                    && self.order(add.tide, add.log, add.seen, add.timestamp, is_later)
+                        == Order::Unseen
+            });
+        for op in history.own.iter().filter(|op| added_by(op.op()) == Some((field, member))) {
             let (seen_tide, timestamp) = (op.write.seen, op.write.timestamp);
             let add =
                 SetAdd { log: op.position.log, tide: TideNo::MAX, seen: seen_tide, timestamp };
-            match op.arrival > past.number {
-                _ if op.write.is_proposal() => {}
-                true => unseen.push(add),
-                false => seen.push(add),
+            if op.arrival > past.number { unseen.push(add) } else { seen.push(add) }
+        }
+        let has_seen = |later: &SetAdd, add: &SetAdd| {
+            add.tide <= later.seen || add.log == later.log && add.log != GATHERER_LOG
+        };
+        unseen.retain(|later| seen.iter().all(|add| has_seen(later, add)));
+        unseen.sort_by_key(|later| later.seen);
+        // The add's replica may have lacked tides from before the arrival.
+        for later in unseen.iter().rev() {
+            self.extend_back(history, later.seen)?;
+            if gathered(history)
+                .iter()
+                .all(|add| add.tide > past.header.tide || has_seen(later, add))
+            {
+                return Ok(true);
             }
         }
-        unseen.iter().any(|later| {
-            let has_seen = |add: &SetAdd| {
-                add.tide <= later.seen || add.log == later.log && add.log != GATHERER_LOG
-            };
-            later.seen >= past.header.tide && seen.iter().all(has_seen)
-        })
+        Ok(false)
+    }
+
+    /// The order of arrival in the log that the write arrived at, if that is still known.
+    fn arrival_order(&self) -> Option<&ArrivalOrder> {
+        let own = self.state.own_log().filter(|own| own.id() == self.past.log)?;
+        own.arrival_order(self.past.header.tide)
+    }
+
+    /// Whether `change` of the row `key` arrived after the write, if the own log is known to have it.
+    fn arrived_later(&self, key: &RowKey, change: OwnChange) -> Option<bool> {
+        self.arrival_order()?.is_later(key, change, self.past.number)
     }
 
     /// The order of a write of `log` with `seen` and `timestamp`, which is in `tide`.
-    fn order(&self, tide: TideNo, log: LogId, seen: TideNo, timestamp: Timestamp) -> Order {
-        let is_later = timestamp > self.past.timestamp;
-        let unseen_if = |is_unseen| if is_unseen { Order::Unseen } else { Order::Seen };
+    /// `arrived_later` is from [`Self::arrived_later`], and counts only for the own log.
+    fn order(
+        &self,
+        tide: TideNo,
+        log: LogId,
+        seen: TideNo,
+        timestamp: Timestamp,
+        arrived_later: Option<bool>,
+    ) -> Order {
+        let is_earlier = timestamp < self.past.timestamp;
         if self.awaited.options.sessions().any(|session| session.tide.tide >= tide) {
             return Order::Seen;
         }
-        // The timestamps within one log never fall.
-        if log == self.past.log {
-            return unseen_if(is_later);
+        // The timestamps within one log never fall. An equal one shows only that the log had not
+        // saved that write yet, so it is judged like another log's.
+        let by_timestamp = (timestamp != self.past.timestamp).then_some(!is_earlier);
+        if log == self.past.log
+            && let Some(is_later) = arrived_later.or(by_timestamp)
+        {
+            return if is_later { Order::Unseen } else { Order::Seen };
         }
         if self.covered_upto(log).is_some_and(|end| timestamp <= end) {
             return Order::Seen;
@@ -300,8 +420,8 @@ impl Check<'_> {
         // It was not saved when this write arrived if the drain missed it, or if it has seen the
         // request for the drain. Otherwise only the clocks say which came first.
         match self.awaited.drained.is_some_and(|it| tide <= it.by && seen < it.asked_in) {
-            true if is_later => Order::Doubtful,
-            true => Order::Seen,
+            true if is_earlier => Order::Seen,
+            true => Order::Doubtful,
             false => Order::Unseen,
         }
     }

@@ -128,6 +128,7 @@ impl State {
         self.drain_marks.note(&header, self.own.as_ref().map(OwnLog::id));
         if let Some(own) = &mut self.own {
             own.on_tide_applied(&header);
+            own.forget_arrival_order(header.tide, self.layers.oldest_arrival());
             own.limit_remembered(self.covered_writes_budget);
             if self.clock.is_report_due(&header) {
                 own.request_push();

@@ -1,7 +1,7 @@
 //! Writes that wait at a replica, while other clients delete or overwrite their rows.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_crdt::{Change, Op};
+use tidemark_crdt::{Change, Json, Op};
 use tidemark_replica::{Error, Outcome, Pull};
 use tidemark_sim::{Cut, Node, Plan, Request, World};
 use tokio::time::sleep;
@@ -478,5 +478,272 @@ fn a_replica_whose_machine_was_suspended_is_stale_and_refuses_writes() {
         sydney.reconnect();
         assert!(!shows(world, sydney, "S1").await);
         world.quiesce().await
+    });
+}
+
+/// Sends `ops` to `node` with a key whose home is another replica, so that they wait for seconds.
+async fn fail_over(world: &World, node: &Node, ops: Vec<Op>) -> Result<(), Error> {
+    let mut client = world.client();
+    client.timeout = secs(20);
+    let key = world.new_key(1, world.replicas[1].home());
+    let write = world.keyed_write(&client, key, ops, false);
+    client.send(node, &write).await.result.map(drop).map_err(|it| it.error)
+}
+
+fn tag(name: &str, is_add: bool) -> Vec<Op> {
+    let (field, member) = ("tags".into(), "x".into());
+    let change =
+        if is_add { Change::Add { field, member } } else { Change::Remove { field, member } };
+    vec![Op { row: key(name), change }]
+}
+
+async fn has_tag(world: &World, name: &str) -> bool {
+    let mut answer =
+        world.client().read(&world.replicas[0], vec![key(name)], Pull::Strong).await.unwrap();
+    answer.value.remove(0).is_some_and(|row| row.sets.contains_key("tags"))
+}
+
+/// Sets `count` registers of the row `name` to `value`.
+fn photos(name: &str, count: usize, value: &str) -> Vec<Op> {
+    let change =
+        |n| Change::Set { field: format!("photo{n}").into(), value: Json::of(&value).unwrap() };
+    (0..count).map(|n| Op { row: key(name), change: change(n) }).collect()
+}
+
+#[test]
+fn a_write_that_waits_does_not_undo_a_change_that_its_tide_stores_in_parts() {
+    for (at, other_fields) in [(0, 0), (2, 0), (0, 30)] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let older = [set("S1", "older"), tag("S1", false), photos("S1", other_fields, "small")];
+            let newer = [set("S1", "newer"), tag("S1", true), photos("S1", 5, &"p".repeat(60_000))];
+            let later = write_after(world, 500, &world.replicas[at], newer.concat());
+            futures::join!(fail_over(world, &world.replicas[0], older.concat()), later).0.unwrap();
+            assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
+            assert!(has_tag(world, "S1").await);
+            Ok(())
+        });
+    }
+}
+
+/// The later value has seen the delete only through its own log.
+#[test]
+fn a_write_that_waits_does_not_undo_a_later_value_in_a_row_that_was_just_deleted() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        world.client().write(sydney, delete("S1")).await.unwrap();
+        let later = async {
+            write_after(world, 20, sydney, set("S1", "newer")).await;
+            world.compactors.iter().for_each(Node::resume);
+        };
+        futures::join!(fail_over(world, sydney, set("S1", "older")), later).0.unwrap();
+        assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
+        Ok(())
+    });
+}
+
+/// London has not seen the delete, so its value does not count, although it is the latest.
+#[test]
+fn a_write_that_waits_gives_way_only_to_a_later_value_that_counts() {
+    for has_rival in [false, true] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, london, _] = regions(world);
+            london.delay_answers(millis(1500), |it| matches!(it, Request::Get { .. }));
+            sleep(millis(300)).await;
+            world.client().write(us_east, delete("S1")).await.unwrap();
+            let later = async {
+                if has_rival {
+                    write_after(world, 300, us_east, set("S1", "newer")).await;
+                }
+                write_after(world, 100, london, set("S1", "overruled")).await;
+                london.reconnect();
+            };
+            futures::join!(fail_over(world, us_east, set("S1", "older")), later).0.unwrap();
+            let expected = if has_rival { "newer" } else { "older" };
+            assert_eq!(status(world, "S1").await.as_deref(), Some(expected));
+            Ok(())
+        });
+    }
+}
+
+/// The later value may not count, and the tide that would tell has left the memory of US-East.
+#[test]
+fn a_write_that_waits_is_refused_if_it_cannot_tell_whether_a_later_value_counts() {
+    let mut plan = Plan::default();
+    plan.replicas[0].memory = 2 << 20;
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let mut noise = 1u64;
+        let mut digits = || {
+            noise = noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            format!("{:08x}", noise >> 32)
+        };
+        let mut large =
+            |row| set(&format!("T{row}"), &String::from_iter((0..8000).map(|_| digits())));
+        let flood = (0..50).flat_map(&mut large).chain(set("S1", "booked")).collect();
+        sydney.delay_answers(millis(2500), |it| matches!(it, Request::Get { .. }));
+        sleep(millis(400)).await;
+        world.client().write(us_east, flood).await.unwrap();
+        sleep(millis(700)).await;
+        let later = async {
+            write_after(world, 100, sydney, set("S1", "newer")).await;
+            sydney.reconnect();
+        };
+        let answer = futures::join!(fail_over(world, us_east, set("S1", "older")), later).0;
+        assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
+        assert_eq!(answer, Err(Error::Overloaded));
+        Ok(())
+    });
+}
+
+/// Puts the highest timestamp 20 s ahead, so that the writes between two tides share one.
+async fn put_timestamps_ahead(world: &World) {
+    let [_, london, _] = regions(world);
+    world.skew_store_clock(20_000);
+    london.skew_clock(20_000);
+    sleep(secs(10)).await;
+    world.client().write(london, set("ahead", "booked")).await.unwrap();
+    sleep(secs(2)).await;
+}
+
+#[test]
+fn a_write_that_waits_does_not_undo_later_writes_that_have_its_timestamp() {
+    for at in [0, 2] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            put_timestamps_ahead(world).await;
+            let newer = [newer(), tag("tagged", true)].concat();
+            let later = write_after(world, 25, &world.replicas[at], newer);
+            let older = [older(), tag("tagged", false)].concat();
+            futures::join!(fail_over(world, &world.replicas[0], older), later).0.unwrap();
+            assert_newer_has_won(world).await;
+            assert!(has_tag(world, "tagged").await);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_write_that_waits_sees_the_earlier_writes_of_its_replica_that_have_its_timestamp() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        put_timestamps_ahead(world).await;
+        let earlier = write_after(world, 0, sydney, [newer(), tag("tagged", true)].concat());
+        let waiting = async {
+            sleep(millis(5)).await;
+            fail_over(world, sydney, [older(), tag("tagged", false)].concat()).await
+        };
+        futures::join!(waiting, earlier).0.unwrap();
+        for name in ["deleted", "changed"] {
+            assert_eq!(status(world, name).await.as_deref(), Some("older"));
+        }
+        assert!(!has_tag(world, "tagged").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_waits_does_not_undo_later_writes_after_its_replicas_clock_has_gone_back() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, ..] = regions(world);
+        let later = async {
+            sleep(millis(25)).await;
+            us_east.skew_clock(-5_000);
+            write_after(world, 0, us_east, newer()).await;
+        };
+        futures::join!(fail_over(world, us_east, older()), later).0.unwrap();
+        assert_newer_has_won(world).await;
+        Ok(())
+    });
+}
+
+/// A write to another row raises the first write's timestamp above the arrival of the second.
+#[test]
+fn writes_that_wait_at_one_replica_keep_their_order_if_a_tide_comes_between_their_stamps() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, ..] = regions(world);
+        let second = async {
+            sleep(millis(2000)).await;
+            fail_over(world, us_east, set("S1", "second")).await.unwrap();
+        };
+        let other = write_after(world, 2200, us_east, set("other", "booked"));
+        futures::join!(fail_over(world, us_east, set("S1", "first")), second, other).0.unwrap();
+        assert_eq!(status(world, "S1").await.as_deref(), Some("second"));
+        Ok(())
+    });
+}
+
+/// The write has to see the first delete. The second is in the same tide, with the same timestamp.
+#[test]
+fn a_delete_that_a_waiting_write_has_seen_does_not_hide_a_later_one() {
+    for (first, second) in [(0, 2), (2, 0), (0, 1), (2, 1)] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [.., sydney] = regions(world);
+            put_timestamps_ahead(world).await;
+            world.replicas[1].skew_clock(0);
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(300)).await;
+            let mut client = world.client();
+            client.timeout = secs(10);
+            client.write(&world.replicas[first], delete("S1")).await.unwrap();
+            let key = world.new_key(1, world.replicas[0].home());
+            let write = world.keyed_write(&client, key, set("S1", "older"), false);
+            let later = async {
+                write_after(world, 50, &world.replicas[second], delete("S1")).await;
+                world.compactors.iter().for_each(Node::resume);
+            };
+            futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+            assert_eq!(status(world, "S1").await, None, "{first} and then {second}");
+            Ok(())
+        });
+    }
+}
+
+/// The write is in doubt about the delete, and so sees it. The value is certainly later.
+#[test]
+fn a_keyed_strong_write_that_sees_a_delete_does_not_undo_a_later_value() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        let mut client = world.client();
+        (client.write_pull, client.timeout) = (Pull::Strong, secs(10));
+        let key = world.new_key(1, london.home());
+        let write = world.keyed_write(&client, key, set("S1", "older"), false);
+        let later = async {
+            write_after(world, 50, us_east, delete("S1")).await;
+            write_after(world, 1500, us_east, set("S1", "newer")).await;
+        };
+        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+        assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
+        Ok(())
+    });
+}
+
+/// Sydney lacks some tides that US-East had when the remove arrived, but no add of the member.
+#[test]
+fn a_remove_that_waits_does_not_take_out_a_later_add_from_a_replica_that_is_behind() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.client().write(us_east, tag("S1", true)).await.unwrap();
+        sleep(secs(2)).await;
+        sydney.delay_answers(millis(2000), |it| matches!(it, Request::Get { .. }));
+        write_after(world, 400, us_east, set("other", "booked")).await;
+        sleep(millis(600)).await;
+        let later = async {
+            write_after(world, 100, sydney, tag("S1", true)).await;
+            sydney.reconnect();
+        };
+        futures::join!(fail_over(world, us_east, tag("S1", false)), later).0.unwrap();
+        assert!(has_tag(world, "S1").await);
+        Ok(())
     });
 }

@@ -233,6 +233,11 @@ impl Layers {
         self.arrivals.add(self.empty.upto)
     }
 
+    /// The last tide that every waiting write had at its arrival.
+    pub fn oldest_arrival(&mut self) -> TideNo {
+        self.arrivals.oldest()
+    }
+
     /// Whether `pin` is from [`Self::pin_for_arrival`], with no resync since.
     pub fn has_arrival_pin(&self, pin: &Arc<TidePin>) -> bool {
         self.arrivals.0.iter().any(|(_, held)| std::ptr::eq(held.as_ptr(), Arc::as_ptr(pin)))

@@ -9,6 +9,7 @@
 //! A segment is *stored* once its PUT and all before it have succeeded. It is *saved* once the next
 //! segment, which carries it, is stored too, or a tide includes it (rule W5 in `docs/protocol.md`).
 
+mod arrival_order;
 mod ended;
 mod overruled;
 mod summary;
@@ -29,6 +30,7 @@ use tidemark_crdt::{
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub(crate) use self::arrival_order::{ArrivalOrder, OwnChange};
 pub(crate) use self::ended::EndedSegments;
 use self::overruled::{RowHash, WrittenRows};
 use self::summary::Summary;
@@ -147,6 +149,7 @@ pub(crate) struct OwnLog {
     /// The last saved segment that had any writes, and its highest timestamp.
     last_with_writes: (Seq, Timestamp),
     overlay: Overlay,
+    arrival_order: ArrivalOrder,
     written: WrittenRows,
     /// The writes before `oldest` that a delete may still overrule.
     summary: Summary,
@@ -174,6 +177,7 @@ impl OwnLog {
             stored: 0,
             last_with_writes: (0, 0),
             overlay: Overlay::default(),
+            arrival_order: ArrivalOrder::default(),
             written: WrittenRows::default(),
             summary: Summary::default(),
             uncovered_memory: 0,
@@ -230,6 +234,7 @@ impl OwnLog {
         let (waiter, outcome) = oneshot::channel();
         let memory = memory_of(&write.ops);
         self.overlay.add(position, &write, arrival);
+        self.arrival_order.add(seq, &write, arrival);
         self.written.add(dot, &write, &mut self.open.rows);
         self.uncovered_memory += memory;
         self.open.memory += memory;
