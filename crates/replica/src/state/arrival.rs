@@ -16,14 +16,15 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{
-    Change, ElementKey, ElementRange, FieldKind, GATHERER_LOG, LogId, Op, Position, RegisterWrite,
-    Row, RowKey, SetAdd, Text, TideNo, Timestamp, Tombstone,
+    Change, DEADLINE_FIELD, ElementKey, ElementRange, FieldKind, GATHERER_LOG, LogId, Op, Position,
+    RegisterWrite, Row, RowKey, SetAdd, Text, TideNo, Timestamp, Tombstone,
 };
 use tokio::time::Instant;
 
 use super::layers::TidePin;
 use super::own_log::{ArrivalOrder, OwnChange};
 use super::{ClockReadings, Drained, OwnOp, State};
+use crate::expiry::MAX_EXTENSION_WAIT_MS;
 use crate::{Error, RequestOptions};
 
 /// The most ranges in which a row's change is read, if a tide has it in parts. A write to a few
@@ -170,8 +171,14 @@ impl State {
     }
 
     /// Finds the operations among `ops` that are overruled by what has come since `past`. Fails if
-    /// the replica no longer holds the tides that would tell.
+    /// the replica no longer holds the tides that would tell, or if `ops` change a deadline and the
+    /// reaper may have stopped waiting for that (rule E3).
     pub fn overtaken(&self, past: &Past, awaited: Awaited, ops: &[Op]) -> Result<Overtaken, Error> {
+        if self.header.clock_ms.saturating_sub(past.header.clock_ms) > MAX_EXTENSION_WAIT_MS
+            && ops.iter().filter_map(register_of).any(|field| field == DEADLINE_FIELD)
+        {
+            return Err(Error::Timeout);
+        }
         let mut check = Check { state: self, past, awaited, found: Overtaken::default() };
         if self.header.tide == past.header.tide && self.last_stamped_arrival <= past.number {
             return Ok(check.found);

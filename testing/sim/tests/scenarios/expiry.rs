@@ -2,14 +2,15 @@
 
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
-use tidemark_replica::Pull;
+use tidemark_replica::{Error, Outcome, Pull};
 use tidemark_sim::{
     Client, Damage, Failure, Node, Plan, Request, RequestKind, Violation, Workload, World,
 };
 use tokio::time::sleep;
 
 use crate::{
-    TEN_YEARS_MS, all_ready, expect, files_and_twins, key, regions, run_scenario, secs, set, shows,
+    TEN_YEARS_MS, all_ready, expect, files_and_twins, key, millis, regions, run_scenario, secs,
+    set, shows,
 };
 
 fn expiring() -> Plan {
@@ -737,4 +738,44 @@ fn a_reaper_whose_timer_jumps_raises_no_timestamp() {
         assert!(!shows(world, us_east, "S1").await);
         Ok(())
     });
+}
+
+/// Other rows expire all the time and every log is busy, so the tidemark does not delay the reaper.
+#[test]
+fn an_extension_that_arrives_in_time_and_waits_for_its_key_holds_or_is_refused() {
+    for (key_age_s, is_saved) in [(0, true), (-5, true), (-12, false)] {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let ([us_east, london, _], mut client) = (regions(world), world.client());
+            let deadline = world.true_time_ms() / 1000 + 45;
+            let others = (0..45).flat_map(|n| expires_at(&format!("T{n}"), deadline + 5 - n));
+            let ops = others.chain(expires_at("S1", deadline)).collect();
+            client.write(us_east, ops).await.unwrap();
+            let writer = |at: usize| {
+                let world = world.clone();
+                world.clone().spawn(async move {
+                    loop {
+                        world.client().write(&world.replicas[at], set("U", "moving")).await.ok();
+                        sleep(millis(200)).await;
+                    }
+                })
+            };
+            let _writers = [0, 1, 2].map(writer);
+            sleep(millis(deadline * 1000 - 300 - world.true_time_ms())).await;
+
+            client.timeout = secs(20);
+            let key = world.new_key(key_age_s, london.home());
+            let write = world.keyed_write(&client, key, expires_in(world, "S1", 1_000), false);
+            let result = client.send(us_east, &write).await.result;
+            if is_saved {
+                result.unwrap();
+                sleep(secs(20)).await;
+                assert!(shows(world, us_east, "S1").await);
+            } else {
+                let failure = result.unwrap_err();
+                assert_eq!((failure.outcome, failure.error), (Outcome::Refused, Error::Timeout));
+            }
+            Ok(())
+        });
+    }
 }
