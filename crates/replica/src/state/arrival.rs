@@ -69,6 +69,8 @@ pub(crate) struct Overtaken {
     added_again: BTreeSet<(RowKey, Text, Text)>,
     /// A row whose delete seems to have come later, but which the write may have to see.
     pub doubtful: Option<RowKey>,
+    /// Whether the write would beat a later value in a proposal that no tide has decided yet.
+    pub beats_proposal: bool,
 }
 
 impl Overtaken {
@@ -206,7 +208,10 @@ struct Check<'a> {
 impl Check<'_> {
     fn row(&mut self, key: &RowKey, changes: Changes) -> Result<(), Error> {
         let own = self.state.own_log().ok_or(Error::NotReady)?;
-        let own = Vec::from_iter(own.ops(key, 0).filter(|op| !op.write.is_proposal()));
+        let (proposed, own): (Vec<_>, Vec<_>) =
+            own.ops(key, 0).partition(|op| op.write.is_proposal());
+        let later = proposed.iter().filter(|op| op.arrival > self.past.number);
+        let proposed = BTreeSet::from_iter(later.filter_map(|op| register_of(op.op())));
         let (elements, after) = (changes.elements(), self.past.header.tide);
         let is_split = self.state.layers().has_split_delta(key, after);
         let per_range = elements.len().div_ceil(if is_split { MAX_RANGES } else { 1 });
@@ -236,6 +241,8 @@ impl Check<'_> {
                 if *kind == FieldKind::Register {
                     if self.is_overwritten(field, &mut history)? {
                         self.found.overwritten.insert((key.clone(), field.clone()));
+                    } else if proposed.contains(field) {
+                        self.found.beats_proposal = true;
                     }
                 } else if self.is_added_again(field, member, &mut history)? {
                     self.found.added_again.insert((key.clone(), field.clone(), member.clone()));

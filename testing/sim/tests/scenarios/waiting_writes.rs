@@ -747,3 +747,34 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_from_a_replica_that_is_behi
         Ok(())
     });
 }
+
+/// The later write is a proposal, which no tide has decided when the first write's wait ends.
+#[test]
+fn a_proposal_that_has_waited_does_not_beat_a_later_proposal_of_its_replica() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        let (mut first, mut second) = (world.client(), world.client());
+        (first.timeout, second.timeout) = (secs(10), secs(10));
+        first.write(us_east, set("other", "booked")).await.unwrap();
+        sydney.lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. }));
+        let older = world.keyed_write(&first, world.new_key(0, None), set("S1", "older"), false);
+        let newer = world.keyed_write(&second, world.new_key(0, None), set("S1", "newer"), false);
+        let later = async {
+            sleep(millis(100)).await;
+            second.send(sydney, &newer).await
+        };
+        let recover = async {
+            sleep(millis(200)).await;
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(1200)).await;
+            sydney.reconnect();
+        };
+        let (first, second, ()) = futures::join!(first.send(sydney, &older), later, recover);
+        first.result.and(second.result).unwrap();
+        assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
+        Ok(())
+    });
+}

@@ -89,6 +89,10 @@ impl KeyedAttempt<'_> {
         if refusal.is_none() {
             // In doubt the write sees the delete. A refusal would bind only this attempt.
             overtaken = check_overtaken(state, request, self.drained, &self.ops)?;
+            // A proposal needs the gatherer anyway, so it waits to learn whether that value counts.
+            if overtaken.beats_proposal && !is_fast {
+                return Ok(Step::Wait(header.tide));
+            }
             // A proposal's answer may yet be another attempt's, which names one of these rows.
             ops = if is_fast { std::mem::take(&mut self.ops) } else { self.ops.clone() };
             overtaken.remove_from(&mut ops);
