@@ -78,3 +78,34 @@ With `REPLICAS=200`, three of the six runs were no result, because the host kept
 | After | 594 / 1,004 | 340 / 414 / 483 | 0 | 2,152 | 0.992 | 96 |
 
 So with CPU to spare, a busy fleet saves 80 to 125 ms later, and costs the same.
+
+## The fixes for ages, rollbacks and the connection pool
+
+This compares `19d1b6f` with `7176476`, with the same command as [the peak](#the-peak). No write was refused or lost, and no answer was wrong.
+
+| Commit | Visible p50 / p99 | Saved p99: us-east / London / Sydney | Failed reads | GETs a second | $ a million |
+|---|---|---|--:|--:|--:|
+| Before | 954 / 1,581 | 594 / 700 / 791 | 5,906 | 19,361 | 0.903 |
+| After | 938 / 1,540 | 684 / 770 / 885 | 1,762 | 19,764 | 0.878 |
+| Before | 1,008 / 1,614 | 729 / 827 / 934 | 1,059 | 17,683 | 0.806 |
+| After | 942 / 1,638 | 696 / 786 / 905 | 773 | 19,606 | 0.864 |
+| Before | 1,008 / 1,810 | 696 / 836 / 897 | 4,658 | 18,306 | 0.844 |
+| After | 872 / 1,499 | 561 / 676 / 745 | 530 | 20,294 | 0.925 |
+
+There are 2 to 11% more GETs in each pair. The other ranges overlap.
+
+## At full size, with faults
+
+This compares `cd17eb4`, from before all the fixes, with `19d1b6f`. The command is `scripts/scenarios peak --latency cloud --faults --warm-up 30s --seconds 60 --allow-failures`,
+with 400 million rows. A tenth of the replicas fail, and two gatherers. No write was lost, and no answer was wrong.
+
+| Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Refused attempts | Failed reads | $ a million |
+|---|---|---|--:|--:|--:|
+| Before | 1,581 / 6,849 / 8,304 | 770 / 913 / 1,507 | 2,437 | 406 | 0.700 |
+| After | 1,163 / 4,882 / 5,753 | 872 / 967 / 1,106 | 0 | 4,969 | 0.815 |
+| Before | 1,475 / 6,980 / 8,785 | 762 / 938 / 1,679 | 4,636 | 3,038 | 0.712 |
+| After | 1,004 / 4,227 / 5,209 | 737 / 827 / 934 | 52 | 1,967 | 0.918 |
+| Before | 1,012 / 5,407 / 6,369 | 586 / 717 / 995 | 918 | 155 | 0.816 |
+| After | 791 / 2,720 / 3,529 | 477 / 578 / 664 | 0 | 448 | 0.948 |
+
+Writes show sooner after a fault, and cost 16 to 29% more. In each run of the later commit the slowest save took 11 to 12.3 s, which was not traced. The earlier commit does not report that figure.
