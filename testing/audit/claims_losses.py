@@ -15,6 +15,7 @@ FAST = ["--retire-after", "4s", "--snapshot-every", "1s", "--keep", "2s"]
 LOSS = "a lost object costs only what it held"
 NAMED = "verify names a lost object"
 FORK = "a bucket that is put back does not fork"
+RUN_AGAIN = "To accept it, run the repair again."
 REINIT = "an old process cannot harm a new database"
 
 
@@ -53,8 +54,17 @@ def expect_named(cluster, verdict, key):
     verdict.expect(NAMED, done.returncode and key in done.stdout + done.stderr, done, key)
 
 
-def repair(cluster, verdict):
-    done = cluster.run("repair", "--bucket", BUCKET, "--accept-loss")
+def repair(cluster, verdict, runs=1):
+    """Runs it again only if it says so, and has both repaired something and shown a new loss."""
+    planned = set()
+    for _ in range(runs):
+        done = cluster.run("repair", "--bucket", BUCKET, "--accept-loss")
+        findings = done.stdout.split("\n\n")
+        left = {it.split()[0] for it in findings if "\n  Plan: " in it and "\n  Done: " not in it}
+        has_advanced = "\n  Done: " in done.stdout and left - planned
+        if not (done.returncode and RUN_AGAIN in done.stdout and has_advanced):
+            break
+        planned |= left
     verdict.expect("repair recovers from a loss", done.returncode == 0, done)
     done = cluster.run("verify", "--bucket", BUCKET)
     verdict.expect("repair recovers from a loss", done.returncode == 0, done)
@@ -73,7 +83,7 @@ def expect_whole(cluster, verdict, promise, nodes, keys, bucket=BUCKET):
 
 
 def check_lost_segment(cluster, verdict):
-    """A segment is lost before it is gathered, and its replica is dead."""
+    """A dead replica's segment is lost before it is gathered, and then the one that carries it."""
     compactor, replica = start(cluster, SLOW)
     places = save(replica, "early", 3)
     compactor.kill()
@@ -82,9 +92,14 @@ def check_lost_segment(cluster, verdict):
     found = exported(cluster)
     verdict.expect("an export is complete with every process dead", found == set(places), found)
 
-    place = places.pop("late1")
-    (key,) = (k for k in cluster.objects("logs/") if k.endswith(f"{place['seq']:012}"))
+    seq = places["late1"]["seq"]
+    (key,) = (k for k in cluster.objects("logs/") if k.endswith(f"{seq:012}"))
     cluster.lose(key)
+    found = exported(cluster)
+    verdict.expect("one lost segment costs no write", found == set(places), found)
+
+    del places["late1"]
+    cluster.lose(f"{key[:-12]}{seq + 1:012}")
     found = exported(cluster)
     if found is not None:  # The replica had begun to gather, and a tide has the write.
         verdict.expect("an export fails rather than leave out a write", "late1" in found, found)
@@ -213,7 +228,8 @@ def check_rollback(cluster, verdict):
         status = node.process.poll()
         verdict.expect("processes stop when the bucket is put back", status, node.name, status)
         node.kill()
-    repair(cluster, verdict)
+    # A tide that is put back can reveal lost tides, and their repair can reveal lost segments.
+    repair(cluster, verdict, runs=3)
     compactor.start()
     replica.start()
     found = eventually(lambda: served(replica), 30) or set()

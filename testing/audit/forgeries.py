@@ -87,7 +87,8 @@ def step_backward(history):
 
 
 def weak_strong_read(history):
-    read = a_read(history, wanted=lambda read: read["query"]["pull"] == "strong")
+    # On a throttled store few strong reads succeed, so the last one of any kind is taken.
+    read = copy.deepcopy(next(r for r in reversed(history.reads) if r["query"]["pull"] == "strong"))
     return "a strong read sees all that was saved", [with_first_version(history, read)]
 
 

@@ -23,6 +23,7 @@ TABLES = ["kept", "kept", "churn", "churn", "cold", "once"]
 MOSTLY_COLD = ["kept", "churn"] + ["cold"] * 18  # Judging a row takes longer with every mark.
 IMPORTED = {"registers": {"a": "imported"}, "counters": {"n": 7, "w0": 1}, "sets": {"s": ["x"]}}
 TIMEOUT_MS = 1500
+RELOAD_TIMEOUT_MS = 5000  # The server's default. A throttled store makes strong reads slow.
 
 
 def imported_rows():
@@ -163,7 +164,8 @@ class Session:
         while not self.fault_round.stop_watches.wait(0.05):
             node = self.random.choice(self.fault_round.replicas)
             path = f"/v1/tables/{table}/rows"
-            page = self.ask(node, "scan", "GET", path, pull="strong", limit=1000)
+            query = {"pull": "strong", "limit": 1000}
+            page = self.ask(node, "scan", "GET", path, None, RELOAD_TIMEOUT_MS, **query)
             if page["status"] == 200:
                 return {row["key"]: row for row in page["body"]["rows"]}
         return {}
