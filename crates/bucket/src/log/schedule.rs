@@ -466,6 +466,13 @@ impl Schedule {
         }
     }
 
+    /// As [`Self::on_failure`], for a GET that found damaged bytes. That is no sign of congestion.
+    pub fn on_damage(&mut self, slot: u64, retry_at: Ms) {
+        let window = self.congestion_window;
+        self.on_failure(slot, retry_at);
+        self.congestion_window = window;
+    }
+
     /// Sends nothing before the time `at`.
     pub fn pause_until(&mut self, at: Ms) {
         self.paused_until = at;

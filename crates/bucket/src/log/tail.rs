@@ -23,6 +23,8 @@ use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Result};
 
 const UNREACHABLE_BACKOFF: Backoff = Backoff::from_millis(200);
 const CORRUPT_BACKOFF: Backoff = Backoff::from_millis(1000);
+/// A damaged tide or seal is normally put back from its copy within this time.
+const RESTORE_TIME: Duration = Duration::from_secs(4);
 
 /// Identifies a sealed log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -313,6 +315,15 @@ impl<T: Entry> Tail<T> {
                 self.fetched.extend(held.map(|held| (slot, held)));
             }
             Answer::Fetched { slot, result: Err(error @ Error::Corrupt { key, .. }) }
+                if self.expects_restore() =>
+            {
+                self.schedule.on_damage(slot, self.retry_at(UNREACHABLE_BACKOFF));
+                if slot == self.head() {
+                    error.raise_alarm();
+                    return Some(key);
+                }
+            }
+            Answer::Fetched { slot, result: Err(error @ Error::Corrupt { key, .. }) }
                 if slot == self.head() =>
             {
                 error.raise_alarm();
@@ -332,6 +343,14 @@ impl<T: Entry> Tail<T> {
             }
         }
         None
+    }
+
+    /// Whether a damaged slot will probably be put back soon. A far reader that backed off would
+    /// then fall so far behind that its replica refused writes (rule W7).
+    fn expects_restore(&self) -> bool {
+        matches!(self.log, Log::Term(_))
+            && self.last_entry_at.elapsed() < RESTORE_TIME
+            && !self.bucket.limits_reads()
     }
 
     /// Looks for the end of the log, once after each beginning of trouble.

@@ -5,13 +5,14 @@ use std::time::Duration;
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::{
-    Damage, FaultRates, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
+    Damage, FaultRates, Level, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload,
+    World, simulate,
 };
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, expect, files_and_twins, key, millis, regions, run_scenario, secs, set,
-    short_timers, shows,
+    all_ready, check_each, expect, files_and_twins, gatherer, key, millis, regions, run_scenario,
+    secs, set, short_timers, shows,
 };
 
 const DAMAGES: [Damage; 2] = [Damage::FlippedBit, Damage::Truncation];
@@ -237,5 +238,57 @@ fn verify_does_not_take_damage_on_the_way_for_damage_in_the_logs_or_the_copies()
             );
         }
         Ok(())
+    });
+}
+
+/// After `fault`, every replica must take writes all the time, also the four in Sydney.
+fn all_stay_ready(mut plan: Plan, rates: FaultRates, fault: impl AsyncFn(&World) + Sync) {
+    plan.replicas.extend(vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 3]);
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let _clients =
+            Workload { clients: 12, max_think_time_ms: 50, ..Workload::default() }.start(world);
+        world.set_fault_rates(rates);
+        sleep(world.rng().millis(4_000..=4_100)).await;
+        fault(world).await;
+        for _ in 0..400 {
+            sleep(millis(20)).await;
+            for replica in &world.replicas {
+                assert!(replica.is_ready(), "{} refuses writes", replica.name());
+            }
+        }
+        Ok(())
+    };
+    check_each(0..36, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+#[test]
+fn a_damaged_tide_just_before_a_takeover_makes_no_far_replica_refuse_writes() {
+    let rates = FaultRates { slow_answer: 0.01, ..FaultRates::default() };
+    all_stay_ready(Plan::default(), rates, async |world| {
+        let (old_gatherer, last) = (gatherer(world), world.newest_tide());
+        let tide = ObjectKey::Tide(last.term, last.tide + 2);
+        while !world.objects().contains(&tide) {
+            sleep(millis(1)).await;
+        }
+        world.damage_for_good(tide, Damage::FlippedBit);
+        sleep(millis(100)).await;
+        old_gatherer.kill();
+    });
+}
+
+#[test]
+fn a_damaged_seal_of_a_takeover_makes_no_far_replica_refuse_writes() {
+    let plan = Plan { tide_gap: Some(millis(20)), ..Plan::default() };
+    all_stay_ready(plan, FaultRates::default(), async |world| {
+        let term = world.newest_tide().term;
+        gatherer(world).kill();
+        loop {
+            sleep(millis(2)).await;
+            let slot = ObjectKey::Tide(term, world.newest_tide().tide + 1);
+            if world.objects().contains(&slot) && world.is_seal(slot) {
+                return world.damage_for_good(slot, Damage::Truncation);
+            }
+        }
     });
 }
