@@ -818,6 +818,7 @@ A second reader's verdicts on these changes:
 | A damaged object may stand in for one of a retired log's two seals. No saved write may lie there or behind. | [The fix](bugs/one_fault_at_log_end_needs_repair.md). |
 | `verify` need not name a lost segment whose only witness is lost too. | Nothing in the bucket shows it (`loss` 8102007). |
 | `repair` may empty a slot that was never filled, and whose carrier is lost. It must report that, as for any other. | The oracle took `repair` for a second owner (`loss` 8101034). |
+| The newest generation's `copies/reached-GENERATION` may stay in the bucket: one for each of its set bits. | [The fix](bugs/old_manifest_without_list_starts_second_history.md). |
 | A live log's `copies/saved-LOG` may stay in the bucket. | [The fix](bugs/strong_read_misses_behind_long_hole.md). |
 
 A second reader's verdicts:
@@ -870,11 +871,11 @@ A second reader's verdicts on these, and on the new tests of handovers and throt
 |---|---|
 | `sydney_follows_a_takeover…` | Stricter: the tighter limit, on eight times the seeds. |
 | The lab's `paused_replica` | Stricter about all but seals. Slightly **weaker** about those: it allows any number among the tides, and does not compare that with the takeovers. Read, and not run. |
-| `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as an expected failure, `…_after_a_slow_download_…`. |
+| `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as `…_after_a_slow_download_…`, which [passes again](bugs/long_download_causes_an_offer.md). |
 | The same, the time for an unread tide | Weaker only in rounds in which the standby cannot know the end of the log without that download. Some round of every seed is still held to 2 s. Accepted. |
 | `a_handover_in_an_idle_database…` | It bounds the pause at 1.9 s on 24 seeds. Despite its name, it compares with no busy handover. |
-| `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. |
-| `strong_reads_on_a_throttled_store…`, from 35 listings to 80 | **Weaker** than when it was written. The seeds need 39 to 58. No promise sets that number. |
+| `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. Its six seeds have since come within 7.5 s, and that limit is back. |
+| `strong_reads_on_a_throttled_store…`, from 35 listings to 80 | **Weaker** than when it was written. The seeds need 39 to 58. No promise sets that number. The old limit is back as an expected failure, `…_within_their_first_limit`. |
 | The two expected failures in `throttled_recovery.rs` | They accepted any violation, even a wrong answer. They now accept only lateness. |
 
 ## Wrong clocks
@@ -899,6 +900,26 @@ own rule, which concerns a gatherer whose clock is correct. The third is as stri
 **Second reading.** The first is as strict: at most 33 of its 40 connections may stay open, where it used to demand only that one be closed. The second is as strict.
 The third is as strict wherever the tidemark moves. Its old form demanded that a header forget terms after the tidemark, which was the bug, so it is not kept as an expected failure.
 Nothing now limits the lineage while the tidemark stands still.
+
+## The largest counter of an import
+
+`loose_input_is_normalized` imported a counter of 2^127 - 1. That is [now refused](bugs/imported_counter_wraps.md), so it imports the largest one that is allowed, 10^38.
+
+## A lost carrier is no evidence
+
+| Test | Change | Why |
+|---|---|---|
+| The oracle's `behind_double_holes` | A strong read may miss a segment that was lost with its carrier, unless a later segment had said that the first was filled. That later segment must now not be lost too. | The carrier of a busy log often says so itself, and the oracle counted it although it was lost. |
+
+In `loss` 1300001434 and 1300001280 at `a5cbff8`, and 1400001377 and 1400002460 at `19d1b6f`, a log's last two segments were lost and nothing was stored behind them.
+No object showed that either had been stored, so no engine could find their writes. That is [a documented limit](../docs/lost-objects.md#limits). The last two runs pass with this change alone.
+Any segment that is still in the bucket counts as before, and so does every single loss.
+
+## A damaged last segment
+
+| Test | Change | Reason |
+|---|---|---|
+| `corrupt_and_lost_segments_cost_only_their_own_writes` | The last of its four bad segments may be given up by retiring the log. The slots that are given up, and the rows that are left, are the same. | [An empty segment there was the bug](bugs/write_is_told_saved_after_repair_emptied_it.md). |
 
 ## The audit
 

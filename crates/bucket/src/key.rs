@@ -62,8 +62,7 @@ pub enum ObjectKey {
     /// A compactor's request that the replica gathering in this term step down. It is stored among
     /// the join requests, which a gatherer lists anyway.
     Handover(Nonce),
-    /// One of [`ObjectKey::MAILBOXES`] objects that each name a join request, for a gatherer whose
-    /// LIST fails.
+    /// An object with a known key that names a join request, for a gatherer whose LIST fails.
     Mailbox(u64),
     /// A replica's request that no tide or snapshot file be swept for a while, since a long read
     /// needs them. It is stored among the join requests, which the sweeper lists anyway.
@@ -86,9 +85,12 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
-    /// A slot up to which this log is saved, for a gatherer whose LIST fails. Its replica stores
-    /// this among the copies, while many segments are waiting for a tide.
+    /// A slot up to which this log is saved. Its replica stores this among the copies, while
+    /// many segments are waiting for a tide.
     SavedMark(LogId),
+    /// The manifest has reached this generation. The sweeper keeps a few of these
+    /// [generation marks](crate::generation_marks) among the copies.
+    GenerationMark(u64),
     /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
     /// may write, and is never swept.
     LossReport(Nonce),
@@ -101,8 +103,10 @@ pub enum ObjectKey {
 }
 
 impl ObjectKey {
-    /// The number of [mailboxes](ObjectKey::Mailbox).
+    /// The number of [mailboxes](ObjectKey::Mailbox) that a gatherer polls.
     pub const MAILBOXES: u64 = 16;
+    /// The numbers of further mailboxes, for when many replicas overwrite each other in those.
+    pub const OVERFLOW_MAILBOXES: std::ops::Range<u64> = Self::MAILBOXES..Self::MAILBOXES + 512;
 
     /// The inverse of `to_string`.
     pub fn parse(path: &str) -> Option<Self> {
@@ -123,6 +127,7 @@ impl ObjectKey {
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["reached", generation] => Self::GenerationMark(generation.parse().ok()?),
                 ["saved", log] => Self::SavedMark(log.parse().ok()?),
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
@@ -188,6 +193,7 @@ impl fmt::Display for ObjectKey {
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::GenerationMark(generation) => write!(f, "copies/reached-{generation:012}"),
             Self::SavedMark(log) => write!(f, "copies/saved-{log}"),
             Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {

@@ -71,6 +71,10 @@ class Client:
         self,
         ops: Iterable[Op],
         *,
+        # Keeps a deleted row deleted, a gain that has no figure. Off because such a write cannot
+        # create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
+        # bucket. Turn it on to update a row that someone else may delete. See
+        # journal/keyed-writes.md.
         if_exists: bool = False,
         idempotency_key: str | None = None,
         pull: Pull = "recent",
@@ -133,6 +137,8 @@ class Client:
         """Every row whose key starts with `prefix`. A later page may be newer, but never older.
 
         A row of more than 64 MiB is passed to `on_too_large`, or else raises `RowTooLarge`.
+
+        The rows do not say whether they are stale: use `page` to know, or `pull="strong"`.
         """
         call: Call[Answer[Page]] | None = _calls.page(table, prefix, after, page_size, pull)
         while call is not None:

@@ -2,8 +2,8 @@
 //!
 //! A tide counts only on top of the one before, so all later tides are given up too, unless
 //! `replay` can keep them. Their writes are still in the logs, because a segment is swept only once
-//! the snapshot has it, and the next gatherer takes them from there. The exception is a bucket that
-//! was put back to an old copy.
+//! the snapshot has it, and the next gatherer takes them from there. The exception is a bucket or a
+//! manifest that was put back to an old copy, and the plan then says that unknown writes are lost.
 //!
 //! Proposals are lost, since the next gatherer drops all that are older than its term. So are their
 //! receipts, which makes it safe to send those writes again.
@@ -16,13 +16,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, TideId, invariants,
+    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Slot, Tide, TideHeader, TideId,
+    invariants,
 };
-use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
-use tidemark_crdt::RowKey;
+use tidemark_bucket::log::{read_slot, read_tide_copy};
+use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey, Prefix, Versioned};
+use tidemark_crdt::{Position, VersionVector};
 
 use super::replay::{Replay, store_tide};
-use super::rows::rows_in;
+use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
 use crate::verify::Content;
@@ -35,28 +37,24 @@ impl Round<'_> {
     /// Replaces `old`, which is in the slot at which the tides end, with a seal.
     pub(super) async fn truncate(&self, old: Option<Versioned<Bytes>>) -> Result<Outcome> {
         let (bucket, history, walk) = (self.bucket, self.history, &self.history.walk);
-        let later = history.later_headers().map(|header| header.tide);
-        let last = later.fold(history.last_stored_tide().max(walk.head.tide + 1), u64::max);
-        let ungathered = history.segments.iter().map(|(key, content)| match (key, content) {
-            (ObjectKey::Segment(at), Content::Segment { proposals, .. })
-                if !walk.head.vector.includes(*at) =>
-            {
-                *proposals
-            }
-            _ => 0,
-        });
+        let later = history.tides_end().later_headers().map(|header| header.tide);
+        let last =
+            later.fold(history.tides_end().last_stored_tide().max(walk.head.tide + 1), u64::max);
         let gatherer = GathererInfo::new(Role::Compactor, "repair");
         let first = walk.head.succeeded_by(Nonce(bucket.env().random()), gatherer);
         let replay = Replay::plan(bucket, history, &first).await?;
         let kept = replay.as_ref().map_or(&*walk.head, |replay| &replay.last);
-        let mut rows = self.rows_after(kept).await?;
+        let Written { mut rows, proposals, .. } = self.written_after(kept).await?;
         let remedy = match &replay {
             Some(replay) => {
                 rows.extend(replay.rows.iter().cloned());
                 let (lost, terms) = (replay.lost.clone(), replay.terms.clone());
                 Remedy::Replay { lost, kept: kept.tide, terms, rows }
             }
-            None => Remedy::Truncate { after: kept.tide, last, proposals: ungathered.sum(), rows },
+            None => {
+                let lacks_segments = self.lacks_segments().await?;
+                Remedy::Truncate { after: kept.tide, last, proposals, rows, lacks_segments }
+            }
         };
         if !self.may_give_up(walk.end()) {
             return Ok((remedy, false));
@@ -73,6 +71,17 @@ impl Round<'_> {
             return Ok((Remedy::Blocked(why), false));
         }
 
+        // The seals that lead to the new term lie at the same number as its first tide.
+        let leads_to_new_term = |key: &ObjectKey| {
+            let mut slots = walk.terms.iter().map(|&term| TideId { term, tide: first.tide });
+            slots.any(|slot| [slot.key(), slot.copy_key()].contains(key))
+        };
+        let leftovers = Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key)));
+        if !leftovers.is_empty() {
+            // If the policy allows no deletes, fail before any change. No term has these keys.
+            let unused = TideId { term: Nonce(bucket.env().random()), ..first.id() };
+            bucket.delete(&[unused.key(), unused.copy_key()]).await?;
+        }
         self.announce(walk.end(), &remedy).await?;
         // In this order a crash leaves only more later tides, which the next repair deletes.
         let header = self.admit_lost_logs(match replay {
@@ -95,20 +104,13 @@ impl Round<'_> {
             bucket.delete(&Vec::from_iter((first.tide..=header.tide).flat_map(keys))).await?;
             return Ok((Remedy::Blocked("another process has got past it meanwhile"), false));
         }
-        // The seals that lead to the new term lie at the same number as its first tide.
-        let leads_to_new_term = |key: &ObjectKey| {
-            let mut slots = walk.terms.iter().map(|&term| TideId { term, tide: first.tide });
-            slots.any(|slot| [slot.key(), slot.copy_key()].contains(key))
-        };
         bucket.put(ObjectKey::TideCopy(first.tide, walk.term()), seal.encode(key)).await?;
-        bucket
-            .delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key))))
-            .await?;
+        bucket.delete(&leftovers).await?;
         Ok((remedy, true))
     }
 
-    /// The rows that are written after the tide `kept`, in a tide or in a segment.
-    async fn rows_after(&self, kept: &TideHeader) -> Result<BTreeSet<RowKey>> {
+    /// What is written after the tide `kept`, in a tide or in a segment.
+    async fn written_after(&self, kept: &TideHeader) -> Result<Written> {
         let history = self.history;
         let objects =
             history.segments.keys().chain(history.tides.keys()).chain(history.copies.keys());
@@ -117,7 +119,47 @@ impl Round<'_> {
             ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > kept.tide,
             _ => false,
         });
-        rows_in(self.bucket, later.collect()).await
+        self.written_in(Vec::from_iter(later), &kept.vector).await
+    }
+
+    /// Whether the tides after the end of the walk may have included a segment that is gone.
+    async fn lacks_segments(&self) -> Result<bool> {
+        let (history, head) = (self.history, &self.history.walk.head);
+        // The segments that a later snapshot includes are swept.
+        let may_be_later = |(key, content): (&ObjectKey, &Content)| {
+            matches!(key, ObjectKey::ManifestCopy(_))
+                && content.header().is_none_or(|header| header.tide > head.tide)
+        };
+        if history.copies.iter().any(may_be_later) {
+            return Ok(true);
+        }
+        let Some(last) = history.tides_end().later_headers().max_by_key(|it| it.tide) else {
+            return Ok(false);
+        };
+        let Some(reached) = self.vector_of(last.id()).await? else { return Ok(true) };
+        let mut logs =
+            head.vector.logs.keys().copied().chain(head.vector.next_log..reached.next_log);
+        Ok(logs.any(|log| {
+            let before = head.vector.logs.get(&log).copied().unwrap_or(0);
+            // A vector does not say where a retired log ended.
+            let last_found = || history.slots_after(log, before).last().map(|(seq, _)| seq);
+            let end = reached.logs.get(&log).copied().or_else(last_found).unwrap_or(before + 1);
+            (before + 1..=end).map(|seq| Position { log, seq }).any(|slot| {
+                let held = history.segments.get(&ObjectKey::Segment(slot));
+                matches!(held, None | Some(Content::Damaged(_))) && !history.is_carried(slot)
+            })
+        }))
+    }
+
+    /// The whole vector of the tide `id`, which [`Content`] does not keep.
+    async fn vector_of(&self, id: TideId) -> Result<Option<VersionVector>> {
+        Ok(match read_slot::<Tide>(self.bucket, id.key()).await {
+            Ok(Some(Slot::Filled(tide))) => Some(tide.header.vector.clone()),
+            Ok(_) | Err(BucketError::Corrupt { .. }) => {
+                read_tide_copy(self.bucket, id).await?.map(|(header, _)| header.vector)
+            }
+            Err(error) => return Err(error.into()),
+        })
     }
 
     /// The objects of the tide log, and the copies, that lie beyond the last tide of the walk.
@@ -137,7 +179,7 @@ impl Round<'_> {
         let (history, head) = (self.history, &self.history.walk.head);
         let nonce = || Nonce(self.bucket.env().random());
         let next_log = header.vector.next_log;
-        let given_out = history.later_headers().map(|later| later.vector.next_log);
+        let given_out = history.tides_end().later_headers().map(|later| later.vector.next_log);
         header.vector.next_log = given_out.fold(next_log, Ord::max);
         for key in history.segments.keys() {
             if let ObjectKey::Segment(slot) = key

@@ -5,29 +5,28 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{
-    JoinRequest, Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId,
+    JoinRequest, Manifest, SavedMark, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
 use tidemark_bucket::log::WITHDRAWN_JOIN;
-use tidemark_bucket::log::read_confirmed;
+use tidemark_bucket::log::{read_confirmed, read_saved_mark};
 use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey};
-use tidemark_crdt::{Position, Seq, TideNo, VersionVector};
+use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
 
 use super::{Damage, rules};
 use crate::{Progress, Result};
 
+const MARK_CONCURRENCY: usize = 64;
+
 /// What an object was found to hold.
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    /// Some fields of a [`Segment`], and the number of its writes.
+    /// Some fields of a [`Segment`].
     Segment {
         applied: TideId,
         acknowledged: Seq,
         floor: TideNo,
-        writes: usize,
-        /// How many of the writes are proposals.
-        proposals: usize,
         /// Whether it carries the segment before it.
         is_carrier: bool,
     },
@@ -59,10 +58,9 @@ impl Content {
     }
 
     fn of_segment(segment: Segment, position: Position) -> Result<Self, BucketError> {
-        let (writes, is_carrier) = (segment.writes.len(), segment.previous(position)?.is_some());
+        let is_carrier = segment.previous(position)?.is_some();
         let Segment { applied, acknowledged, floor, .. } = segment;
-        let proposals = segment.writes.iter().filter(|write| write.is_proposal()).count();
-        Ok(Self::Segment { applied, acknowledged, floor, writes, proposals, is_carrier })
+        Ok(Self::Segment { applied, acknowledged, floor, is_carrier })
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {
@@ -74,7 +72,7 @@ impl Content {
 }
 
 /// What each of `objects` holds, unless it is gone or is an intact join request.
-pub(super) async fn read_all(
+pub(crate) async fn read_all(
     bucket: &Bucket,
     objects: Vec<Listed>,
     concurrency: usize,
@@ -95,6 +93,20 @@ pub(super) async fn read_all(
         found.extend(content.map(|content| (key, content)));
     }
     Ok(found)
+}
+
+/// The intact marks among the listed `copies`.
+pub(crate) async fn read_marks(
+    bucket: &Bucket,
+    copies: Vec<Listed>,
+) -> Result<BTreeMap<LogId, SavedMark>> {
+    let logs = Vec::from_iter(copies.iter().filter_map(|object| match object.key {
+        ObjectKey::SavedMark(log) => Some(log),
+        _ => None,
+    }));
+    let read = |log| async move { Ok(read_saved_mark(bucket, log).await?.map(|it| (log, it))) };
+    let reads = futures::stream::iter(logs).map(read).buffer_unordered(MARK_CONCURRENCY);
+    reads.try_filter_map(|mark| std::future::ready(Ok(mark))).try_collect().await
 }
 
 async fn read(bucket: Bucket, key: ObjectKey) -> Result<Option<Content>, BucketError> {

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Manifest, Seal, Tide, TideHeader, invariants};
+use tidemark_bucket::format::{Manifest, SavedMark, Seal, Tide, TideHeader, invariants};
 use tidemark_bucket::log::{Log, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::contents::{Content, read_all};
+use super::contents::{Content, read_all, read_marks};
 use super::{Damage, Problem, rules};
 use crate::walk::{Ancestry, Visitor, Walk};
 use crate::{Progress, Result};
@@ -31,6 +31,8 @@ pub(crate) struct History {
     pub tides: BTreeMap<ObjectKey, Content>,
     pub copies: BTreeMap<ObjectKey, Content>,
     pub segments: BTreeMap<ObjectKey, Content>,
+    /// The intact marks of the logs.
+    pub marks: BTreeMap<LogId, SavedMark>,
     /// Tides first, and each log's slots in order.
     pub problems: Vec<Problem>,
 }
@@ -55,7 +57,8 @@ impl History {
         )?;
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
-        let (segments, tides, copies, joins) = futures::try_join!(
+        let (marks, segments, tides, copies, joins) = futures::try_join!(
+            read_marks(bucket, copies.clone()),
             read_all(bucket, logs, SEGMENT_CONCURRENCY, progress),
             read_all(bucket, tides, TIDE_CONCURRENCY, progress),
             read_all(bucket, copies, TIDE_CONCURRENCY, progress),
@@ -68,7 +71,7 @@ impl History {
             None => Walk::to_end(bucket, &mut chain).await?,
         };
         let Chain { included, problems, .. } = chain;
-        let mut history = Self { walk, tides, copies, segments, problems };
+        let mut history = Self { walk, tides, copies, segments, marks, problems };
         history.check_end();
         let manifest = history.find_missing(bucket, &included, assumed).await?;
         for key in history.sealed_holes() {
@@ -81,7 +84,7 @@ impl History {
 
     /// Notes whether the slot at which the tides end is damaged or missing.
     fn check_end(&mut self) {
-        if self.walk.damage.is_none() && self.end_was_filled() {
+        if self.walk.damage.is_none() && self.tides_end().was_filled() {
             self.walk.damage = Some(Damage::Missing);
         }
         let end = self.walk.end();
@@ -109,7 +112,7 @@ impl History {
                 |key: &ObjectKey| !self.tides.contains_key(key) && !self.segments.contains_key(key);
             unread.extend(slots.map(|slot| log.slot(slot)).filter(is_unread).take(MAX_MISSING));
         };
-        expect(Log::Term(self.walk.term()), head.tide + 1..=self.last_stored_tide());
+        expect(Log::Term(self.walk.term()), head.tide + 1..=self.tides_end().last_stored_tide());
         // Retired logs are checked too, unless the snapshot has all of them.
         for log in covered.logs.keys().copied().chain(covered.next_log..head.vector.next_log) {
             let covered = covered.logs.get(&log).copied().unwrap_or(0);
@@ -229,7 +232,10 @@ impl History {
     fn is_needed(&self, key: ObjectKey) -> bool {
         let head = &self.walk.head;
         match key {
-            ObjectKey::Tide(_, tide) => tide > head.tide && !self.is_behind_seal(key),
+            // Nothing behind a slot that was never filled has counted (rule L3).
+            ObjectKey::Tide(_, tide) => {
+                self.walk.damage.is_some() && tide > head.tide && !self.is_behind_seal(key)
+            }
             ObjectKey::Segment(slot) => !head.vector.includes(slot) && !self.is_behind_seal(key),
             _ => false,
         }

@@ -14,6 +14,7 @@ use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 use tokio::time::sleep;
 
+use crate::store::{Action, Intercepted};
 use crate::test_db::{TestDb, delete, incr, row};
 
 #[tokio::test(start_paused = true)]
@@ -102,6 +103,8 @@ async fn corrupt_and_lost_segments_cost_only_their_own_writes() {
     db.flip(slots[5], |size| size - 1).await;
     let skipped = db.repaired().await.into_iter().map(|remedy| match remedy {
         Remedy::Skip { slots, .. } => slots,
+        // The last segment has no carrier, so the log ends before it.
+        Remedy::Retire(lost) if lost.first == 7 => lost.first..=lost.last,
         other => panic!("{other:?}"),
     });
     assert_eq!(Vec::from_iter(skipped), [2..=2, 4..=4, 5..=5, 7..=7]);
@@ -225,7 +228,10 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
 
     let remedies = db.repaired().await;
     let rows = [row("a")].into();
-    assert_eq!(remedies[0], Remedy::Truncate { after, last: after + 4, proposals: 0, rows });
+    assert_eq!(
+        remedies[0],
+        Remedy::Truncate { after, last: after + 4, proposals: 0, rows, lacks_segments: false }
+    );
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
     assert!(db.export().await.unwrap() == db.expected());
@@ -403,7 +409,10 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     db.tide().await;
     assert_eq!(db.named().await, foreign);
     let rows = [row("a")].into();
-    assert_eq!(db.repaired().await, [Remedy::Discard { objects: 3, writes: 1, rows }]);
+    assert_eq!(
+        db.repaired().await,
+        [Remedy::Discard { objects: 3, writes: 1, rows, has_snapshot: false }]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -596,4 +605,74 @@ async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
     db.bucket.put(slot, vec![0; 4096].into()).await.unwrap();
     assert_eq!(db.repaired().await, [Remedy::Reseal]);
     assert_eq!(db.bytes(slot).await, original);
+}
+
+/// A database whose first manifest, with no rows, is put over the newest. Returns the copies of the
+/// last two manifests, which name the same file. Only what that file lacks has not been swept.
+async fn with_first_manifest_put_back(has_later_tide: bool) -> (TestDb, [ObjectKey; 2]) {
+    let store = Arc::new(InMemory::new());
+    let db = TestDb::on(store.clone()).await;
+    let first = db.bytes(ObjectKey::Manifest).await;
+    let mut db = db.filled().await;
+    db.compact().await;
+    if has_later_tide {
+        db.tide().await;
+    }
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        db.publish(|same| same).await;
+        let manifest = db.bucket.manifest().await.unwrap().value;
+        db.bucket.store_manifest_copy(&manifest).await.unwrap();
+        copies.push(ObjectKey::ManifestCopy(manifest.generation));
+    }
+    db.bucket.put(ObjectKey::Manifest, first).await.unwrap();
+    db.bucket = Bucket::new(store, Env::system(1));
+    (db, copies.try_into().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_manifest_is_replaced_by_an_earlier_copy_if_the_newest_is_damaged() {
+    let (db, [_, newest]) = with_first_manifest_put_back(true).await;
+    db.flip(newest, |size| size / 2).await;
+    let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+    assert!(matches!(findings[0].remedy, Remedy::RestoreManifest { .. }), "{findings:?}");
+    assert!(findings.iter().all(|finding| !finding.is_open()), "{findings:?}");
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plan_says_that_unknown_writes_are_lost_with_a_snapshot() {
+    for (has_later_tide, fault) in
+        [(true, "damaged"), (false, "damaged"), (true, "lost"), (false, "without its file")]
+    {
+        let (db, copies) = with_first_manifest_put_back(has_later_tide).await;
+        for copy in copies {
+            match fault {
+                "damaged" => db.flip(copy, |size| size / 2).await,
+                "lost" => db.lose(&[copy]).await,
+                _ => {
+                    let copy = Manifest::decode(&db.bytes(copy).await).unwrap();
+                    db.lose(&copy.files().next().unwrap().name.keys()).await;
+                }
+            }
+        }
+        let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0).to_string();
+        assert!(plan.contains("unknown writes"), "{fault}: {plan}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_may_not_delete_the_old_tides_fails_before_it_changes_anything() {
+    let store = InMemory::new();
+    let mut db = TestDb::on(Arc::new(store.clone())).await.filled().await;
+    let lost = [db.tide().await, db.tide().await];
+    db.tide().await;
+    db.lose(&lost).await;
+    let denying = Intercepted::new(|_| async { Action::Pass }).over(&store).without_deletes();
+    let operator = Bucket::new(Arc::new(denying), Env::system(2));
+    let plan = repair(&operator, false, Arc::new(())).await.unwrap().remove(0);
+    repair(&operator, true, Arc::new(())).await.unwrap_err();
+    assert_eq!(db.named().await, lost);
+    assert!(plan.to_string().contains("delete"), "{plan}");
+    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
 }

@@ -6,7 +6,8 @@ use object_store::memory::InMemory;
 use tidemark_admin::Error;
 use tidemark_admin::export::Options;
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::{Bucket, Env, Error as BucketError, ObjectKey};
+use tidemark_bucket::log::store_saved_mark;
+use tidemark_bucket::{Bucket, Env, Error as BucketError, Nonce, ObjectKey};
 use tokio::sync::{Notify, watch};
 
 use crate::store::{Action, Intercepted, Request};
@@ -59,6 +60,20 @@ async fn a_corrupt_or_lost_segment_fails_the_export() {
     db.seal(1).await;
     db.bucket.delete(&[segment]).await.unwrap();
     assert_fails_at(&db, segment).await;
+}
+
+#[tokio::test]
+async fn lost_last_segments_fail_the_export_if_their_owner_has_marked_them_as_saved() {
+    let mut db = TestDb::in_use().await;
+    let first = db.push(1, vec![incr("lost", 1)]).await;
+    let ObjectKey::Segment(last) = db.push(1, vec![incr("lost", 1)]).await else { unreachable!() };
+    db.bucket.delete(&[first, ObjectKey::Segment(last)]).await.unwrap();
+    let owner = db.bucket.manifest().await.unwrap().value.header.nonce_of(1).unwrap();
+    store_saved_mark(&db.bucket, last, Nonce(!owner.0)).await.unwrap();
+    db.export().await.unwrap();
+
+    store_saved_mark(&db.bucket, last, owner).await.unwrap();
+    assert_fails_at(&db, first).await;
 }
 
 #[tokio::test]
@@ -219,4 +234,64 @@ async fn an_export_follows_the_copy_of_a_lost_seal() {
     db.tide().await;
     db.lose(&[segment, seal]).await;
     assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test]
+async fn a_lost_tide_that_only_later_tides_attest_fails_the_export() {
+    for later in ["tides", "copies", "another term"] {
+        let mut db = TestDb::in_use().await;
+        // Like an accepted proposal, this write can be read only from its tide.
+        let segment = db.push(1, vec![incr("only-in-the-tide", 1)]).await;
+        let lost = [db.tide().await, db.tide().await];
+        if later == "another term" {
+            let seal = db.take_over().await;
+            db.lose(&[seal]).await;
+        }
+        let last = db.tide().await;
+        if later == "copies" {
+            db.copy(last).await;
+            db.lose(&[last]).await;
+        }
+        db.lose(&[segment, lost[0], lost[1]]).await;
+        assert_fails_at(&db, lost[0]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lost_seal_before_later_tides_fails_the_export() {
+    let mut db = TestDb::in_use().await;
+    let seal = db.take_over().await;
+    db.tide().await;
+    db.lose(&[seal]).await;
+    assert_fails_at(&db, seal).await;
+}
+
+#[tokio::test]
+async fn tides_behind_a_slot_that_was_never_filled_do_not_fail_the_export() {
+    let mut db = TestDb::in_use().await;
+    let mut killed = db.clone();
+    killed.pipelined = true;
+    let never_stored = killed.tide().await;
+    killed.tide().await;
+    killed.tide().await;
+    db.lose(&[never_stored]).await;
+    assert!(db.export().await.unwrap() == db.expected());
+    db.take_over().await;
+    assert!(db.export().await.unwrap() == db.expected());
+    db.tide().await;
+    db.compact().await;
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test]
+async fn a_manifest_that_is_older_than_its_copy_fails_the_export() {
+    let store = Arc::new(InMemory::new());
+    let mut db = TestDb::on(store.clone()).await;
+    let old = db.bytes(ObjectKey::Manifest).await;
+    db = db.filled().await;
+    db.compact().await;
+    db.bucket.store_manifest_copy(&db.bucket.manifest().await.unwrap().value).await.unwrap();
+    db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
+    db.bucket = Bucket::new(store, Env::system(1));
+    assert_fails_at(&db, ObjectKey::Manifest).await;
 }

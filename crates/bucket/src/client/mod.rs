@@ -162,6 +162,11 @@ impl Bucket {
         self
     }
 
+    /// Whether this is a replica's disk, and not the shared bucket.
+    pub(crate) fn is_local(&self) -> bool {
+        self.shared.sender.is_local()
+    }
+
     /// The process's clock, random number generator and scheduler.
     pub fn env(&self) -> &Env {
         &self.shared.env
@@ -260,6 +265,11 @@ impl Bucket {
         self.shared.sender.monitor().last_read()
     }
 
+    /// When a piece of a long download last came.
+    pub fn last_download_progress(&self) -> Option<Instant> {
+        self.shared.sender.monitor().long_download_at
+    }
+
     /// When a write was last answered, if only with "it exists already".
     pub fn last_write(&self) -> Option<Instant> {
         self.shared.sender.monitor().last_write()
@@ -313,6 +323,11 @@ impl Bucket {
         self.shared.sender.monitor().throttling(Direction::Writes).is_overloaded(Instant::now())
     }
 
+    /// Whether the store has just throttled any of this process's reads.
+    pub fn was_read_throttled(&self) -> bool {
+        self.shared.sender.monitor().throttling(Direction::Reads).has_recent_503(Instant::now())
+    }
+
     /// Whether the store has just throttled any of this process's writes.
     pub fn was_write_throttled(&self) -> bool {
         self.shared.sender.monitor().throttling(Direction::Writes).has_recent_503(Instant::now())
@@ -353,6 +368,14 @@ impl Bucket {
     /// Whether this process is limiting its reads, because the store has throttled many of them.
     pub fn limits_reads(&self) -> bool {
         self.fetch_interval().is_some()
+    }
+
+    /// The reads a second that the store serves this process, if it has been short of them for a
+    /// while.
+    pub(crate) fn read_rate_in_shortage(&self) -> Option<f64> {
+        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
+        let reads = monitor.throttling(Direction::Reads);
+        reads.is_shortage(now).then(|| reads.served_rate(now))
     }
 
     /// Whether this process or the latest tide has found the store throttling.

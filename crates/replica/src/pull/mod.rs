@@ -8,7 +8,6 @@
 mod resync;
 mod staging;
 mod startup;
-mod unfilled_slot;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +22,6 @@ use tokio::time::Instant;
 use self::resync::resync;
 use self::staging::stage;
 use self::startup::Startup;
-use self::unfilled_slot::trust_404s_for;
-pub(crate) use self::unfilled_slot::watch_next_slot;
 use crate::Hold;
 use crate::cache::{CachedSst, KeyOutline, KeyOutlineBuilder, KeySummary};
 use crate::shared::Shared;
@@ -45,7 +42,15 @@ pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
         Hold::Auto => Duration::from_secs(3),
         Hold::All => Duration::from_secs(5),
     };
-    let catch_up = CatchUp { min_skipped_tides: 128, max_replay, memory: shared.budget.backlog };
+    // At the start there are no caches to lose.
+    let has_local_snapshot = shared.lock().layers().snapshot().on_disk;
+    let max_replay_at_start = if has_local_snapshot { max_replay } else { Duration::ZERO };
+    let catch_up = CatchUp {
+        min_skipped_tides: 128,
+        max_replay,
+        max_replay_at_start,
+        memory: shared.budget.backlog,
+    };
     TideReader::catching_up(shared.bucket.clone(), shared.lock().header().clone(), catch_up)
         .keeping_fresh()
 }
@@ -68,7 +73,11 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
                 // If the last download let the next tides be swept, another would do so too.
                 let is_repeated = progress.borrow().current_at <= resynced_at
                     && resynced_at.is_some_and(|at| at.elapsed() < REPEATED_WITHIN);
-                later_resync = resync(&shared, &mut tide_reader, &manifest, !is_repeated).await;
+                // A replica that answers nothing yet does not wait for a rate-limited download.
+                let is_throttled_start =
+                    progress.borrow().current_at.is_none() && shared.bucket.limits_reads();
+                let may_download = !is_repeated && !is_throttled_start;
+                later_resync = resync(&shared, &mut tide_reader, &manifest, may_download).await;
                 if later_resync.is_some() {
                     continue;
                 }
@@ -82,14 +91,12 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
             shared.bucket.share_among(startup.sharing_replicas(&header.vector, *send_timing));
         }
         {
-            let trust = trust_404s_for(&shared.bucket);
             let mut state = shared.lock();
             if let Some(missed) = state.missed_by_timer() {
                 tide_reader.note_suspend(missed);
             }
             state.record_pull(progress.borrow().current_at, tide_reader.pulled_at());
-            let tide = state.header().tide;
-            state.reported_age_mut().record_pull(tide, tide_reader.confirmed_at(), trust);
+            state.record_confirmed(tide_reader.confirmed_at());
         }
         tokio::task::consume_budget().await;
     }

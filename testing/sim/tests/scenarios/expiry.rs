@@ -4,7 +4,8 @@ use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
 use tidemark_sim::{
-    Client, Damage, Failure, Node, Plan, Request, RequestKind, Violation, Workload, World,
+    Client, Damage, Failure, Level, Node, Plan, Request, RequestKind, Violation, Workload, World,
+    simulate,
 };
 use tokio::time::sleep;
 
@@ -501,6 +502,28 @@ fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early()
     }
 }
 
+/// The others gain 9 s between two of an idle replica's usual reports.
+#[test]
+fn an_idle_correct_replica_reports_before_it_would_count_as_behind() {
+    let scenario = async |world: &World| {
+        lose_ten_seconds_of_uptime(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let first = world.true_time_ms() / 1000 + 30;
+        let rows = (first..first + 150).flat_map(|at| expires_at(&format!("S{at}"), at));
+        world.client().write(us_east, rows.collect()).await.unwrap();
+        sleep(secs(2)).await;
+        let check = async |_| {
+            let next = (world.true_time_ms() / 1000 + 1).max(first);
+            let row = vec![key(&format!("S{next}"))];
+            let answer = world.client().read(sydney, row, Pull::None).await.unwrap();
+            assert!(answer.value[0].is_some() || world.true_time_ms() >= next * 1000);
+        };
+        run_fast_except_in_sydney(world, 90, (first + 60) * 1000, check).await;
+        Ok(())
+    };
+    crate::check_each(0..30, |seed| simulate(seed, expiring(), Level::INFO, scenario));
+}
+
 /// Runs all else fast for 100 s, and checks that `fault` does not make the time of expiry leap.
 fn assert_sydney_holds_expiry_back_through(fault: impl AsyncFn(&World) + Sync) {
     for is_busy in [false, true] {
@@ -543,6 +566,18 @@ fn the_only_correct_replica_holds_expiry_back_although_it_is_paused_during_a_tak
         sydney.pause();
         crate::gatherer(world).restart();
         sleep(secs(9)).await;
+        sydney.resume();
+    });
+}
+
+/// A known issue: the others cannot tell this replica from a slow one that has died.
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn the_only_correct_replica_holds_expiry_back_through_a_long_pause() {
+    assert_sydney_holds_expiry_back_through(async |world| {
+        let [_, _, sydney] = regions(world);
+        sydney.pause();
+        sleep(secs(45)).await;
         sydney.resume();
     });
 }

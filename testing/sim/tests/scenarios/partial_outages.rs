@@ -82,10 +82,8 @@ fn a_slow_listing_admits_more_replicas_than_there_are_mailboxes() {
     });
 }
 
-/// Still open. Replicas that start together overwrite each other in the 16 mailboxes, and ask again
-/// together, so only 16 are admitted every 2 s.
+/// Replicas that start together overwrite each other in the first 16 mailboxes.
 #[test]
-#[should_panic(expected = "all have joined")]
 fn many_replicas_join_through_the_mailboxes_within_ten_seconds() {
     let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::Hot); 100];
     run_scenario(Plan { replicas, ..short_timers() }, async |world| {
@@ -95,6 +93,37 @@ fn many_replicas_join_through_the_mailboxes_within_ten_seconds() {
         sleep(secs(1)).await;
         let are_ready = || world.replicas.iter().all(Node::is_ready);
         expect(world, secs(9), "all have joined", are_ready).await
+    });
+}
+
+/// Expected to fail. Some of 300 replicas are overwritten in the mailboxes three times in a row.
+#[test]
+#[should_panic(expected = "all have joined")]
+fn a_whole_fleet_always_joins_through_the_mailboxes_within_ten_seconds() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 300];
+    let plan = Plan { replicas, ..short_timers() };
+    check_each(0..60, |seed| {
+        simulate(seed, plan.clone(), Level::INFO, async |world: &World| {
+            world.fail_requests(RequestKind::List, Failure::Error);
+            let are_ready = || world.replicas.iter().all(Node::is_ready);
+            expect(world, secs(10), "all have joined", are_ready).await
+        })
+    });
+}
+
+/// With no compactor, the local snapshot is hundreds of tides ahead of the bucket's. Without a
+/// listing, each of those tides needs a probe.
+#[test]
+fn a_far_replica_checks_its_local_snapshot_in_time_without_list() {
+    run_scenario(Plan::default(), async |world| {
+        let [.., sydney] = regions(world);
+        all_ready(world).await?;
+        world.fail_requests(RequestKind::List, Failure::Error);
+        world.compactors.iter().for_each(Node::kill);
+        let _clients = Workload::default().start(world);
+        sleep(secs(50)).await;
+        sydney.restart();
+        expect(world, secs(10), "it is ready", || sydney.is_ready()).await
     });
 }
 

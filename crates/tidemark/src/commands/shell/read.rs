@@ -1,13 +1,13 @@
 //! `tidemark get`, `scan` and `watch`
 
 use anyhow::{Result, anyhow};
-use futures::StreamExt;
 use serde::Serialize;
 use tidemark_client::{Answer, Client, Code, Error, Event, Pull, Row, RowId, Version};
 use tidemark_crdt::limits;
 
 use super::target::{Target, advise};
 use super::{RowArgs, print};
+use crate::output::note;
 use crate::process;
 
 #[derive(Debug, clap::Args)]
@@ -16,6 +16,9 @@ pub struct Get {
     row: RowArgs,
 
     /// Read a row of any size in pages, and print one page of it on each line
+    // This reads rows over 64 MiB: one of 1,057 MiB took 9 s and 265 pages. Off because the pages
+    // may be of different versions. Turn it on when a read says that the row is too large. See
+    // journal/large-rows.md.
     #[arg(long, env = "TIDEMARK_PAGES")]
     pages: bool,
 
@@ -50,11 +53,19 @@ async fn print_pages(client: &mut Client, row: &RowId, pull: Pull) -> Result<()>
     let mut after = None;
     loop {
         let page = client.fields(row, after.as_deref(), limits::ELEMENTS, pull).await;
-        let page = page.map_err(advise)?.value;
+        let page = warn_if_stale(page.map_err(advise)?);
         page.row.iter().try_for_each(print)?;
         let Some(next) = page.next else { return Ok(()) };
         after = Some(next);
     }
+}
+
+/// The value of `page`, for output that has no place for the mark `stale`.
+fn warn_if_stale<T>(page: Answer<T>) -> T {
+    if page.stale {
+        note!("warning: this page is stale, and may lack the last {} ms of changes", page.age_ms);
+    }
+    page.value
 }
 
 /// What is printed in place of a row that must be read in pages.
@@ -76,6 +87,9 @@ pub struct Scan {
     limit: usize,
 
     /// Read every page, and print one row on each line
+    // This saves a loop over `--after`; no gain was measured. Off because a table may have millions
+    // of rows, and the pages may be of different versions. Turn it on to list a small table or
+    // prefix. No journal entry is about it; journal/scans.md has the cost of a page.
     #[arg(long, env = "TIDEMARK_ALL")]
     all: bool,
 
@@ -90,7 +104,7 @@ pub struct Scan {
 impl Scan {
     pub async fn run(self) -> Result<()> {
         let Self { rows: Rows { table, prefix }, after, limit, all, pull, target } = self;
-        let scan = tidemark_client::Scan {
+        let mut scan = tidemark_client::Scan {
             prefix: prefix.unwrap_or_default(),
             after,
             limit: Some(limit),
@@ -101,14 +115,23 @@ impl Scan {
             let answer = client.page(&table, &scan).await.map_err(advise)?;
             return print_answer(&answer.value, &answer, &client);
         }
-        let mut rows = client.scan(&table, scan);
-        while let Some(row) = rows.next().await {
-            match row {
-                Err(Error::RowTooLarge { key }) => print_too_large(&table, &key)?,
-                row => print(&row.map_err(advise)?)?,
+        loop {
+            let mut page = warn_if_stale(client.page(&table, &scan).await.map_err(advise)?);
+            scan.after = page.next.take();
+            for row in page.into_rows() {
+                match row {
+                    Err(Error::RowTooLarge { key }) => print_too_large(&table, &key)?,
+                    row => print(&row.map_err(advise)?)?,
+                }
+            }
+            if scan.after.is_none() {
+                return Ok(());
+            }
+            // The session includes all that a strong first page saw.
+            if scan.pull == Pull::Strong {
+                scan.pull = Pull::Recent;
             }
         }
-        Ok(())
     }
 }
 
@@ -118,6 +141,10 @@ pub struct Watch {
     rows: Rows,
 
     /// Print the keys of the changed rows and not the rows, which the replica then need not read
+    // Reading rows took 70% of a replica's serving thread in the `watch` benchmark, and this reads
+    // none. The gain itself was not measured. Off because most callers want the rows, and the
+    // replica's own writes then show only with their tide. Turn it on to invalidate a cache. See
+    // journal/answer-memory.md.
     #[arg(long, env = "TIDEMARK_KEYS_ONLY")]
     keys_only: bool,
 
