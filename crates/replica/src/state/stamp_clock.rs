@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{
-    HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT,
-    surely_elapsed,
+    HEARTBEAT_TIDE_INTERVAL, JOIN_RESEND_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP,
+    MAX_TIMER_DRIFT, surely_elapsed,
 };
 use tidemark_bucket::{Bucket, Env, allowed_step_ms};
 use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
@@ -181,6 +181,20 @@ impl StampClock {
             .saturating_sub(Duration::from_millis(self.tide_clock_ms))
     }
 
+    /// As [`Self::database_ms`], for a timestamp. The step after an outage may rest on the wall clock
+    /// in a join request that has waited for a gatherer. So a machine that is behind even that step
+    /// adds the age that such a request can have, as far as the store confirms it.
+    fn database_ms_for_stamp(&self, clocks: ClockReadings, header: &TideHeader) -> u64 {
+        let now_ms = self.database_ms(clocks);
+        let awaits_step =
+            !header.clock_is_current && self.step_ms > 0 && self.step_ms == header.clock_step_ms;
+        if !awaits_step || clocks.wall_ms >= now_ms {
+            return now_ms;
+        }
+        let max_age_ms = JOIN_RESEND_INTERVAL.as_millis() as u64 + MAX_SKEW_MS;
+        clocks.store_earliest_ms.clamp(now_ms, now_ms.saturating_add(max_age_ms))
+    }
+
     /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is
     /// later than that only as far as it must be to exceed all that the write has seen.
     pub fn stamp_after_wait(
@@ -208,7 +222,7 @@ impl StampClock {
         // That lower bound runs on the timer too, so the wall clock or a date must confirm it.
         let by_wall_ms = self.leading_tide.0 + wall_ms.saturating_sub(self.leading_tide_wall_ms);
         let bridged_ms = bridged_ms.min(by_wall_ms.max(clocks.store_sure_ms));
-        let now_ms = trusted_ms.max(self.database_ms(clocks).max(bridged_ms));
+        let now_ms = trusted_ms.max(self.database_ms_for_stamp(clocks, header).max(bridged_ms));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }
 }

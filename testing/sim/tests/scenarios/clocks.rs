@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Batch, CheckedOp};
 use tidemark_replica::{Error, Outcome, Pull};
-use tidemark_sim::{Cut, Node, Plan, Request, Violation, Workload, World};
+use tidemark_sim::{Cut, Level, Node, Plan, Request, Violation, Workload, World, simulate};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -397,7 +397,7 @@ async fn first_tide_after_outage(world: &World) -> Result<(), Violation> {
 
 #[test]
 fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
-    run_scenario(Plan::default(), async |world| {
+    let scenario = async |world: &World| {
         let [us_east, london, _] = regions(world);
         london.skew_clock(-TEN_YEARS_MS);
         all_ready(world).await?;
@@ -407,7 +407,9 @@ fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
         first_tide_after_outage(world).await?;
         assert_in_order(world, us_east, london).await;
         Ok(())
-    });
+    };
+    // Only in a few seeds does the slow replica gather, and find nothing but old join requests.
+    crate::check_each(0..200, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# After an outage, a slow replica's later write lost to an earlier one
+
+**Found by** the scenario `a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once`, in 20 of 1,000 seeds.
+
+**How it showed.** After an outage of ten minutes, a replica whose clock was years behind made a `set` 1.5 s after another replica's, and lost.
+
+**Cause.** Until the database's clock has made up an outage, such a replica stamps by the step that the tides announce. If the gatherer's own clock
+is behind too, the first tides take that step from the wall clocks in join requests. Those had waited for a gatherer, and were up to 2 s old.
+
+**Fix** (`database_ms_for_stamp` in `replica/src/state/stamp_clock.rs`). While the step is awaited, a replica whose wall clock is behind it adds up to 3 s
+to its timestamps, but never passes the store's clock. The database's clock, expiry and keys are not affected.
+
+**Test.** That scenario, which now has 200 seeds. Seeds 13, 43, 62 and 140 failed.
+
+**Cost.** If the store's clock is ahead as well, that replica's timestamps can be up to 3 s ahead until the step is made.
