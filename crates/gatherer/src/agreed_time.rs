@@ -10,7 +10,8 @@
 //! stands still.
 //!
 //! When the agreed time falls, the uptime, by which plain keys expire, has run fast too. It cannot
-//! fall, so it runs slow until it has lost as much.
+//! fall, so it runs slow until it has lost as much. A rise takes that back, since the reports
+//! of one wall clock differ in age, and so make the time fall and rise in turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -37,6 +38,10 @@ pub(crate) struct AgreedTime {
     reports: BTreeMap<LogId, Report>,
     /// The time that the uptime has yet to lose.
     excess_uptime: Duration,
+    /// The time that it has lost already, up to [`MAX_JITTER`].
+    lost_uptime: Duration,
+    /// As much of that as a rise has shown to be needless. It counts against the next falls.
+    needless_loss: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +64,8 @@ impl AgreedTime {
             at_tide: BTreeMap::new(),
             reports: BTreeMap::new(),
             excess_uptime: Duration::from_millis(last.excess_uptime_ms),
+            lost_uptime: Duration::ZERO,
+            needless_loss: Duration::ZERO,
         }
     }
 
@@ -73,7 +80,8 @@ impl AgreedTime {
         if let Some(latest) = self.note(log, wall_ms, after) {
             let fall = self.time.saturating_sub(latest.max(self.lowest));
             self.time -= fall;
-            self.excess_uptime += fall;
+            self.excess_uptime += fall.saturating_sub(self.needless_loss);
+            self.needless_loss = self.needless_loss.saturating_sub(fall);
         }
     }
 
@@ -113,7 +121,11 @@ impl AgreedTime {
             self.time += step;
             return;
         };
-        self.excess_uptime = self.excess_uptime.saturating_sub(slowest.saturating_sub(self.time));
+        let rise = slowest.saturating_sub(self.time);
+        let needless = rise.saturating_sub(self.excess_uptime).min(self.lost_uptime);
+        self.excess_uptime = self.excess_uptime.saturating_sub(rise);
+        self.lost_uptime -= needless;
+        self.needless_loss = (self.needless_loss + needless).min(MAX_JITTER);
         self.time = self.time.max(slowest);
         self.lowest = self.lowest.max(fresh().map(|it| it.wall).min().unwrap_or_default());
     }
@@ -122,6 +134,7 @@ impl AgreedTime {
     pub fn uptime_in(&mut self, elapsed: Duration) -> Duration {
         let lost = self.excess_uptime.min(elapsed / 2);
         self.excess_uptime -= lost;
+        self.lost_uptime = (self.lost_uptime + lost).min(MAX_JITTER);
         elapsed - lost
     }
 

@@ -446,6 +446,24 @@ async fn restart_with_slow_clock(world: &World, slow: &Node) -> Result<(), Viola
 }
 
 #[test]
+fn a_replica_that_holds_the_clock_back_does_not_slow_the_uptime() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(50)).await;
+        world.replicas[1].skew_clock(-60_000);
+        world.compactors[0].start();
+        world.heal();
+        sleep(secs(60)).await;
+        let before = world.newest_tide().keys.uptime;
+        sleep(secs(200)).await;
+        let counted = world.newest_tide().keys.uptime - before;
+        assert!((secs(192)..=secs(201)).contains(&counted), "{counted:?} in 200 s");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas() {
     run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
         let [us_east, london, _] = regions(world);
