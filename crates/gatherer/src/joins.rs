@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{JoinRequest, TideHeader};
 use tidemark_bucket::log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
-use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, SLOW_READ};
+use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, JOIN_RESEND_INTERVAL, SLOW_READ};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,6 +25,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_LISTED: usize = 2000;
 /// If the mailboxes name this many new requests at once, others have probably been overwritten.
 const MIN_CROWD: usize = 4;
+/// For this long after that, one new request is enough. The remaining replicas ask again at the same
+/// moment, so even two of them may overwrite each other.
+const CROWD_TTL: Duration = JOIN_RESEND_INTERVAL.saturating_mul(4);
 
 /// The requests that the last listing of `joins/` found.
 #[derive(Clone)]
@@ -60,7 +63,7 @@ pub(crate) fn watch_joins(
         };
         // The first listing counts as slow, so that a takeover never waits for LIST.
         let (mut slow_listing, mut deletion) = (Some(list()), None::<Task<()>>);
-        let mut is_crowded = false;
+        let (mut is_crowded, mut crowded_at) = (false, None::<Instant>);
         loop {
             // A mailbox or a slow listing may name a deleted request, so each one is read again.
             let (mut listing, wait, mut known) = match slow_listing.take() {
@@ -95,7 +98,9 @@ pub(crate) fn watch_joins(
             let is_new = |nonce: &&Nonce| {
                 !known.contains_key(nonce) && !sender.borrow().waiting.contains_key(nonce)
             };
-            is_crowded = !is_complete && waiting.keys().filter(is_new).count() >= MIN_CROWD;
+            let new = if is_complete { 0 } else { waiting.keys().filter(is_new).count() };
+            crowded_at = (new >= MIN_CROWD).then(Instant::now).or(crowded_at);
+            is_crowded = new > 0 && crowded_at.is_some_and(|at| at.elapsed() < CROWD_TTL);
             let admitted = admitted_among(waiting.keys(), &progress.borrow().header);
             let handover = found.contains(&ObjectKey::Handover(term));
             sender.send_replace(Requests { waiting, handover });
