@@ -21,7 +21,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use tidemark_crdt::{LogId, TideNo};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::confirmed::Confirmed;
 use super::copy_probes::CopyProbes;
@@ -139,6 +139,8 @@ enum ManifestCheck {
     Lost(ObjectKey),
     /// The reader should resync from this snapshot.
     Resync(Arc<Manifest>),
+    /// This manifest has just been read.
+    Read(Arc<Manifest>),
     /// The check failed, or showed nothing that the reader must act on.
     Inconclusive,
 }
@@ -293,6 +295,7 @@ impl TideReader {
         loop {
             self.tail.expect_large_entries(self.progress.borrow().header.next_may_be_large);
             let head = self.head();
+            let manifest_due = self.manifest_due_at_start().map(sleep_until);
             let result = OptionFuture::from(self.check.as_mut());
             let is_wanted = || self.confirmed.is_near_end() && !self.bucket.is_throttled();
             let no_copy = self.copy_probes.as_mut().map(|it| it.next_miss(head, is_wanted));
@@ -304,6 +307,10 @@ impl TideReader {
                 Some((slot, free_at)) = OptionFuture::from(no_copy) => {
                     self.confirmed.on_no_copy(slot, free_at, head);
                     Some(Step::Current)
+                }
+                Some(()) = OptionFuture::from(manifest_due) => {
+                    self.start_check(read_manifest(self.bucket.clone()));
+                    None
                 }
             };
             if let Some(step) = step {
@@ -355,6 +362,24 @@ impl TideReader {
         self.bucket.read_rate_in_shortage().filter(|_| self.progress.borrow().current_at.is_none())
     }
 
+    /// Whether a reader that starts on a throttled store should skip to the snapshot of `manifest`.
+    fn skips_at_start(&self, manifest: &Manifest) -> bool {
+        let tides = (manifest.header.tide + 1).saturating_sub(self.tail.head());
+        let max_replay = self.catch_up.max_replay_at_start.as_secs_f64();
+        tides > THROTTLED_START_TIDES
+            && self.rate_of_throttled_start().is_some_and(|rate| tides as f64 >= rate * max_replay)
+    }
+
+    /// When a reader that starts on a throttled store should read the manifest. That does not wait
+    /// for a tide, because the GETs of one slot can fail for seconds.
+    fn manifest_due_at_start(&self) -> Option<Instant> {
+        let rate = self.rate_of_throttled_start().filter(|_| self.check.is_none())?;
+        let (manifest, read_at) = self.bucket.known_manifest()?;
+        let reads = if self.skips_at_start(&manifest) { 0 } else { THROTTLED_START_TIDES };
+        let interval = Duration::from_secs_f64(reads as f64 / rate.max(1.0));
+        Some(self.next_check.max(read_at + interval.min(MANIFEST_CHECK_INTERVAL)))
+    }
+
     /// Whether the known snapshot is so far beyond the tide `last` that the reader should resync.
     /// Tide numbers tell that, whatever the clocks say and however often the gatherer has changed.
     fn is_resync_quicker(&self, last: &Tide) -> bool {
@@ -363,10 +388,7 @@ impl TideReader {
             (&manifest.header, self.catch_up);
         let tides = snapshot.tide.saturating_sub(last.header.tide);
         let takeovers = snapshot.takeovers_since(last.header.tide);
-        if let Some(rate) = self.rate_of_throttled_start()
-            && tides > THROTTLED_START_TIDES
-            && tides as f64 >= rate * self.catch_up.max_replay_at_start.as_secs_f64()
-        {
+        if self.skips_at_start(&manifest) {
             return true;
         }
         if tides <= min_skipped_tides && takeovers < MIN_SKIPPED_TAKEOVERS {
@@ -547,16 +569,8 @@ impl TideReader {
     /// Halts the process, and returns `None`, if the snapshot is in another chain than `header`.
     fn check_history(&mut self, header: &TideHeader) -> Option<()> {
         let Some((manifest, read_at)) = self.bucket.known_manifest() else { return Some(()) };
-        let interval = match self.rate_of_throttled_start() {
-            Some(rate) => Duration::from_secs_f64(THROTTLED_START_TIDES as f64 / rate.max(1.0))
-                .min(MANIFEST_CHECK_INTERVAL),
-            None => MANIFEST_CHECK_INTERVAL,
-        };
-        if read_at.elapsed() > interval {
-            let bucket = self.bucket.clone();
-            self.start_check(async move {
-                bucket.manifest().await.map(|_| ManifestCheck::Inconclusive)
-            });
+        if read_at.elapsed() > MANIFEST_CHECK_INTERVAL {
+            self.start_check(read_manifest(self.bucket.clone()));
         }
         let checked = check_same_chain(header, &manifest.header);
         checked.inspect_err(|error| self.bucket.halt_if_fatal(error)).ok()
@@ -680,6 +694,13 @@ impl TideReader {
                 self.lost = Some(slot);
                 self.progress.send_modify(|progress| progress.silence = None);
                 None
+            }
+            ManifestCheck::Read(manifest) => {
+                if self.skips_at_start(&manifest) {
+                    self.resync_to(manifest)
+                } else {
+                    None
+                }
             }
             ManifestCheck::Resync(manifest) if manifest.header.tide >= self.tail.head() => {
                 let (last, header) =
@@ -850,6 +871,10 @@ async fn check_snapshot_beyond(bucket: Bucket, beyond: TideNo) -> Result<Manifes
     } else {
         ManifestCheck::Inconclusive
     })
+}
+
+async fn read_manifest(bucket: Bucket) -> Result<ManifestCheck> {
+    Ok(ManifestCheck::Read(bucket.manifest().await?.value))
 }
 
 #[cfg(test)]
