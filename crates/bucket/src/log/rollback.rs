@@ -29,6 +29,8 @@ use crate::format::{Slot, Tide, TideHeader, TideId};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A store that throttles would need seconds for the probes, so it is asked to list this often.
+const MAX_THROTTLED_LISTINGS: usize = 4;
 /// The listing has room for this many copies of tides that lost their slots.
 const MAX_OTHER_COPIES: usize = 64;
 /// At a hole in the tides, this many logs are searched for missing segments, the busiest first.
@@ -146,11 +148,19 @@ async fn list_copies(
     }
     let (before, limit) =
         (ObjectKey::TideCopy(snapshot.tide, Nonce(u64::MAX)), slots + MAX_OTHER_COPIES);
-    let deadline = Instant::now() + LIST_TIMEOUT;
-    let listed = timeout_at(deadline, bucket.list_after(Prefix::Copies, before, limit)).await;
-    // If this process was paused, the listing may be from before a rollback.
-    let listed = listed.ok()?.ok().filter(|_| Instant::now() <= deadline)?;
-    Some(listed.into_iter().filter(|copy| !may_be_seal(copy.size)).map(|copy| copy.key).collect())
+    for _ in 0..MAX_THROTTLED_LISTINGS {
+        let deadline = Instant::now() + LIST_TIMEOUT;
+        let listed = timeout_at(deadline, bucket.list_after(Prefix::Copies, before, limit)).await;
+        let listed = listed.ok().filter(|it| !it.as_ref().is_err_and(Error::is_throttled));
+        if listed.is_none() && bucket.is_throttled() {
+            continue;
+        }
+        // If this process was paused, the listing may be from before a rollback.
+        let listed = listed?.ok().filter(|_| Instant::now() <= deadline)?;
+        let copies = listed.into_iter().filter(|copy| !may_be_seal(copy.size));
+        return Some(copies.map(|copy| copy.key).collect());
+    }
+    None
 }
 
 /// What a reader finds when it checks for the next tide of a chain.
