@@ -243,7 +243,12 @@ impl<'a> Detector<'a> {
     /// deadline beyond `limit`.
     pub async fn watch_until(&mut self, limit: Instant, slack: Duration) -> Option<()> {
         loop {
-            let (sent, min_rtt) = (Instant::now(), self.bucket.min_rtt());
+            let (now, min_rtt) = (Instant::now(), self.bucket.min_rtt());
+            // A read that is still unanswered when the last one is due would delay that one.
+            if now + slack + min_rtt < limit && now + 2 * min_rtt > limit {
+                sleep_until(limit - min_rtt).await;
+            }
+            let sent = Instant::now();
             self.poll().await;
             if self.deadline() > limit {
                 return None;

@@ -30,6 +30,9 @@ const DEFAULT_GAP: Ms = 80.0;
 const MIN_GAP: Ms = 8.0;
 /// An allowance for the variation of the reader's own requests. It is added to the owner's jitter.
 const READER_JITTER: Ms = 6.0;
+/// A far reader that sends one GET for a slot sends it this much later, because a miss by a
+/// millisecond would cost it a long round trip.
+const FAR_MARGIN: Ms = 10.0;
 /// The limit on the GETs in flight for one slot.
 const MAX_PROBES_IN_FLIGHT: usize = 6;
 const MIN_CONGESTION_WINDOW: f64 = 2.0;
@@ -128,8 +131,9 @@ pub(super) struct Schedule {
     /// Whether GETs are hedged: each slot gets a second GET soon after the first, without waiting
     /// for an answer.
     pub hedges: bool,
-    /// Whether to look for a seal behind the head too, which saves a round trip in a takeover.
-    pub looks_for_seal: bool,
+    /// Whether a round trip is worth avoiding. The reader then looks for a seal behind the head too,
+    /// and adds [`FAR_MARGIN`] unless it hedges.
+    pub saves_round_trips: bool,
     /// Whether a slot gets only one GET at a time, because each GET that hits downloads the entry.
     pub expects_large_entries: bool,
     /// Whether the store throttles this reader, so that requests matter more than timing.
@@ -159,7 +163,7 @@ impl Schedule {
             end_seen_in: head,
             min_interval: 0.0,
             hedges: false,
-            looks_for_seal: false,
+            saves_round_trips: false,
             expects_large_entries: false,
             is_throttled: false,
             fetch_time: 0.0,
@@ -309,7 +313,8 @@ impl Schedule {
 
     /// When `slot` should get its first GET, if the delay is known.
     fn due(&self, slot: u64) -> Option<Ms> {
-        let due = self.expected_send(slot)? + self.delay.fetch_delay()? + self.jitter();
+        let margin = if self.saves_round_trips && !self.hedges { FAR_MARGIN } else { 0.0 };
+        let due = self.expected_send(slot)? + self.delay.fetch_delay()? + self.jitter() + margin;
         // Only a steady log is calibrated. For any other log the estimate may be too high, so it
         // may delay a GET by at most one gap for each slot, and not at all while the reader is
         // catching up.
@@ -338,7 +343,7 @@ impl Schedule {
         let overdue_by = missed.zip(self.due(self.head)).map(|(missed, due)| missed - due);
         let is_cheap = self.is_steady() && !self.is_throttled && !self.expects_large_entries;
         let expects_seal = overdue_by.is_some_and(|by| by < SEAL_EXPECTED_FOR);
-        if self.looks_for_seal && is_cheap && expects_seal { SEAL_SLOTS } else { 1 }
+        if self.saves_round_trips && is_cheap && expects_seal { SEAL_SLOTS } else { 1 }
     }
 
     /// When to send a calibration probe for `slot`, if it should get one and it is not too late.

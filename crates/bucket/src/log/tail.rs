@@ -251,7 +251,7 @@ impl<T: Entry> Tail<T> {
                     && self.bucket.is_far()
                     && entry.send_timing().pressure == 0;
                 self.schedule.hedges = saves_round_trips && self.bucket.is_erratic();
-                self.schedule.looks_for_seal = saves_round_trips;
+                self.schedule.saves_round_trips = saves_round_trips;
                 let absent_until = self.schedule.head_absent_until();
                 let last_until = absent_until.and_then(|until| self.instant(until.min(sent)));
                 Some(Found::Entry(entry, last_until))
