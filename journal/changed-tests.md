@@ -920,3 +920,9 @@ Any segment that is still in the bucket counts as before, and so does every sing
 | Test | Change | Reason |
 |---|---|---|
 | `corrupt_and_lost_segments_cost_only_their_own_writes` | The last of its four bad segments may be given up by retiring the log. The slots that are given up, and the rows that are left, are the same. | [An empty segment there was the bug](bugs/write_is_told_saved_after_repair_emptied_it.md). |
+
+## The usual number of tides
+
+| Test | Change | Why |
+|---|---|---|
+| `short_bursts_of_503s_have_no_lasting_effect…`, `backpressure_is_released_when_a_long_shortage_ends` and the third in `throttling.rs` that allows one tide less than usual | The usual number is at most 40, the ticks in two seconds. The timing and the allowance of one are the same. | The times of the PUTs vary, so two seconds hold 39 to 41 tides. In seed 5 the first count was 41 and the last 39, with a tide at every tick in both. |

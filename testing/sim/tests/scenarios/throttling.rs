@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
+use tidemark_bucket::timing::MIN_TIDE_GAP;
 use tidemark_lsm::CompactionOptions;
 use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::{
@@ -65,11 +66,17 @@ async fn count_tides(world: &World) -> u64 {
     world.newest_tide().tide - first
 }
 
+/// As `count_tides`, as the standard for a later count. Two seconds have 40 ticks, but the times of
+/// the PUTs vary, so a count can be one too high or too low. The comparisons allow for the second.
+async fn usual_tides(world: &World) -> u64 {
+    count_tides(world).await.min(secs(2).div_duration_f64(MIN_TIDE_GAP) as u64)
+}
+
 #[test]
 fn short_bursts_of_503s_have_no_lasting_effect_although_they_repeat() {
     run_with_writes(async |world| {
         sleep(secs(1)).await;
-        let usual = count_tides(world).await;
+        let usual = usual_tides(world).await;
         for (length, unavailable) in [(100, 1.0), (1000, 1.0), (1000, 0.5), (300, 1.0), (1000, 1.0)]
         {
             let burst = async {
@@ -157,7 +164,7 @@ fn compactors_that_alone_are_severely_throttled_cause_no_refusal_of_a_read() {
 fn a_replica_that_alone_gets_503s_slows_no_other() {
     run_with_writes(async |world| {
         sleep(secs(1)).await;
-        let usual = count_tides(world).await;
+        let usual = usual_tides(world).await;
         world.replicas[1].refuse_requests(0.3);
         let later = async {
             sleep(secs(18)).await;
@@ -189,7 +196,7 @@ fn a_limit_on_writes_stretches_the_gaps_and_refuses_no_cold_read() {
 fn backpressure_is_released_when_a_long_shortage_ends() {
     run_with_writes(async |world| {
         sleep(secs(1)).await;
-        let usual = count_tides(world).await;
+        let usual = usual_tides(world).await;
         world.throttle(Partition { writes: 1000, reads: 150 });
         let errors = cold_reads(world, 300, 30).await;
         assert!(errors.len() > 3000);
