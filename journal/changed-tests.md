@@ -933,3 +933,9 @@ With seed 4101 at `19d1b6fc`, [the audit](../testing/audit/README.md) failed in 
 | The forgery `weak_strong_read` | It alters the last strong read of any kind, in place of the last strong read of one row of one table. The checker must still notice it. | On the throttled store, only about one strong read in a hundred succeeds within the clients' 1.5 s. Two records had no such read. In a third it began so early that the altered version was no error. |
 
 So the `throttled` round says little about strong reads, and they are slow there, even some seconds after the load has ended. These changes have not had a second reader yet.
+
+## The usual number of tides
+
+| Test | Change | Why |
+|---|---|---|
+| `short_bursts_of_503s_have_no_lasting_effect…`, `backpressure_is_released_when_a_long_shortage_ends` and the third in `throttling.rs` that allows one tide less than usual | The usual number is at most 40, the ticks in two seconds. The timing and the allowance of one are the same. | The times of the PUTs vary, so two seconds hold 39 to 41 tides. In seed 5 the first count was 41 and the last 39, with a tide at every tick in both. |
