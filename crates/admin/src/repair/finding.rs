@@ -94,7 +94,7 @@ pub enum Remedy {
         writes: usize,
         /// The rows that are written in those objects.
         rows: BTreeSet<RowKey>,
-        /// Whether a manifest's copy is among them. The rows of its snapshot are not named.
+        /// Whether a manifest's copy or mark is among them. The rows of its snapshot are not named.
         has_snapshot: bool,
     },
     /// Make the tide again from the segments.

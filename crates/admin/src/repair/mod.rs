@@ -282,7 +282,9 @@ impl<'a> Round<'a> {
             )
             .collect();
         let Written { writes, rows, .. } = self.written_in(keys.clone(), &walk.head.vector).await?;
-        let has_snapshot = keys.iter().any(|key| matches!(key, ObjectKey::ManifestCopy(_)));
+        let has_snapshot = keys
+            .iter()
+            .any(|key| matches!(key, ObjectKey::ManifestCopy(_) | ObjectKey::GenerationMark(_)));
         let remedy = Remedy::Discard { objects: keys.len(), writes, rows, has_snapshot };
         let act = self.may_give_up(first);
         if act {

@@ -37,6 +37,8 @@ pub(crate) enum Content {
     Seal {
         successor: Nonce,
     },
+    /// The mark of a log or of a generation, intact or not.
+    Mark,
     Damaged(Damage),
 }
 
@@ -128,6 +130,7 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
             }
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
+        ObjectKey::SavedMark(_) | ObjectKey::GenerationMark(_) => Content::Mark,
         ObjectKey::Join(nonce) if bytes != WITHDRAWN_JOIN => {
             return JoinRequest::decode(nonce, &bytes).map(|_| None);
         }

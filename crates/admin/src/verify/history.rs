@@ -176,8 +176,14 @@ impl History {
             (_, Content::Manifest(copy)) if copy.generation == manifest.generation => {
                 !copy.is_same_snapshot(manifest)
             }
-            (ObjectKey::ManifestCopy(generation), _) => generation > manifest.generation,
-            (ObjectKey::Segment(slot), _) if slot.log >= head.vector.next_log => !is_blocked,
+            (ObjectKey::ManifestCopy(generation) | ObjectKey::GenerationMark(generation), _) => {
+                generation > manifest.generation
+            }
+            (ObjectKey::Segment(Position { log, .. }) | ObjectKey::SavedMark(log), _)
+                if log >= head.vector.next_log =>
+            {
+                !is_blocked
+            }
             (_, Content::Segment { applied, .. }) if is_blocked => {
                 head.conflicts_with(*applied) && self.is_needed(key)
             }

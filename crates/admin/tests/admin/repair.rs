@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::verify::verify;
-use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Tide};
-use tidemark_bucket::log::{PutOutcome, put_slot};
+use tidemark_bucket::log::{PutOutcome, put_slot, store_saved_mark};
+use tidemark_bucket::{Nonce, ObjectKey, generation_marks};
 use tidemark_crdt::Position;
 
 use crate::test_db::{TestDb, delete, incr, row};
@@ -280,4 +280,32 @@ async fn a_damaged_tide_beyond_the_end_of_the_chain_is_harmless() {
     assert_eq!(repair_one(&db, behind).await.remedy, Remedy::Unneeded);
     let report = verify(&db.bucket, Arc::new(())).await.unwrap();
     assert!(report.is_harmless && report.problems.len() == 1, "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_mark_of_a_log_that_only_a_lost_history_admitted_is_deleted() {
+    let db = TestDb::in_use().await;
+    let next_log = db.bucket.manifest().await.unwrap().value.header.vector.next_log;
+    let [known, lost] = [1, next_log + 5].map(|log| Position { log, seq: 1 });
+    for last in [known, lost] {
+        store_saved_mark(&db.bucket, last, Nonce(7)).await.unwrap();
+    }
+    assert_eq!(db.named().await, [ObjectKey::SavedMark(lost.log)]);
+    assert!(repair_one(&db, ObjectKey::SavedMark(lost.log)).await.applied);
+    assert_eq!(db.named().await, []);
+}
+
+/// It would keep every process from confirming the manifest while LIST fails.
+#[tokio::test(start_paused = true)]
+async fn the_mark_of_a_generation_that_only_a_lost_history_reached_is_deleted() {
+    let db = TestDb::in_use().await;
+    let kept = db.bucket.manifest().await.unwrap().value.generation;
+    generation_marks::store(&db.bucket, 0, kept).await.unwrap();
+    assert_eq!(db.named().await, []);
+
+    generation_marks::store(&db.bucket, kept, kept + 1).await.unwrap();
+    assert_eq!(db.named().await, [ObjectKey::GenerationMark(kept + 1)]);
+    let done = repair_one(&db, ObjectKey::GenerationMark(kept + 1)).await;
+    assert!(matches!(done.remedy, Remedy::Discard { objects: 1, has_snapshot: true, .. }));
+    assert_eq!(db.named().await, []);
 }
