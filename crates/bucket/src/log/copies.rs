@@ -47,17 +47,19 @@ pub(super) async fn fill_slot(
     if outcome == PutOutcome::Ours && is_copy_damaged {
         // The slot would have no copy. Worse, the damaged one may have had other bytes, and would be
         // taken for the slot's if it became readable again.
-        while Box::pin(replace_copy(bucket, slot, &bytes)).await.is_err() {
+        while !Box::pin(replace_copy(bucket, slot, &bytes)).await.unwrap_or(false) {
             PUT_BACKOFF.wait(bucket.env()).await;
         }
     }
     outcome == PutOutcome::Ours
 }
 
-/// Replaces the copy of `slot` with `bytes`, unless it has been swept.
-async fn replace_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<()> {
-    let Some(old) = bucket.get_versioned(slot.copy_key()).await? else { return Ok(()) };
-    bucket.swap(slot.copy_key(), bytes.clone(), &old.revision).await.map(drop)
+/// Replaces the copy of `slot` with `bytes`, unless it has been swept. Returns `false` if the copy
+/// has changed meanwhile, as when a rival has [stored it again](rewrite_damaged_copy).
+async fn replace_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<bool> {
+    let Some(old) = bucket.get_versioned(slot.copy_key()).await? else { return Ok(true) };
+    let swapped = bucket.swap(slot.copy_key(), bytes.clone(), &old.revision).await?;
+    Ok(swapped.is_some() || old.value == bytes)
 }
 
 /// As [`offer_copy`], and retries until it succeeds.
@@ -219,12 +221,37 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
 mod tests {
     use std::cell::Cell;
     use std::sync::Arc;
+    use std::time::Duration;
 
     use futures::FutureExt;
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
-    use crate::Env;
+    use crate::format::Seal;
+    use crate::{Env, Nonce};
+
+    #[tokio::test(start_paused = true)]
+    async fn the_winner_of_a_slot_replaces_a_damaged_copy_that_a_rival_stores_again() {
+        let store = Arc::new(InMemory::new());
+        let round_trip = Duration::from_millis(20);
+        let slow = ThrottleConfig { wait_put_per_call: round_trip, ..ThrottleConfig::default() };
+        let winner = Arc::new(ThrottledStore::new(store.clone(), slow));
+        let (winner, rival) =
+            (Bucket::local(winner, Env::system(0)), Bucket::local(store, Env::system(1)));
+        let slot = TideId { term: Nonce(1), tide: 2 };
+        let seal = Seal { successor: Nonce(7) }.encode(slot.key());
+        let store_damaged = || rival.put(slot.copy_key(), "damaged".into());
+        store_damaged().await.unwrap();
+        // The rival's PUT lands between the winner's read of the copy and its swap.
+        let (is_filled, _) =
+            futures::join!(fill_slot(&winner, slot, None, seal.clone(), || ()), async {
+                tokio::time::sleep(round_trip * 3 / 2).await;
+                store_damaged().await.unwrap()
+            });
+        assert!(is_filled);
+        assert_eq!(rival.get(slot.copy_key()).await.unwrap(), Some(seal));
+    }
 
     #[tokio::test]
     async fn two_answers_that_are_truncated_at_the_same_place_do_not_show_damage() {
