@@ -38,6 +38,7 @@ pub(super) struct Database {
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub pending_listing: PendingListing,
+    pub retired_logs: crate::log::RetiredLogs,
     pub suspect_files: SuspectFiles,
     halted: SetOnce<Error>,
 }
@@ -127,6 +128,11 @@ impl Bucket {
         if error.is_fatal() && self.database.halted.set(error.clone()).is_ok() {
             tracing::error!(%error, "this process will not use the bucket again");
         }
+    }
+
+    /// The logs that this process has seen retired.
+    pub(crate) fn retired_logs(&self) -> &crate::log::RetiredLogs {
+        &self.database.retired_logs
     }
 
     /// Fails if a fatal error has occurred.

@@ -48,6 +48,7 @@ pub use self::log_end::{Examined, LogEnd, NoSegment, Search, examine_log_end};
 pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
+pub(crate) use self::rollback::RetiredLogs;
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{SAVED_MARK_INTERVAL, read_saved_mark, store_saved_mark};
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};

@@ -14,12 +14,13 @@
 //! listing fails or is slow, every slot is probed, so nothing depends on LIST.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tidemark_crdt::{Position, VersionVector};
+use parking_lot::Mutex;
+use tidemark_crdt::{LogId, Position, VersionVector};
 use tokio::time::{Instant, timeout_at};
 
 use super::copies::{read_confirmed, read_copy, read_intact};
@@ -40,6 +41,27 @@ const MAX_UNLISTED_SLOTS: usize = 32;
 /// A far replica may have to probe many hundreds of slots before it can start.
 const PROBE_CONCURRENCY: usize = 128;
 const THROTTLED_PROBE_CONCURRENCY: usize = 32;
+const MAX_RETIRED_LOGS: usize = 512;
+
+/// How far the most recently retired logs were gathered, as this process has read it. Later tides do
+/// not say, and the owner of such a log deletes its seals.
+#[derive(Debug, Default)]
+pub(crate) struct RetiredLogs(Mutex<VecDeque<Position>>);
+
+impl RetiredLogs {
+    /// Notes that a reader goes from the vector `before` to `after`.
+    pub(super) fn on_tide(&self, before: &VersionVector, after: &VersionVector) {
+        let count = |it: &VersionVector| it.next_log.wrapping_sub(it.logs.len() as LogId);
+        if count(before) == count(after) {
+            return;
+        }
+        let retired = before.logs.iter().filter(|&(&log, _)| after.is_retired(log));
+        let mut ends = self.0.lock();
+        ends.extend(retired.map(|(&log, &seq)| Position { log, seq }));
+        let excess = ends.len().saturating_sub(MAX_RETIRED_LOGS);
+        ends.drain(..excess);
+    }
+}
 
 /// Fails with [`Error::Diverged`] if a reader who starts after the tide `snapshot` would come to
 /// the end of the log, or to another chain, before it comes to the tide `last`. It also fails if that
@@ -108,9 +130,11 @@ async fn are_segments_gone(
             vector
         }
     };
-    let gathered = |(&log, &end): (_, &u64)| (log, before.logs.get(&log).unwrap_or(&0) + 1, end);
+    let gathered =
+        |(&log, &end): (&LogId, &u64)| (log, before.logs.get(&log).unwrap_or(&0) + 1, end);
     let mut logs = Vec::from_iter(last.vector.logs.iter().map(gathered));
-    logs.retain(|&(_, first, end)| first < end);
+    logs.extend(bucket.retired_logs().0.lock().iter().map(|end| gathered((&end.log, &end.seq))));
+    logs.retain(|&(log, first, end)| first < end && !before.is_retired(log));
     logs.sort_by_key(|&(_, first, end)| Reverse(end - first));
     for (log, first, end) in logs.into_iter().take(MAX_SEARCHED_LOGS) {
         let probe = |seq| bucket.head(ObjectKey::Segment(Position { log, seq }));

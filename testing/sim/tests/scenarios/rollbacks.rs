@@ -6,7 +6,7 @@ use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
     Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
@@ -82,6 +82,58 @@ fn running_processes_stop_after_a_rollback_of_one_write_in_a_quiet_database() {
             all_stop_and_name(world, &[undone]).await
         });
     }
+}
+
+#[test]
+fn running_processes_stop_after_a_short_rollback_of_a_log_that_has_been_retired() {
+    for phase in 0..4 {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(millis(200 + 800 * phase)).await;
+            let backup = world.back_up();
+            write_and_leave(world).await?;
+            world.restore_carelessly(&backup);
+            save(world, &regions(world)[1], "later").await;
+            all_stop_and_name(world, &[]).await
+        });
+    }
+}
+
+/// A replica saves some rows and shuts down, so that its log is retired.
+async fn write_and_leave(world: &World) -> Result<(), Violation> {
+    let (leaving, logs) = (&regions(world)[0], world.newest_tide().vector.logs.len());
+    let end = Instant::now() + millis(1200);
+    for name in ["first", "second", "third"] {
+        save(world, leaving, name).await.unwrap();
+    }
+    leaving.shut_down().await;
+    let is_retired = || world.newest_tide().vector.logs.len() < logs;
+    expect(world, secs(3), "its log is retired", is_retired).await?;
+    sleep_until(end).await;
+    Ok(())
+}
+
+/// The owner of a retired log deletes its seals, so the log ends in free slots.
+#[test]
+fn lost_tides_that_retired_a_log_are_not_taken_for_a_rollback() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        next_snapshot(world).await?;
+        sleep(secs(1)).await;
+        let first = world.newest_tide().id();
+        write_and_leave(world).await?;
+        let last = world.newest_tide().tide;
+        save(world, &regions(world)[1], "later").await.unwrap();
+        sleep(secs(1)).await;
+        for id in (first.tide + 1..=last).map(|tide| TideId { tide, ..first }) {
+            world.lose(id.key());
+            world.lose(id.copy_key());
+        }
+        expect(world, secs(20), "it folds them", || world.manifest().header.tide > last).await?;
+        assert!(world.replicas[1..].iter().all(Node::is_ready));
+        Ok(())
+    });
 }
 
 /// Still open. The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
