@@ -11,7 +11,7 @@ The send times of later tides then carried such an error forward. A replica that
 That replaces the times for which 404s were trusted. A replica that has confirmed nothing reports the time since its start.
 
 **Tests.** `a_far_replica_tells_its_true_age_after_the_newest_tide_is_lost` fails without the fix. No scenario was found that fails with a tide that is put back, so the unit test
-`the_404s_of_one_slot_confirm_no_more_than_another_source_does` states the rule. `nearly_all_answers_of_a_healthy_far_replica_are_fresh…` shows that it does not act on a healthy system.
+`the_404s_of_one_slot_confirm_no_more_than_another_source_does` states the rule. `nearly_all_answers_of_a_healthy_far_replica_are_fresh…` shows that it does not act on a healthy system whose gatherer is near. [With a far one it does](far_gatherer_makes_healthy_answers_stale.md).
 The three runs pass on their own commits with the new rule, and without the new probes, which would shift their schedules.
 
 **Cost.** In the simulator, Sydney's median `age_ms` rose from 410 to 510 ms when idle, and from 590 to 635 ms under load. Its share of `stale` answers under load was 1.3% before and 1.8% after, which is within the spread of the seeds.

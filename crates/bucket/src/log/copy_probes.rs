@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::confirmed::Confirmed;
 use crate::Bucket;
-use crate::format::{SendTiming, TideId};
+use crate::format::{Tide, TideId};
 use crate::timing::MAX_FRESH_AGE;
 
 /// The time between two probes while no tide comes, plus a round trip. The rest of a fresh age is
@@ -57,8 +57,9 @@ impl CopyProbes {
         }
     }
 
-    /// Notes a tide with `timing`, and plans probes if the reader would soon be stale without them.
-    pub fn on_tide(&mut self, timing: SendTiming, confirmed: &Confirmed) {
+    /// Notes a tide, and plans probes if the reader would soon be stale without them.
+    pub fn on_tide(&mut self, tide: &Tide, confirmed: &Confirmed) {
+        let timing = tide.announcements.send_timing;
         let gap = Duration::from_millis(timing.gap_ms.max(1).into());
         let is_needed = |wait| {
             confirmed.is_near_end()
@@ -70,7 +71,11 @@ impl CopyProbes {
             return;
         }
         self.needless_at = Instant::now();
-        let ahead = (self.bucket.min_rtt() + FILL_TIME).div_duration_f64(gap) as u64;
+        // A tide is in flight for two of its gatherer's round trips, and has only a copy for one.
+        let in_flight = tide.header.tide.saturating_sub(tide.header.acknowledged + 1);
+        let round_trip = gap.mul_f64(in_flight as f64 / 2.0);
+        let fill_time = if round_trip > FILL_TIME { FILL_TIME + round_trip } else { FILL_TIME };
+        let ahead = (self.bucket.min_rtt() + fill_time).div_duration_f64(gap) as u64;
         let ahead = ahead + self.hits_ahead;
         // After a long gap it would be too late to try a later slot.
         let count = if gap >= LONG_GAP { 2 } else { 1 };

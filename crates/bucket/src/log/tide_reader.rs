@@ -404,7 +404,7 @@ impl TideReader {
                 let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
                 self.confirmed.on_tide(&tide.header, sent_ms, Instant::now());
                 if let Some(probes) = &mut self.copy_probes {
-                    probes.on_tide(tide.announcements.send_timing, &self.confirmed);
+                    probes.on_tide(&tide, &self.confirmed);
                 }
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);

@@ -1,9 +1,11 @@
 //! An answer's age claims no more than its replica has verified.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::TideId;
-use tidemark_replica::Pull;
-use tidemark_sim::{Node, Plan, Request, Workload, World};
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{all_ready, millis, regions, run_scenario, secs};
@@ -150,4 +152,37 @@ fn nearly_all_answers_of_a_healthy_far_replica_are_fresh_whatever_the_gap_and_th
             Ok(())
         });
     }
+}
+
+/// A far gatherer stores each copy a long round trip before its slot.
+#[test]
+fn nearly_all_answers_are_fresh_while_a_far_gatherer_is_busy() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 3];
+    let (answers, stale) = (AtomicU32::new(0), AtomicU32::new(0));
+    run_scenario(Plan { replicas, compactors: 0, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        sleep(secs(10)).await;
+        let gatherer = crate::gatherer(world).name();
+        let others = Vec::from_iter(world.replicas.iter().filter(|it| it.name() != gatherer));
+        let write = async {
+            loop {
+                let mut client = world.client();
+                let _ = tokio::join!(
+                    client.write(others[0], crate::set("row", "value")),
+                    sleep(world.rng().millis(200..=400))
+                );
+            }
+        };
+        let count = async {
+            for _ in 0..3_000 {
+                sleep(millis(10)).await;
+                let read = world.client().read(others[1], Vec::new(), Pull::None).await.unwrap();
+                answers.fetch_add(1, Ordering::Relaxed);
+                stale.fetch_add(read.stale.into(), Ordering::Relaxed);
+            }
+        };
+        tokio::select! { biased; () = count => Ok(()), never = write => never }
+    });
+    let (answers, stale) = (answers.into_inner(), stale.into_inner());
+    assert!(stale <= answers * 3 / 100, "{stale} of {answers} answers are stale");
 }
