@@ -426,7 +426,7 @@ impl TideReader {
                 let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
                 self.confirmed.on_tide(&tide.header, sent_ms, Instant::now());
                 if let Some(probes) = &mut self.copy_probes {
-                    probes.on_tide(tide.announcements.send_timing, &self.confirmed);
+                    probes.on_tide(&tide, &self.confirmed);
                 }
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);
@@ -748,6 +748,7 @@ impl TideReader {
     ) {
         self.bucket.set_fleet_throttled(send_timing.pressure & SendTiming::THROTTLED != 0);
         self.bucket.observe_tide_clock(header.confirmed_clock_ms());
+        self.bucket.retired_logs().on_tide(&self.progress.borrow().header.vector, &header.vector);
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
             *progress = Progress {
