@@ -4,7 +4,7 @@
 //! changes, so putting old objects back cannot hide it. But one mark for each generation would fill
 //! the bucket. So, as in a Fenwick tree, only those stay that result from clearing the lowest bits of
 //! the newest generation: 13, 12 and 8 for generation 13. One of these is among the few
-//! [that follow](following) any earlier generation.
+//! that follow any earlier generation.
 
 use futures::future::try_join_all;
 
