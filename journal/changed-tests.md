@@ -905,6 +905,8 @@ Nothing now limits the lineage while the tidemark stands still.
 
 `loose_input_is_normalized` imported a counter of 2^127 - 1. That is [now refused](bugs/imported_counter_wraps.md), so it imports the largest one that is allowed, 10^38.
 
+Second reader: as strict, since the old value now has a test of its refusal.
+
 ## A lost carrier is no evidence
 
 | Test | Change | Why |
@@ -915,11 +917,15 @@ In `loss` 1300001434 and 1300001280 at `a5cbff8`, and 1400001377 and 1400002460 
 No object showed that either had been stored, so no engine could find their writes. That is [a documented limit](../docs/lost-objects.md#limits). The last two runs pass with this change alone.
 Any segment that is still in the bucket counts as before, and so does every single loss.
 
+Second reader: it excuses more, but only where the sole witness was lost too. The simulator also lets the current generation marks stay in a swept bucket, which are at most one for each bit.
+
 ## A damaged last segment
 
 | Test | Change | Reason |
 |---|---|---|
 | `corrupt_and_lost_segments_cost_only_their_own_writes` | The last of its four bad segments may be given up by retiring the log. The slots that are given up, and the rows that are left, are the same. | [An empty segment there was the bug](bugs/write_is_told_saved_after_repair_emptied_it.md). |
+
+Second reader: as strict, since it still demands the same slots and rows.
 
 ## The audit
 
@@ -932,10 +938,14 @@ With seed 4101 at `19d1b6fc`, [the audit](../testing/audit/README.md) failed in 
 | "A watch misses no change" | The watcher's reload, a strong scan, has the server's default of 5 s in place of 1.5 s. The watcher's rows must still equal the final ones. | On the throttled store, no reload of one table succeeded in 80 s, so the watcher had nothing to apply changes to. With 5 s, those that succeeded in five rounds took up to 4.7 s, and all but one over 1.5 s. No promise bounds a strong read there. |
 | The forgery `weak_strong_read` | It alters the last strong read of any kind, in place of the last strong read of one row of one table. The checker must still notice it. | On the throttled store, only about one strong read in a hundred succeeds within the clients' 1.5 s. Two records had no such read. In a third it began so early that the altered version was no error. |
 
-So the `throttled` round says little about strong reads, and they are slow there, even some seconds after the load has ended. These changes have not had a second reader yet.
+So the `throttled` round says little about strong reads, and they are slow there, even some seconds after the load has ended.
+
+Second reader: the first is stricter, and the last as strict. The second is looser, but the runbook never promised that one run is enough. The third changes a timeout of the audit's own client, and not the demand on the watch.
 
 ## The usual number of tides
 
 | Test | Change | Why |
 |---|---|---|
 | `short_bursts_of_503s_have_no_lasting_effect…`, `backpressure_is_released_when_a_long_shortage_ends` and the third in `throttling.rs` that allows one tide less than usual | The usual number is at most 40, the ticks in two seconds. The timing and the allowance of one are the same. | The times of the PUTs vary, so two seconds hold 39 to 41 tides. In seed 5 the first count was 41 and the last 39, with a tide at every tick in both. |
+
+Second reader: looser by one tide where the first count was 41. That count was above what the ticks allow, so the old test could fail with no tide missing.

@@ -108,4 +108,21 @@ with 400 million rows. A tenth of the replicas fail, and two gatherers. No write
 | Before | 1,012 / 5,407 / 6,369 | 586 / 717 / 995 | 918 | 155 | 0.816 |
 | After | 791 / 2,720 / 3,529 | 477 / 578 / 664 | 0 | 448 | 0.948 |
 
-Writes show sooner after a fault, and cost 16 to 29% more. In each run of the later commit the slowest save took 11 to 12.3 s, which was not traced. The earlier commit does not report that figure.
+Writes show sooner after a fault, and cost 16 to 29% more. In each run of the later commit the slowest save took 11 to 12.3 s. That figure includes writes that were sent to the failed replicas, and the earlier commit does not report it.
+
+## All the fixes, at full size
+
+This compares `cd17eb4` with `75377e4`. The command is `scripts/scenarios peak --latency cloud --warm-up 30s --seconds 30 --allow-failures`, with 400 million rows.
+Both kept 27 to 29 of the 32 cores busy. No write was refused or lost, and no answer was wrong. The few fixes after that commit were not measured.
+
+| Commit | Visible p50 / p99 | Saved p99: us-east / London / Sydney | Failed reads | $ a million | A replica's MiB | Its download a second | Slowest start |
+|---|---|---|--:|--:|--:|--:|--:|
+| Before | 705 / 1,384 | 362 / 414 / 569 | 0 | 0.880 | 145 | 0.88 MiB | 3.4 s |
+| After | 1,024 / 1,802 | 766 / 848 / 979 | 3,242 | 0.838 | 154 | 1.1 MiB | 3.0 s |
+| Before | 700 / 1,147 | 385 / 457 / 565 | 0 | 0.878 | 143 | 0.88 MiB | 3.3 s |
+| After | 1,130 / 1,876 | 827 / 893 / 979 | 8,818 | 0.787 | 154 | 1.1 MiB | 3.4 s |
+| Before | 770 / 1,155 | 397 / 469 / 590 | 0 | 0.865 | 144 | 0.88 MiB | 2.8 s |
+| After | 1,122 / 1,982 | 831 / 913 / 975 | 3,333 | 0.742 | 153 | 1.1 MiB | 3.0 s |
+
+On a machine this full, the fixes add about 0.7 s to the visible p99 and 0.4 s to the saved p99, and thousands of reads fail where none did. The dollars fall because
+replicas that are short of CPU send fewer PUTs. [With CPU to spare](#overlap-and-the-fixes-that-came-with-it), the cost was much lower.

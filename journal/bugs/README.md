@@ -1,6 +1,6 @@
 # The bugs
 
-Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Most are named after the
+Each file says how a bug showed, what caused it, how it was fixed, which test shows it, what the fix cost, and who found it. Most are named after the
 script that first showed them on real processes. Such a script gives way to a regression test, and is not kept. The bugs that are still open are
 [in the README](../../README.md#known-issues), and their scripts have their causes.
 
@@ -10,6 +10,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [age_is_wrong_after_lost_tide](age_is_wrong_after_lost_tide.md) | A replica that was stuck at a lost tide called its answers fresh |
 | [age_is_wrong_after_swept_copy](age_is_wrong_after_swept_copy.md) | A replica called old answers fresh at a lost tide whose copy was swept |
 | [age_too_low_after_manifest_repair](age_too_low_after_manifest_repair.md) | A replica that started during the repair of an old manifest understated its age |
+| [announced_step_is_withdrawn](announced_step_is_withdrawn.md) | The gatherer withdrew an announced step, and a slow replica stamped writes 12 s early |
 | [announced_step_overshoots](announced_step_overshoots.md) | While the store's clock was ahead, a write was stamped over a second ahead |
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
@@ -24,11 +25,15 @@ script that first showed them on real processes. Such a script gives way to a re
 | [compactor_that_cannot_put_stops_replica](compactor_that_cannot_put_stops_replica.md) | A compactor that could not store tides kept asking a healthy replica to stop |
 | [compactor_with_late_snapshot_puts_stays](compactor_with_late_snapshot_puts_stays.md) | A compactor whose files were stored late kept its epoch |
 | [compactor_without_manifest_displaces_gatherer](compactor_without_manifest_displaces_gatherer.md) | A compactor that could not store the manifest kept others from gathering |
+| [console_hides_large_row](console_hides_large_row.md) | The console left out a row of more than 64 MiB |
+| [correct_replica_counts_itself_behind](correct_replica_counts_itself_behind.md) | The only correct replica took itself for behind, and rows were deleted early |
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
+| [damaged_local_disk_raises_bucket_alarm](damaged_local_disk_raises_bucket_alarm.md) | Damage to a replica's own disk raised the alarm for a corrupt bucket |
 | [damaged_segment_is_skipped](damaged_segment_is_skipped.md) | A strong read skipped a damaged segment that held a saved write |
+| [damaged_tide_makes_far_replica_refuse_writes](damaged_tide_makes_far_replica_refuse_writes.md) | A damaged tide or seal made far replicas refuse writes |
 | [damaged_twin_is_found_only_by_verify](damaged_twin_is_found_only_by_verify.md) | Damage to a twin that kept its size was found only by `verify` |
 | [deaf_standby_locks_out_compactor](deaf_standby_locks_out_compactor.md) | A standby whose writes landed unanswered kept the healthy compactor out |
 | [death_after_cpu_stalls_stalls_fleet](death_after_cpu_stalls_stalls_fleet.md) | A gatherer that died after others had stalled in their computation was replaced late |
@@ -36,12 +41,17 @@ script that first showed them on real processes. Such a script gives way to a re
 | [digest_repeats_failed_gets_at_once](digest_repeats_failed_gets_at_once.md) | A digest repeated failed GETs without a pause |
 | [drains_probe_the_next_slot_twice](drains_probe_the_next_slot_twice.md) | Drains probed the next slot twice |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
+| [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
+| [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
 | [export_trusts_error_as_listing](export_trusts_error_as_listing.md) | An export succeeded with half of the rows |
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
 | [failed_imports_block_the_database](failed_imports_block_the_database.md) | After eight failed imports, no import and no process could start |
 | [failed_reads_slow_writes](failed_reads_slow_writes.md) | A read token slowed writes to seconds, with requests that failed |
+| [far_drain_probes_in_two_rounds](far_drain_probes_in_two_rounds.md) | With a far gatherer and no LIST, strong reads timed out |
+| [far_gatherer_makes_healthy_answers_stale](far_gatherer_makes_healthy_answers_stale.md) | With a far gatherer, a healthy replica marked a fifth of its answers `stale` |
+| [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
 | [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
 | [far_replica_never_looks_ahead](far_replica_never_looks_ahead.md) | A far replica whose GETs all hit refused writes for seconds |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
@@ -50,14 +60,17 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
+| [free_slot_beyond_seal_lowers_age](free_slot_beyond_seal_lowers_age.md) | A replica that caught up across a takeover called old answers fresh |
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
 | [gateway_404_fools_strong_read](gateway_404_fools_strong_read.md) | A strong read missed a saved write while a gateway answered 404 |
 | [gateway_404_stops_processes](gateway_404_stops_processes.md) | Processes exited while one gateway answered 404 |
 | [gatherer_with_most_reads_denied_offers_late](gatherer_with_most_reads_denied_offers_late.md) | A gatherer with a few lucky reads made offers too rarely for a far standby |
+| [google_keeps_old_generation](google_keeps_old_generation.md) | On Google's store, a process could become unable to swap the manifest |
 | [half_a_seal_costs_two_timeouts](half_a_seal_costs_two_timeouts.md) | Half a seal costs a far replica two timeouts |
 | [half_blind_gatherer_stays](half_blind_gatherer_stays.md) | A gatherer that could not read the logs stayed in office, and no write spread |
 | [handover_waits_out_long_gaps](handover_waits_out_long_gaps.md) | A handover just after throttling stopped the tides for 1.5 s |
+| [healed_copy_replaces_a_seal](healed_copy_replaces_a_seal.md) | A damaged copy became readable again before the winner of its slot had replaced it |
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
 | [hole_search_floods_throttled_store](hole_search_floods_throttled_store.md) | The search for holes flooded a throttled store |
 | [httpx_loses_answer_at_shutdown](httpx_loses_answer_at_shutdown.md) | `httpx` over HTTP/2 lost an answer at a graceful shutdown |
@@ -66,18 +79,23 @@ script that first showed them on real processes. Such a script gives way to a re
 | [hung_large_puts_delay_replicas](hung_large_puts_delay_replicas.md) | Two compactors whose large PUTs hung kept the healthy replicas out for more than 10 s |
 | [idle_gatherer_dies_between_two_puts](idle_gatherer_dies_between_two_puts.md) | An idle gatherer that died between a tide's two PUTs was replaced late |
 | [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
+| [import_accepts_blank_input](import_accepts_blank_input.md) | `import` accepted input that had only blank lines |
 | [import_collides_with_itself](import_collides_with_itself.md) | `import` always failed on a store with quick rejections |
+| [imported_counter_wraps](imported_counter_wraps.md) | An imported counter could wrap |
 | [init_hides_database_without_manifest](init_hides_database_without_manifest.md) | `init` put an empty database over one that had lost its manifest |
 | [init_misreads_conflict](init_misreads_conflict.md) | `init` called a sound store unsafe after one 409 |
 | [interrupted_repair_shows_refused_write](interrupted_repair_shows_refused_write.md) | A refused write appeared when `repair` was interrupted and run again |
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
+| [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [lone_fast_timer_stamps_ahead](lone_fast_timer_stamps_ahead.md) | A replica whose wall clock stood still stamped over a second ahead |
 | [long_cut_without_compactor_converges_late](long_cut_without_compactor_converges_late.md) | With no compactor, a replica needed a twelfth of its absence to catch up |
 | [long_digest_never_ends](long_digest_never_ends.md) | A digest that outlasted `keep` never ended |
+| [long_download_causes_an_offer](long_download_causes_an_offer.md) | A gatherer offered its place while it was downloading large segments |
 | [long_hole_is_sealed_over](long_hole_is_sealed_over.md) | A hole of more than 32 slots was sealed |
 | [long_scans_starve_short_ones](long_scans_starve_short_ones.md) | With no compactor, long scans got short ones refused |
 | [long_tide_gap_ends_gathering](long_tide_gap_ends_gathering.md) | After a gatherer with a long `--tide-gap` stopped, nobody took over |
+| [lost_backlog_is_silent_despite_mark](lost_backlog_is_silent_despite_mark.md) | A log that had lost all its last segments ended with no alarm, although its mark showed them |
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |
 | [lost_gatherer_seal_forks_history](lost_gatherer_seal_forks_history.md) | One lost seal and a paused gatherer forked the history |
 | [lost_last_segment_is_silent](lost_last_segment_is_silent.md) | A saved write was in only one object |
@@ -88,18 +106,24 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_upload_blocks_replica](lost_upload_blocks_replica.md) | After an outage that caught a large write, its replica refused writes for 30 s more |
 | [lost_upload_outlasts_ten_seconds](lost_upload_outlasts_ten_seconds.md) | One unanswered PUT of a large tide stopped all writes for 12 s |
 | [made_up_homes_stall_replica](made_up_homes_stall_replica.md) | One client's keys with made-up homes stalled a replica |
+| [mailboxes_admit_too_few_replicas](mailboxes_admit_too_few_replicas.md) | While LIST failed, only 16 replicas were admitted every 2 s |
 | [many_due_rows_expire_late](many_due_rows_expire_late.md) | Many rows that were due together expired late |
+| [marks_of_lost_history_stay](marks_of_lost_history_stay.md) | `repair` left the marks of a lost history in the bucket |
 | [migration_counts_key_twice](migration_counts_key_twice.md) | A dated key counted twice after a migration |
+| [migration_waits_for_the_reaper](migration_waits_for_the_reaper.md) | The runbook's migration never ended if the old compactors had `--expire` |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
 | [no_such_row_is_forgotten](no_such_row_is_forgotten.md) | After `no_such_row`, the same session read that row on another replica |
 | [old_disk_replays_every_tide](old_disk_replays_every_tide.md) | A replica on a disk that was a minute old needed over 10 s to answer |
+| [old_join_request_lowers_timestamps](old_join_request_lowers_timestamps.md) | After an outage, a slow replica's later write lost to an earlier one |
 | [old_joins_lock_out_new_replicas](old_joins_lock_out_new_replicas.md) | While DELETE failed, 2,000 old join requests kept new replicas out |
 | [old_manifest_and_pointer_start_second_history](old_manifest_and_pointer_start_second_history.md) | An old manifest with an old pointer began a second history |
 | [old_manifest_destroys_newer_data](old_manifest_destroys_newer_data.md) | An old manifest made restarted processes destroy newer data |
+| [old_manifest_without_list_starts_second_history](old_manifest_without_list_starts_second_history.md) | An old manifest with its old copy and pointer began a second history while LIST failed |
 | [one_bad_date_header_jumps_clock](one_bad_date_header_jumps_clock.md) | One wrong `Date` header moved the database's clock for good |
 | [one_fast_error_starves_cold_reads](one_fast_error_starves_cold_reads.md) | Cold reads timed out long after one quick error |
 | [one_fast_timer_carries_clock_ahead](one_fast_timer_carries_clock_ahead.md) | A standby with a fast timer took over, and later register writes lost to earlier ones |
 | [one_fault_at_log_end_needs_repair](one_fault_at_log_end_needs_repair.md) | One fault at the end of a log stopped strong reads until `repair` |
+| [one_lost_tide_lowers_age](one_lost_tide_lowers_age.md) | The 404s of one lost tide made an age too low |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
@@ -107,6 +131,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [other_write_is_told_saved](other_write_is_told_saved.md) | A different write under a used key was told "saved" |
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
 | [overtaken_wrong_date](overtaken_wrong_date.md) | A wrong date that was overtaken counted one second twice |
+| [past_throttling_doubles_the_wait](past_throttling_doubles_the_wait.md) | After throttling had ended, half a seal still doubled the wait for a gatherer |
 | [paused_replica_counts_plain_key_twice](paused_replica_counts_plain_key_twice.md) | An attempt with a plain key counted again after its replica had been paused |
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
@@ -115,8 +140,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [redirect_counts_as_saved](redirect_counts_as_saved.md) | Writes were reported saved while a gateway redirected to its maintenance page |
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
+| [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
+| [repair_plan_hides_its_deletes](repair_plan_hides_its_deletes.md) | A repair failed halfway on deletes that its plan had not named |
+| [repair_plan_omits_carried_rows](repair_plan_omits_carried_rows.md) | The plan of `repair` left out a segment that only its carrier had |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
 | [resent_key_is_called_misdated](resent_key_is_called_misdated.md) | A resent write was refused as misdated after an outage |
@@ -125,6 +153,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
+| [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
 | [rollback_under_running_processes_is_silent](rollback_under_running_processes_is_silent.md) | After a rollback, processes went on saving, or stopped without saying what was lost |
@@ -138,8 +167,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
 | [shell_names_wrong_home](shell_names_wrong_home.md) | Behind a load balancer, most writes of the shell waited 3 s |
+| [shell_saves_json_as_string](shell_saves_json_as_string.md) | `tidemark set` saved one kind of JSON object as a string |
 | [shell_says_refused_for_a_saved_write](shell_says_refused_for_a_saved_write.md) | `tidemark incr` said "refused" for a saved write |
 | [short_push_gap_outruns_gatherer](short_push_gap_outruns_gatherer.md) | A short push gap filled a log faster than the gatherer read it |
+| [short_rollback_is_overlooked](short_rollback_is_overlooked.md) | Running processes went on after a rollback of 2 s |
+| [short_rollback_of_retired_log_is_overlooked](short_rollback_of_retired_log_is_overlooked.md) | A short rollback was overlooked if the replica that wrote in it had shut down |
 | [short_terms_hold_expiry_back](short_terms_hold_expiry_back.md) | Many short terms held expiry back |
 | [sick_compactors_shut_out_replicas](sick_compactors_shut_out_replicas.md) | Two compactors that could not store a large tide kept the healthy replicas out |
 | [sick_connections_are_kept](sick_connections_are_kept.md) | A replica stayed cut off after the store's endpoint had moved |
@@ -149,12 +181,15 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_download_finds_no_copy](slow_download_finds_no_copy.md) | Open: a replica that holds all gives up its copy if the new snapshot comes slowly |
 | [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
+| [slow_reads_delay_writes](slow_reads_delay_writes.md) | While every read took 2.5 s, the connection pool collapsed |
 | [slow_reads_end_gathering](slow_reads_end_gathering.md) | While the bucket took 2.5 s for each read, nobody gathered |
+| [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
 | [small_batch_is_called_too_large](small_batch_is_called_too_large.md) | A batch read of 3.6 MB was called too large |
 | [small_scans_exhaust_memory](small_scans_exhaust_memory.md) | Small scans over many tides exhausted the memory |
 | [small_scans_get_429_over_many_tides](small_scans_get_429_over_many_tides.md) | Small scans over many tides got 429 |
 | [small_skew_misorders_other_replicas](small_skew_misorders_other_replicas.md) | One machine was 0.9 s ahead, and two correct replicas ordered their writes by chance |
+| [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
@@ -174,6 +209,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [suspicions](suspicions.md) | What was seen once, or only suspected |
 | [sweeper_deletes_forked_tides](sweeper_deletes_forked_tides.md) | The sweeper deleted the evidence that the history had forked |
 | [swept_files_starve_reads](swept_files_starve_reads.md) | A slow scan began again for as long as writes went on |
+| [takeover_has_needless_round_trips](takeover_has_needless_round_trips.md) | Two needless round trips could delay a write during a takeover |
 | [takeover_hides_the_shortcut](takeover_hides_the_shortcut.md) | After a takeover, a replica that was behind never moved to the snapshot |
 | [takeover_refuses_keyed_write](takeover_refuses_keyed_write.md) | During a takeover, a healthy replica refused keyed writes with `not_ready` |
 | [takeover_takes_old_swap_for_its_own](takeover_takes_old_swap_for_its_own.md) | A takeover took duplicates of old swaps for a change of the manifest |
@@ -185,9 +221,12 @@ script that first showed them on real processes. Such a script gives way to a re
 | [throttled_fleet_swings](throttled_fleet_swings.md) | Under a lasting limit of the store, writes failed in bouts |
 | [throttled_gatherer_gives_up](throttled_gatherer_gives_up.md) | When severe throttling began, the gatherer gave up and had no successor |
 | [throttled_gatherer_gives_up_late](throttled_gatherer_gives_up_late.md) | A gatherer that alone gets 503s gives up late |
+| [throttled_listing_delays_a_snapshot](throttled_listing_delays_a_snapshot.md) | On a throttled store, one refused listing delayed a snapshot by 6 s |
 | [throttled_reader_trusts_restored_tide](throttled_reader_trusts_restored_tide.md) | A throttled replica took a tide that was put back for the newest |
 | [throttled_restart_collapses](throttled_restart_collapses.md) | Replicas that restarted together on a throttling bucket took half a minute to answer |
 | [throttled_restarts_never_settle](throttled_restarts_never_settle.md) | After restarts on a throttled store, replicas took 28 s to agree |
+| [throttled_start_replays_too_many_tides](throttled_start_replays_too_many_tides.md) | Replicas that started together on a throttled store needed over 20 s |
+| [throttled_start_waits_for_a_tide](throttled_start_waits_for_a_tide.md) | A replica on a throttled store knew of a newer snapshot, and went on replaying |
 | [throttled_sweeper_falls_behind](throttled_sweeper_falls_behind.md) | While the store throttled, the bucket grew without bound |
 | [tide_without_copy_loses_keyed_write](tide_without_copy_loses_keyed_write.md) | A keyed write was answered from a tide that had no copy |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
@@ -195,13 +234,19 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |
-| [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` failed after `repair` had finished |
+| [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` went on failing after `repair` had succeeded |
+| [waiting_extension_loses_to_reaper](waiting_extension_loses_to_reaper.md) | An extension that arrived in time lost to the reaper while it waited |
 | [waiting_keyed_write_revives_row](waiting_keyed_write_revives_row.md) | A resent write that waited for its key brought a deleted row back |
 | [waiting_plain_write_revives_row](waiting_plain_write_revives_row.md) | A write that waited brought a deleted row back |
+| [waiting_proposal_beats_later_proposal](waiting_proposal_beats_later_proposal.md) | A keyed write that waited beat a later keyed write that no tide had decided |
+| [waiting_write_overwrites_later_value](waiting_write_overwrites_later_value.md) | A write that waited overwrote a later value that its replica already showed |
+| [waiting_write_revives_row_at_equal_timestamp](waiting_write_revives_row_at_equal_timestamp.md) | A write that waited brought back a row whose later delete had the same timestamp |
 | [waiting_write_undoes_later_changes](waiting_write_undoes_later_changes.md) | A write that waited for its session undid later changes |
 | [watch_event_is_older_than_read](watch_event_is_older_than_read.md) | A watch showed a row as it was before the session's last read |
 | [watch_is_ahead_of_its_session](watch_is_ahead_of_its_session.md) | A watch showed a change that the same client's next read lacked |
+| [watch_never_passes_slow_row](watch_never_passes_slow_row.md) | A watch never got past a row that took over 5 s to read |
 | [watches_deadlock_on_memory](watches_deadlock_on_memory.md) | Watches took the memory that they were waiting for |
 | [wiped_disk_is_never_refilled](wiped_disk_is_never_refilled.md) | A wiped disk was never refilled |
+| [write_is_told_saved_after_repair_emptied_it](write_is_told_saved_after_repair_emptied_it.md) | A write was called saved after `repair` had emptied its segment |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |

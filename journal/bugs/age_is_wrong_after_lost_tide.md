@@ -11,3 +11,5 @@
 **The test** is `a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh`. The oracle now checks ages in runs that lose objects.
 
 **The cost.** While no tide comes, each reader sends one more HEAD about twice a second, or five if the slot has a copy. A throttled reader sends none.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **The test** is `a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh`.
 
 **The cost.** One conditional GET beside each search's HEAD, while a tide is overdue.
+
+**Found by** a random simulation.

@@ -10,3 +10,5 @@ passed on the new one, but the old one was returned. It verified a 404 for a tid
 **Test.** `a_replica_that_starts_on_an_old_manifest_during_its_repair_tells_its_true_age`.
 
 **Cost.** None.
+
+**Found by** a random simulation.

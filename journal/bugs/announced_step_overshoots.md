@@ -13,3 +13,5 @@ Replicas add an announced step to their timestamps, and only the store's clock l
 or else a replica's at its next report. Until then a replica with a slow clock stamps that much earlier. No request or field is added.
 
 **A second reader** found no way past the limit with a correct timer: the end is a time that a machine has shown, plus at most what the timer has counted since. With a fast timer, the store limits it as it does the clock.
+
+**Found by** a random simulation.

@@ -10,3 +10,5 @@
 shows that calls which wait for their turn end too.
 
 **Cost.** A call that is never sent fails with `overloaded`.
+
+**Found by** the outside review of `cd17eb4`.

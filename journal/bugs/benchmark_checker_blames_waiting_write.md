@@ -12,3 +12,5 @@ At the peak the case is rare, and one case gives several reports, which fits. Th
 **Tests.** `a_write_that_waits_has_seen_its_token_but_maybe_not_the_rest_of_that_tide` and `only_the_last_segment_of_a_session_is_beyond_its_tokens_tide`.
 
 **Cost.** None. The database did not change.
+
+**Found by** the benchmark.

@@ -11,3 +11,5 @@ This does not depend on a pause, since a busy replica's sockets fill too. A clie
 **Test.** `after_its_socket_was_full_a_connection_is_pinged_before_a_write_is_stamped`, on real processes.
 
 **Cost.** One more round trip to the client, for HTTP/2 writes that are large or come in a burst. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

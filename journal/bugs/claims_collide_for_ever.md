@@ -26,3 +26,5 @@ with two compactors of one name. It fails if the nonce is not compared.
 epoch and one compactor at work. The planted bug `claim_by_compare` is the same as before, a claim recognised by
 its generation alone. A claim that is recognised late is as safe as a late success, since the next swap fails if
 another has claimed since.
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@ The rule that ignored older 404s is gone.
 **Tests.** `a_far_replica_refuses_no_write_just_after_its_clock_has_stepped` and `a_replica_in_a_busy_fleet_soon_takes_writes_again_after_its_wall_clock_has_jumped`.
 
 **Cost.** After each step of over 250 ms, the tides that were in flight are fetched again. Not measured. A step of over 2 s still counts as a pause, and has writes refused for about a second.
+
+**Found by** a random simulation.

@@ -24,3 +24,5 @@ A refused read now ends at once.
 Failures no longer narrow that window below the tides of two round trips. With stretched gaps that is still two. The cost is more rejected GETs from far replicas until the gaps stretch.
 
 The test is the same scenario, on those seeds.
+
+**Found by** a developer or reviewer, with a test.

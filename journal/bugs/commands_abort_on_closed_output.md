@@ -11,3 +11,5 @@ neither what a command does nor its exit status. `export`, `status` and the verb
 **Test.** `the_exit_status_says_what_a_command_did_although_it_can_print_nothing`, in `crates/tidemark/tests/operator.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ slowness, since nobody would take over from it.
 **Test.** `a_compactor_whose_files_are_stored_late_gives_way`, which fails without the fix.
 
 **Cost.** If the store is that slow for every compactor, the epoch changes and work in progress is lost. The epochs then double in length.
+
+**Found by** a random simulation.

@@ -10,3 +10,5 @@ to swap took so long that its own seal looked like a new silence. It then sealed
 **The tests** are `a_compactor_that_cannot_store_tides_promptly_leaves_a_gathering_replica_alone` and `compactors_that_cannot_swap_the_manifest_leave_a_takeover_to_the_replicas`.
 
 **The cost.** A handover takes one more round trip, and changes the manifest's revision once more.
+
+**Found by** a developer or reviewer, with a test.

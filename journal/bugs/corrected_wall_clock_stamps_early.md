@@ -10,3 +10,5 @@ So the store's time seemed old, and the correct wall clock seemed far ahead of i
 **Test.** `time_passes_during_a_jump_although_the_wall_clock_has_been_set_back`.
 
 **Cost.** None.
+
+**Found by** a random simulation.

@@ -16,3 +16,5 @@ and `a_replica_that_returns_shares_with_the_whole_fleet_for_a_while`.
 **The cost.** The end of a cut can be noticed up to half a second later. In a large fleet, a replica that returns alone catches up more slowly for 10 s.
 
 **What is left.** A region's return still takes thousands of connections: see [the measurements](../overload-at-the-peak.md). The standard client, behind a proxy, has no such budget.
+
+**Found by** the benchmark.

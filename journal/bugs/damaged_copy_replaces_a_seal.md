@@ -15,3 +15,5 @@ Later the copy became readable again and the seal was damaged. A reader restored
 The test is `the_successor_of_a_standby_that_died_replaces_the_damaged_copy_of_its_seal`.
 
 **Later.** The old copy could still become readable before anyone had replaced it. That is [fixed too](healed_copy_replaces_a_seal.md).
+
+**Found by** a random simulation.

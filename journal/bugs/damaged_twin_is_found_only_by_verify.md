@@ -9,3 +9,5 @@
 **Test.** `a_twin_that_is_damaged_at_its_full_size_is_restored_before_the_file_is_lost`.
 
 **Cost.** At most 1 MiB and two GETs a second, and memory for one file. None while the store throttles. A round takes nine hours for 16 GB.
+
+**Found by** a developer or reviewer, with a test.

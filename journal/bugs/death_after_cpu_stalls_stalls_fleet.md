@@ -11,3 +11,5 @@ The time for which it may do so doubles with each stall, so someone still finish
 `a_segment_that_takes_every_gatherer_seconds_to_decode_is_gathered_in_the_end` now rests on those heartbeats. They have not been seen at work in a real stall.
 
 **Cost.** Nothing on a healthy system. After a stall, a gatherer opens a second client until it has caught up.
+
+**Found by** a developer or reviewer, by reading the code.

@@ -11,3 +11,5 @@
 `a_seal_in_a_hole_fails_the_export_unless_repair_stored_it`.
 
 **The cost.** Retiring a log takes a GET, a LIST and a round trip more. The payload of a log's seal now has two values. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@
 **Test.** `a_digest_pauses_between_failed_gets_although_there_is_a_newer_snapshot` in `crates/replica/tests/stalls`.
 
 **Cost.** Each failure delays a digest by 250 ms more.
+
+**Found by** a developer or reviewer, by reading the code.

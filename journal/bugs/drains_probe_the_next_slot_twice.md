@@ -9,3 +9,5 @@ backlog waited a round trip for that probe, although the log's reader had just f
 **The fix.** The search leaves that slot out. The reader's own probe counts if it was sent after the drain began. The examination of a slot stops when the reader has passed it.
 
 **The tests** are those scenarios. **The cost** is none.
+
+**Found by** a developer or reviewer, with a test.

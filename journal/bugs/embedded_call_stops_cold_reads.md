@@ -12,3 +12,5 @@ dial that is dropped counts as failed.
 **Test.** `a_call_from_a_runtime_that_is_idle_or_has_ended_does_not_stop_later_ones` in `pool/tests.rs`.
 
 **Cost.** A gatherer's connections are now opened on the process's main threads. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

@@ -12,3 +12,5 @@ then the random run `keyed` 710017 left a seal in the bucket.
 **Cost.** While DELETE fails, up to four old reapers keep their memory and go on reading tides. Beyond that, the oldest leaves its seal behind.
 Rows can still be late while DELETE fails: the join request of a dead process
 is admitted again after each retirement, and holds the tidemark back for `retire-after` each time.
+
+**Found by** the outside review of `cd17eb4`.

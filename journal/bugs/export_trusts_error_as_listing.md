@@ -18,3 +18,5 @@ client. [stores.md](../../docs/stores.md#gateways-and-proxies) has the rules.
 **A second reader** found that a listing of another prefix was believed, as a cache that ignores the query would
 give. The last folder of the prefix in the answer must now be the one that was asked for. The case is in
 `answers_that_only_resemble_those_of_a_store_are_foreign`.
+
+**Found by** the outside review of `cd17eb4`.

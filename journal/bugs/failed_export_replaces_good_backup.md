@@ -11,3 +11,5 @@ that it is incomplete, and `import` warns of that. A later incomplete export rep
 **Test.** `an_incomplete_export_never_takes_the_name_of_the_backup`, in `crates/admin/tests/admin/backup.rs`.
 
 **Cost.** One optional member in a backup's header.
+
+**Found by** the outside review of `cd17eb4`.

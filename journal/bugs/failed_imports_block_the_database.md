@@ -10,3 +10,5 @@ A takeover could wait in the same way if the manifest's copy was lost while the 
 **Test.** `many_generations_without_a_copy_block_neither_a_command_nor_the_first_start`.
 
 **Cost.** One LIST for each attempt, only where the attempt would otherwise fail.
+
+**Found by** a developer or reviewer, by reading the code.

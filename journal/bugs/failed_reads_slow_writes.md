@@ -12,3 +12,5 @@ This holds only for connections that have shown nothing but `read` tokens, so no
 **The cost.** An overloaded replica refuses such a connection's requests more slowly. That was not measured. Beside the same floods on a busy machine, writes took at most 0.4 s.
 
 Reads are now also [shared out among clients](one_reader_gets_others_refused.md).
+
+**Found by** a developer or reviewer, with a test.

@@ -10,3 +10,5 @@ Only a calibration probe could miss, and at the longest gap there is one every 2
 **Test.** `a_far_reader_whose_gets_all_hit_looks_ahead_although_it_has_dropped_its_estimate`.
 
 **Cost.** A few HEADs in that state, at the usual limit for such probes.
+
+**Found by** a random simulation.

@@ -13,3 +13,5 @@ reads fail meanwhile, and offers up to 10 s apart are one series. So the second 
 **Cost.** A single offer that no compactor accepts now makes every replica check once, with 14 requests. A throttled replica sends none. A series of offers costs fewer checks than before.
 
 **What is left.** The first offer still needs 2.5 s of trouble. With 80% of a gatherer's reads failing and standbys only in Sydney, the slowest write of 400 seeds took about 8 s.
+
+**Found by** a random simulation.

@@ -10,3 +10,5 @@ That also saves a round trip when its known manifest is out of date.
 **The test** is `a_far_replica_takes_over_although_the_manifest_changes_in_each_of_its_round_trips`.
 
 **The cost.** One GET in a takeover. Rule X6 now misses one case: after a rollback, a duplicate of a swap from before it lands between the two reads, and the swap that followed it lands later still.
+
+**Found by** a random simulation.

@@ -15,3 +15,5 @@ horizon covers that key.
 `a_backup_carries_a_dated_key_from_a_client_whose_clock_is_ahead` there has the script's own case.
 
 **Cost.** One more member in a backup's header. For [an older backup](restored_home_ignores_receipt.md), the import finds a value itself.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ within `remember`, and its increment counted twice.
 **Test.** The scenario `a_timer_that_runs_fast_or_jumps_does_not_use_up_a_key`.
 
 **Cost.** If the store's dates stand still, receipts do not expire. Not measured.
+
+**Found by** a developer or reviewer, with a test.

@@ -10,3 +10,5 @@ the last 16 terms. After that many takeovers, the next gatherer would take the s
 **Test.** `a_tide_after_the_tidemark_is_ruled_out_however_many_terms_follow` in `crates/bucket/src/format/header.rs`.
 
 **Cost.** While the tidemark stands still, each takeover beyond 16 adds 11 bytes to every tide. The lineage becomes short again at the first takeover after the tidemark has moved.
+
+**Found by** a developer or reviewer, by reading the code.

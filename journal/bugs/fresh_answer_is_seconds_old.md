@@ -30,3 +30,5 @@ An independent review found both at least as strict as before. The oracle reject
 calls and still compare for equality, and the `now` that they pass is too late to hide a bound that moves into the future.
 
 A further reader agrees about the oracle: only the constant changed, and the one exemption, for runs that have lost an object, was there before.
+
+**Found by** the outside review of `cd17eb4`.

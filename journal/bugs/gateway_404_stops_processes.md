@@ -16,3 +16,5 @@ its start.
 
 **Cost.** A process whose endpoint is not a store at all now waits at its start and logs why, where it used to
 exit.
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@
 **Cost.** If the reads of every process fail that often, more tides are offers, and each of those delays the next by a second.
 
 **What is left.** The slowest of those seeds still took 32 s. Tides go on meanwhile, but drains are slow.
+
+**Found by** a random simulation.

@@ -10,3 +10,5 @@ Compactors, and replicas that limit their reads, wait as before.
 **Test.** `a_far_replica_that_starts_behind_half_a_seal_takes_writes_within_ten_seconds`, which was expected to fail.
 
 **Cost.** No request. A live standby that needs over 3 s from its seal's copy to its first tide may be replaced sooner.
+
+**Found by** a random simulation.

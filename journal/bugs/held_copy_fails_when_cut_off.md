@@ -9,3 +9,5 @@
 **Test.** `a_replica_that_holds_all_still_does_after_more_tides_than_fit_in_its_memory`, which fails without the fix.
 
 **Cost.** In a burst, the replica applies tides only as fast as it folds them. Tides may exceed their memory by one tide, and may always take 1 MiB.
+
+**Found by** the outside review of `cd17eb4`.

@@ -12,3 +12,5 @@ While the store throttles, drains search a log at most once a second. While it r
 
 **The cost**, by calculation. Under throttling a strong read can take up to two seconds longer. If LIST is down while many reads are rejected, strong reads time out, and a retirement takes 30 to 45 s longer.
 While LIST hangs on a store that does not throttle, a drain takes one more round trip.
+
+**Found by** the check of the promises.

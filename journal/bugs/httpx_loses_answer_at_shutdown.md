@@ -9,3 +9,5 @@
 **The test** is `at_a_shutdown_every_http_2_answer_comes_before_the_goaway` in `crates/tidemark/tests/api/floods.rs`.
 
 **The cost.** Until its last answer, a client may send more requests, which are refused. A connection that is closed after a pause, or for a limit, still gets its `GOAWAY` first.
+
+**Found by** a developer or reviewer; how was not recorded.

@@ -13,3 +13,5 @@ A start waits 6 s for the folder, and then goes on without it until it opens.
 `a_replica_starts_although_opening_its_folder_hangs` on real processes, and the tests of `timed_disk.rs`.
 
 **Cost.** A task for each request to the disk. A disk that stalls for over 3 s loses its local snapshot, which is downloaded again.
+
+**Found by** the outside review of `cd17eb4`.

@@ -13,3 +13,5 @@ The allowance doubles only after such a failure, and only for those whose turn c
 **Cost.** One lost PUT of a large tide now causes a takeover, where a second attempt used to mend it later. The compactor stays out for 15 s. The stored count of false takeovers has a third number.
 
 **What is left.** The standard HTTP client, which is used behind a proxy, reports no progress. There a hung upload still gets 2 s a megabyte from each compactor, and so does one that only trickles.
+
+**Found by** a developer or reviewer, with a test.

@@ -9,3 +9,5 @@
 **The test** is `an_idle_gatherer_that_dies_between_the_copy_of_a_tide_and_its_slot_is_replaced_as_fast_as_any`.
 
 **The cost.** A HEAD in such a takeover. An idle gatherer whose second PUT is late by 0.2 s and three round trips is now replaced, and not only after 0.6 s.
+
+**Found by** a developer or reviewer, with a test.

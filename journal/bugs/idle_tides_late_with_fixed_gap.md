@@ -9,3 +9,5 @@
 **Test.** `an_idle_gatherer_keeps_its_place_and_the_uptime_whatever_its_gap`.
 
 **Cost.** Up to two idle tides a second with a fixed gap. Nothing changes without one, so gaps that throttling has stretched still slow the uptime.
+
+**Found by** a random simulation.

@@ -12,3 +12,5 @@ same way.
 **Test.** `a_claim_that_collides_with_itself_is_a_success` in `crates/admin/tests/admin/import.rs`.
 
 **Cost.** The manifest grows by about 11 bytes, in an extension that older readers skip.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **Test.** `init_refuses_a_database_that_has_lost_every_copy_of_its_manifest`, in `crates/admin/tests/admin/lost.rs`.
 
 **Cost.** A few listings in `init`.
+
+**Found by** the outside review of `cd17eb4`.

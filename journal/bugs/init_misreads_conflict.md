@@ -12,3 +12,5 @@ races of `init`, a request that gets only conflicts has lost.
 **Test.** `a_conflict_is_tried_again` in `crates/bucket/src/client/pool/answer/tests.rs`.
 
 **Cost.** A conflict costs a retry after about 4 ms. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

@@ -43,3 +43,5 @@ What is left is one of these:
 | A segment with a delete is stored 500 ms late | Tried. The script then holds, 0 of 5. But a log is acknowledged in order, so all writes wait. At 100 writes a second, of which 2% are deletes, the median rose from 148 to 296 ms and the 99th percentile from 204 to 701 ms. The scenario `a_cluster_on_a_store_like_s3_recovers_once_throttling_ends` then missed its limit of 2 s. Values, adds and a paused gatherer stay as they are. |
 
 To close it for values and adds too, every write would have to wait like that.
+
+**Found by** a developer or reviewer, with a test.

@@ -9,3 +9,5 @@
 **Test.** `a_replica_that_is_short_of_cpu_sends_no_more_segments_for_that`.
 
 **Cost.** Such a replica saves one push gap later.
+
+**Found by** the benchmark.

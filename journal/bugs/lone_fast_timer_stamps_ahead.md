@@ -16,3 +16,5 @@ a timer now counts only as far as the wall clock, or that sure time, confirms it
 **Cost.** While its answers are late, such a replica with a correct timer stamps up to about a second behind.
 
 **What is left.** In `clocks` 700001420, a write at a replica with a doubled timer still beats a later one at a replica that is a year behind, gathers, and gets its tides late. It could [not be reproduced](../rare-failures.md#the-open-runs-of-clocks).
+
+**Found by** a random simulation.

@@ -9,3 +9,5 @@
 **Test.** `far_replicas_return_after_ten_minutes_without_a_compactor`, which fails without the fix.
 
 **Cost.** As for those two.
+
+**Found by** the outside review of `cd17eb4`.

@@ -14,3 +14,5 @@ every fourth slot up to the 256th. The search runs beside the log's reader, so t
 (`a_segment_behind_a_seal_of_repair_hides_no_witness_before_that_seal`).
 
 **The cost.** A LIST for each attempt to seal. Without LIST, retiring a log takes up to 2 s longer and about 140 more probes. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

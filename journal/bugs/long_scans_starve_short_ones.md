@@ -11,3 +11,5 @@ not small. It queued with long scans and digests, and was refused after a second
 **Test.** `long_scans_leave_room_for_short_ones_that_need_many_tides` in `crates/replica/tests/stalls`.
 
 **Cost.** While such scans run, other small requests may have only a quarter of their part. More such scans at once than fit still get 429, as `--max-bytes` promises.
+
+**Found by** the check of the promises.

@@ -9,3 +9,5 @@
 **The tests** are `a_tide_gap_may_be_one_second_at_most` and `a_gatherer_that_was_given_a_long_tide_gap_is_replaced`.
 
 **The cost.** A setting that was accepted is now an error.
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@
 **The cost.** Such a log is retired about two tides later. There is no further request.
 
 **What is left.** In those two runs the simulator's own stray seal took *n* + 2, and it does not wait for a tide. So random runs can still make this bucket, which no process does.
+
+**Found by** a random simulation.

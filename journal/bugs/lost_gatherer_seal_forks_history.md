@@ -13,3 +13,5 @@ and `an_export_follows_the_copy_of_a_lost_seal`. The `loss` runs now lose any ti
 **The cost.** A write is visible one PUT later, about 80 ms. A takeover needs two more PUTs in a row, and usually first stores the dead gatherer's last tides from their copies,
 which for a large tide means a download and an upload.
 Each takeover leaves 22 more bytes for good. No tide is stored while PUTs to `copies/` fail.
+
+**Found by** the outside review of `cd17eb4`.

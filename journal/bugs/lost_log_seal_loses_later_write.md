@@ -11,3 +11,5 @@ can fill only one of the two. A gatherer passes a single seal if the next slot c
 **The test** is the scenario `an_owner_that_resumes_saves_nothing_whichever_of_its_two_seals_is_lost`.
 
 **The cost.** One more PUT, and two more round trips, to end a log. A dead replica leaves two seals in the bucket.
+
+**Found by** the outside review of `cd17eb4`.

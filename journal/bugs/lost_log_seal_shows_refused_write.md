@@ -17,3 +17,5 @@ Writes that were not sent yet are still refused.
 - The planted bugs `gone_is_refused`, `retired_not_covered` and `behind_is_refused` were in code that is gone. `seal_is_refused` now refuses every write in flight.
 
 A review found the oracle stricter than before. The scenario follows the new rule W5, and still demands one exact outcome.
+
+**Found by** the outside review of `cd17eb4`.

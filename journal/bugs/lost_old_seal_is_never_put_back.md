@@ -10,3 +10,5 @@ A comparison of two listings would also have found false seals, and would miss d
 **Test.** `the_seal_of_an_old_term_and_its_copy_are_put_back`.
 
 **Cost.** Two GETs for each of at most 16 takeovers, every 20 s, and none while the store throttles.
+
+**Found by** a developer or reviewer, with a test.

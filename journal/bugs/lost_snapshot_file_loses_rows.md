@@ -18,3 +18,5 @@ A reader that meets a swept file sends one GET more, in the same round trip as i
 the later manifest. The replicas' policy now allows PUT under `snapshots/`.
 
 **Left.** Damage that keeps the size, where nobody reads, is found only by `verify`.
+
+**Found by** the outside review of `cd17eb4`.

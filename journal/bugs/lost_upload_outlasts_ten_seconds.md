@@ -14,3 +14,5 @@ lost, and after 6.5 s with all lost.
 `only_an_upload_that_has_stalled_is_sent_again`.
 
 **Cost.** Behind a gateway that hides the progress of an upload for 5 s, there may be one needless takeover.
+
+**Found by** the outside review of `cd17eb4`.

@@ -14,3 +14,5 @@ client may have learned it from the database that an import has replaced. A key 
 `only_live_homes_are_named_and_remembered`, in `crates/replica/src/state/recent_keys.rs`.
 
 **Cost.** Such a key is refused until its time is near. The client libraries date their keys by the database's clock, so they make none.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ still waited for a tide at the end of each file, however few of its rows were du
 **Test.** The scenario `due_rows_in_many_files_do_not_wait_for_a_tide_for_each_file`.
 
 **Cost.** None known. The limit of 14,000 rows a second stays, so that deletes do not delay other writes.
+
+**Found by** the outside review of `cd17eb4`.

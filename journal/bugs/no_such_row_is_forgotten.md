@@ -11,3 +11,5 @@ The shell's message for such a refused write has the token.
 **The tests** are `an_error_that_shows_data_moves_the_session` in the Rust client, and `test_no_such_row_moves_the_session` in the Python client.
 
 **The cost.** One more field in those errors.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **Test.** Each `far_replicas_return_after_…` scenario restarts one replica on its old disk.
 
 **Cost.** As for those two.
+
+**Found by** the outside review of `cd17eb4`.

@@ -13,3 +13,5 @@ for it. If there is still none, the manifest must have a copy: an old one's is s
 LIST fails, a process that has just started cannot take over or compact until LIST works.
 
 **Left.** The old copy is put back too, and LIST fails. That was [fixed later](old_manifest_without_list_starts_second_history.md).
+
+**Found by** a developer or reviewer, with a test.

@@ -24,3 +24,5 @@ raised by compare-and-swap, because a late PUT could set it back and hide the ne
 A compactor that starts while LIST fails deletes no segments until LIST works.
 
 **Left.** An old manifest together with an old `copies/DB/newest`: see [its entry](old_manifest_and_pointer_start_second_history.md).
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@ reached. From then on [its timer counts only as far as the store confirms it](on
 **Test.** The scenario `a_fast_timer_does_not_carry_the_clock_ahead_whatever_the_store_shows`.
 
 **Cost.** While the store or every machine is behind, the clock also loses the time of each takeover. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

@@ -16,3 +16,5 @@ An exact count in bounded memory would mean refusing writes, so one lost segment
 and `overruled_writes_are_reported_although_more_have_come_since_than_memory_holds` of the own log.
 
 **The cost.** One more insertion into a tree for each operation, and up to 32 MiB in place of 8, and half as much again for the filter. Neither was measured.
+
+**Found by** the outside review of `cd17eb4`.

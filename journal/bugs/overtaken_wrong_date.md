@@ -10,3 +10,5 @@ its date could be from the second before. The limit on the lower bound was then 
 **Tests.** That scenario, and `a_wrong_date_that_was_overtaken_does_not_count_a_second_twice`.
 
 **Cost.** A real jump of the store's clock is believed up to one round trip later.
+
+**Found by** a developer or reviewer, with a test.

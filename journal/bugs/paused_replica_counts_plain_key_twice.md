@@ -6,3 +6,5 @@ elsewhere. When the replica resumed, the receipt had expired, and the increment 
 **Cause.** An attempt's wait was measured from when it was parsed, which was after the replica had caught up.
 
 **Fix, test and cost.** As in [writes that waited in sockets](frozen_socket_revives_rows.md): a write from a socket that was open during a pause is refused, keyed or not.
+
+**Found by** a developer or reviewer, with a test.

@@ -13,3 +13,5 @@ The allowance for a slow upload doubles as before, because only a living gathere
 **The cost.** The stored count now holds two numbers. A version that reads it as one would wait for the longest time once the second is not zero. In the script, the write shows after 4.4 s.
 
 **What remains.** A gatherer that dies after two or more such stalls, and before the backlog is gathered, was still replaced late. That is [fixed](death_after_cpu_stalls_stalls_fleet.md), and the limit no longer doubles.
+
+**Found by** the outside review of `cd17eb4`.

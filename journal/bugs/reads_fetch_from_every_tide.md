@@ -12,3 +12,5 @@ refused reads a minute before they would have begun to time out.
 **Cost.** Up to 2 KiB beyond `--memory` for each tide since the snapshot.
 
 **What is left.** A scan still needs a GET for each tide that is not in memory. Only a fold ends that.
+
+**Found by** the check of the promises.

@@ -9,3 +9,5 @@
 **The test** is `a_rebuilt_tide_makes_a_strong_read_wait_for_a_drain_that_began_after_its_request`.
 
 **The cost.** Such a read may wait for one more drain.
+
+**Found by** the outside review of `cd17eb4`.

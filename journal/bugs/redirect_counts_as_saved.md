@@ -26,3 +26,5 @@ assertions are the same.
 **A second reader** finds these tests as strict as before. Only the fake answers changed.
 `a_redirect_is_followed` covers fewer redirects, as the fix intends, and the others are tested not to be
 followed.
+
+**Found by** the outside review of `cd17eb4`.

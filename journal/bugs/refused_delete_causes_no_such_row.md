@@ -11,3 +11,5 @@ A keyed write already waited, since it records its failure in the log.
 **Test.** The scenario `if_exists_does_not_fail_because_of_a_delete_that_is_then_refused`.
 
 **Cost.** Such an answer takes as long as a write. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

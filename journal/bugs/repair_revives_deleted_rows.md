@@ -24,3 +24,5 @@ the next run retired their log and lost its saved writes: the rewritten segments
 those tides. They are rewritten one at a time, from the last, which takes two round trips for each. The test is
 `a_repair_that_is_interrupted_after_it_has_kept_later_tides_loses_no_segment`. The second run still gives up the order of the remaining segments with the kept
 tides, and names their rows. No random run keeps later tides.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **The test** is `repairing_a_log_does_not_seal_over_a_lost_last_tide`.
 
 **The cost.** A few more requests in a repair. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ home, and is refused as `invalid`. That is final for a client.
 **Test.** `a_resent_write_is_not_called_misdated_if_the_store_has_reached_its_time`.
 
 **Cost.** While the store's clock is ahead, a key from the future may wait until its call times out. So may an honest one whose home is alive, until the database's clock has reached it.
+
+**Found by** a developer or reviewer, with a test.

@@ -9,3 +9,5 @@
 **The tests** are the scenarios in `restarts.rs`. The simulator's oracle also checks every answer against the writes that were saved before its process started.
 
 **The cost.** A replica must be able to write to the bucket in order to start. With no compactor, a start takes about 5 s.
+
+**Found by** the outside review of `cd17eb4`.

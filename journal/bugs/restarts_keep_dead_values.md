@@ -9,3 +9,5 @@
 **Test.** `unset_values_go_although_the_compactor_is_restarted_again_and_again` in the compactor's tests.
 
 **Cost.** A manifest extension of about 15 bytes. The time without a compactor does not count. A replica's own copy on disk still counts from its start.
+
+**Found by** the outside review of `cd17eb4`.

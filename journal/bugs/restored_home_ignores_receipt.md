@@ -11,3 +11,5 @@ import goes on after the highest home that its receipts name.
 `a_backup_without_next_log_retires_the_homes_of_its_receipts`, in `crates/admin/tests/admin/keyed.rs`.
 
 **Cost.** Nothing.
+
+**Found by** a developer or reviewer, with a test.

@@ -10,3 +10,5 @@ the restored database had started, and counted again.
 **Test.** `a_restore_gives_every_plain_key_a_whole_remember_and_shortens_none`, in `crates/admin/tests/admin/keyed.rs`.
 
 **Cost.** A restored database keeps up to twice as many receipts during its first `remember`. Not measured.
+
+**Found by** a developer or reviewer, with a test.

@@ -12,3 +12,5 @@ tried again, and the watch ends after 10 s of that.
 `a_watch_whose_fetches_hang_sends_its_id_until_it_ends_and_no_reset` in `crates/replica/tests/stalls`.
 
 **Cost.** A cancelled step is repeated. One round of listing must take under 5 s, where it had 10 s.
+
+**Found by** the outside review of `cd17eb4`.

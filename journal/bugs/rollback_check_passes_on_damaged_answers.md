@@ -11,3 +11,5 @@ transit counted as a damaged slot, and so hid the seal with which another histor
 **Test.** `two_damaged_answers_do_not_hide_the_seal_of_another_chain` in `crates/bucket/src/log/rollback.rs`.
 
 **Cost.** None on a sound store.
+
+**Found by** a developer or reviewer, by reading the code.

@@ -10,3 +10,5 @@ and sweepers, standby compactors and the manifest's copies need no special case.
 **The test** is `a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover`.
 
 **The cost.** One PUT in a takeover, beside that of the seal, and one failed swap for the compactor. A process that cannot store the manifest cannot take over.
+
+**Found by** a developer or reviewer, with a test.

@@ -13,3 +13,5 @@ No further event follows.
 **Tests.** `a_row_that_is_read_again_is_not_older_than_its_event` in both clients, and `a_watch_tells_of_a_row_that_has_changed_and_changed_back` in `crates/replica/tests/stalls`.
 
 **Cost.** The read may wait for a tide. A watch that is behind repeats more events for the writes at its own replica.
+
+**Found by** a developer or reviewer, with a test.

@@ -11,3 +11,5 @@ too. `set_json` writes the stored value back unchanged.
 **Test.** `a_value_with_the_name_that_serde_reserves_is_an_error_and_no_panic`, in `crates/client/tests/client/calls.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@ It may come from a proxy, so it leaves a write's outcome unknown.
 **Test.** `a_request_that_is_too_long_fails_for_good_and_moves_no_other_session`, in `crates/client/tests/client/failover.rs`.
 
 **Cost.** A request that one proxy finds too large is not tried at the next replica.
+
+**Found by** a developer or reviewer; how was not recorded.

@@ -7,3 +7,5 @@
 **The test** is `a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait`.
 
 **The cost.** Up to four HEADs a second from each standby, while a takeover is overdue and the store does not throttle it.
+
+**Found by** a developer or reviewer, with a test.

@@ -16,3 +16,5 @@ Two more check that the wait for the next log ends: when the bucket has lost the
 **Changed tests.** The simulator's oracle is stricter: every read must have all that its process has shown to any session.
 
 An independent review confirmed that this only adds to what the oracle checks.
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@ so too. SeaweedFS inherits its claims, so they last exactly as long as its proce
 **The test** is `no_other_test_can_claim_a_port_of_seaweedfs`, in `testing/acceptance/tests/stores`.
 
 **The cost.** None.
+
+**Found by** a developer or reviewer, with a test.

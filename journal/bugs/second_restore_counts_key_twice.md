@@ -12,3 +12,5 @@ restored again. It then accepted the keys of writes that it already had.
 `crates/admin/tests/admin/keyed.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the outside review of `cd17eb4`.

@@ -13,3 +13,5 @@ A snapshot has no such mark, so a fold never ends at such a tide.
 The simulator cannot show the bug: each of its writes also adds to a counter, from which `repair` finds the exact cut.
 
 **Cost.** A new extension of tides. A replica that is cut off at exactly that tide answers such sessions with `behind_session`.
+
+**Found by** a developer or reviewer, by reading the code.

@@ -10,3 +10,5 @@ was 1, so a script that repeats refused writes counted it each time.
 **Test.** `the_exit_status_says_what_a_command_did_although_it_can_print_nothing`, in `crates/tidemark/tests/operator.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **Test.** `the_gatherer_keeps_up_with_a_very_short_push_gap`, which fails without the fix.
 
 **Cost.** As for that fix.
+
+**Found by** the outside review of `cd17eb4`.

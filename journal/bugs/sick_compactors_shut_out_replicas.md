@@ -17,3 +17,5 @@ never stayed out, because it did not count a request that it made while it was n
 `a_compactor_that_cannot_take_over_does_not_stop_one_replica_after_another`.
 
 **Large PUTs that hang**, and are not refused, have [an entry of their own](hung_large_puts_delay_replicas.md).
+
+**Found by** the outside review of `cd17eb4`.

@@ -21,3 +21,5 @@ replacing all connections has not helped, they are replaced only every 3 s
 (`an_outage_does_not_cost_a_connection_for_each_request`). And the standard client was kept if its requests got
 no answer at all, as on a lost HTTP/2 connection. Those now count as failures
 (`a_client_whose_requests_all_time_out_is_replaced`).
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@ although the gatherer had stored several tides since. The timeout was then nearl
 **The tests** are that scenario, and `a_silence_does_not_begin_before_the_last_tide_was_stored` of the tide reader.
 
 **The cost.** A standby that is still downloading a dead gatherer's last tide begins its timeout only afterwards. That was not measured.
+
+**Found by** a developer or reviewer, with a test.

@@ -12,3 +12,5 @@ runs beside it, in case it was lost. A command keeps retrying while the first fe
 `crates/bucket/src/client/credentials.rs`.
 
 **Cost.** A slow service is asked again every 4 s until it has answered once.
+
+**Found by** the outside review of `cd17eb4`.

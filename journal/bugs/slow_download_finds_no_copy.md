@@ -19,3 +19,5 @@ The error is the only one of the three that misleads nobody, and the client can 
 | Answer from the old copy for rows that the younger runs do not have | After a long cut the compactor has merged those runs into the oldest, which has every row. |
 
 A longer `--keep` avoids the case, since the replica can then read the tides and never needs a snapshot.
+
+**Found by** a developer or reviewer, with a test.

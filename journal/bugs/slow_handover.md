@@ -10,3 +10,5 @@ the two PUTs of a tide, it allowed that twice. And a compactor that lost most of
 **Tests.** `a_handover_in_an_idle_database_takes_no_longer_than_in_a_busy_one` and `a_compactor_that_rarely_reaches_the_manifest_asks_for_no_handover`.
 
 **Cost.** Eight reads of one byte in each rehearsal. A compactor makes one at most every 2 s, while a replica gathers or it stays out itself.
+
+**Found by** a random simulation.

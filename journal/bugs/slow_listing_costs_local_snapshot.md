@@ -11,3 +11,5 @@ failed the reads of a replica that was cut off. And a write could end after a la
 `no_delete_overtakes_a_write_during_which_a_read_was_overdue` in `timed_disk.rs`.
 
 **Cost.** When the whole disk hangs, the first read waits its 3 s even if a write is overdue already.
+
+**Found by** a developer or reviewer, with a test.

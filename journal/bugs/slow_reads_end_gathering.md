@@ -12,3 +12,5 @@ a request's timeout. A standby allows a longer gap between two probes if both we
 **The cost.** None on a healthy store. In the script the writes show after 12 s, which is about five of its round trips.
 
 The script still failed now and then, for [another reason](slow_reads_delay_writes.md).
+
+**Found by** the outside review of `cd17eb4`.

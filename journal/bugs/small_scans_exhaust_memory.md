@@ -13,3 +13,5 @@ A scan reserves that memory before its first GET, for [the tides that it opens a
 **Cost.** Scans over many tides wait for memory, and can get 429: in the script, the far replica answers about one a second. A scan has only one GET in flight for each tide.
 
 **What is left.** The two digests that may run at once reserve a fixed amount, however many tides there are.
+
+**Found by** the outside review of `cd17eb4`.

@@ -15,3 +15,5 @@ three scans filled the memory for answers. Waiting for memory would not have hel
 **What is left.** A scan still needs a GET for each tide that has one of its rows, or that the outline cannot rule out. That is most tides if the rows are written all the time,
 or if a tide has thousands of scattered keys. Such scans can still get 429 until the next fold.
 The promise check `sydney-start`, seed 1303, still got one such 429 in 33,000 reads, [probably because of long scans](long_scans_starve_short_ones.md).
+
+**Found by** a developer or reviewer, with a test.

@@ -15,3 +15,5 @@ trip ahead, and a write takes longer than that to reach another replica.
 Not measured.
 
 **What is left.** `Date` has whole seconds, so in the first seconds of a process the bound can still be up to 1 s ahead.
+
+**Found by** the outside review of `cd17eb4`.

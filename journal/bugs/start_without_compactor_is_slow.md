@@ -19,3 +19,5 @@ A fold read 32 tides ahead, and a tide can have 25 MB. Each read now reserves me
 The test is `no_more_tides_are_read_ahead_than_fit_in_the_memory`. A tide that is much larger than those before it is asked for twice.
 
 Random runs were too short for a replica to fold. In half of them it now does so after 3 or 20 tides.
+
+**Found by** the outside review of `cd17eb4`.

@@ -14,3 +14,5 @@ A report is compared with the tide that it follows, so delays do not lower the a
 The format is the same, but `clock_unconfirmed_ms` may exceed 12 s.
 
 **What was left.** If most replicas ran fast too, rows expired early. So the slowest wall clock has [replaced the median](store_and_most_machines_run_fast.md).
+
+**Found by** a developer or reviewer, by reading the code.

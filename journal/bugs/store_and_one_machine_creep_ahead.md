@@ -24,3 +24,5 @@ No rule can follow the store in the first history and stop in the second. The ga
 - If another gathers, the clock follows the store. Expiry [keeps that machine's time](store_and_most_machines_run_fast.md), so rows are late in the first history here too, and not early in the second.
 
 A step of the other wall clocks, or a drift that the gatherer's timer does not share, is always noticed.
+
+**Found by** a developer or reviewer, with a test.

@@ -81,3 +81,5 @@ A database still begins at 0 in a test that builds its manifest by hand, but no 
 every stamp, and 20 ms is soon enough to catch the first one after a jump. But the three scenarios demanded that each write is saved at once. Now every one of them may fail for 3 s,
 with any error and even as `unknown`, although only the first after a jump has a reason to be refused. So a replica that refused writes after each wrong `Date` would pass.
 So it is now used only for that first write, and accepts only a refusal.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ a sixteenth of the descriptors open, not an eighth.
 **The test** is `crates/devstore/tests/no_descriptors.rs`. It also restarts the store and reads back all that was saved.
 
 **The cost.** With very many large objects, more reads must open their file. A sync that really fails still needs a restart.
+
+**Found by** the benchmark.

@@ -13,3 +13,5 @@ With HTTP/2 that is one `GOAWAY` between two requests. A graceful shutdown, whic
 **The tests** are `streams_without_a_token_take_bounded_memory` and `an_http_2_scraper_without_a_token_gets_nothing_after_it_is_told_to_reconnect` in `crates/tidemark/tests/api/floods.rs`, and the unit tests of those two files.
 
 **The cost.** A scraper or health check that keeps its connection must open a new one after 256 KiB. HTTP/2 input is copied once more. The script's three cases peaked at 225, 505 and 281 MiB.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **The test** is `a_client_that_breaks_the_protocol_adds_nothing_to_the_log`, in `crates/tidemark/tests/api/floods.rs`.
 
 **The cost.** None in speed.
+
+**Found by** the outside review of `cd17eb4`.

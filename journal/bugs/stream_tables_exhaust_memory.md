@@ -18,3 +18,5 @@ The same test covers them. A writer that is closed because that budget is used u
 **A watch kept a connection that had been asked to close**, and its table with it. So clients that obeyed every `GOAWAY` could still use up the budget, and a writer with 100
 requests was closed (the script `writer_closes_other_writers`, with `OBEY=1`). Such a connection's watches now end, and their clients resume them. The test is
 `a_watch_does_not_keep_a_connection_whose_table_is_wanted_back`. A client that may write, and ignores the `GOAWAY`, could [still get other writers closed](writer_closes_other_writers.md).
+
+**Found by** a developer or reviewer, with a test.

@@ -14,3 +14,5 @@ own, which this does not empty. It lasts 4 minutes.
 `only_a_rejection_is_reported_to_the_credentials` in `pool/tests.rs`.
 
 **Cost.** While the store denies access, each client asks for a token every 4 s.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ in which a slot that had held a tide is sealed.
 **Test.** `a_tide_behind_a_seal_stays_only_if_it_says_that_the_sealed_slot_was_stored` in `crates/compactor/tests/folding/histories.rs`.
 
 **Cost.** One GET for each tide that a takeover leaves behind its seal.
+
+**Found by** a developer or reviewer, by reading the code.

@@ -10,3 +10,5 @@ It reads the manifest every 6 s also while it is behind.
 **Test.** `far_replicas_return_after_four_minutes_of_takeovers_while_all_tides_are_kept`, which fails without the fix.
 
 **Cost.** Takeovers can now make a replica resync after a shorter absence, and so drop its caches or a large local snapshot.
+
+**Found by** the outside review of `cd17eb4`.

@@ -10,3 +10,5 @@ replica stayed ready, but answered some of them with 503 `not_ready`, and the cl
 **Test.** The scenario `a_proposal_that_a_new_gatherer_drops_is_made_again_by_its_replica`.
 
 **Cost.** The write waits for one more tide instead of failing. Not measured.
+
+**Found by** the outside review of `cd17eb4`.

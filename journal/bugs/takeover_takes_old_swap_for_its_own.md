@@ -12,3 +12,5 @@ That compactor's next swap builds on them, and would replace the new history.
 **Cost.** A round trip more for a takeover that loses two swaps in a row.
 
 **Left.** If `snapshot-every` is under two of the standby's round trips, it could lose for ever, so it keeps the old rule. Should an old swap then land, the new history's processes stop.
+
+**Found by** a developer or reviewer, by reading the code.

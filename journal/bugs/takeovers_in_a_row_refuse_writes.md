@@ -15,3 +15,5 @@ Their `seen` is right, so they are only concurrent with more deletes.
 
 **What is left.** Each takeover by a replica takes over 3 s, so three successors that die at once delay a write by over 10 s
 (`a_write_shows_within_ten_seconds_although_three_successors_die_at_once`, which is expected to fail).
+
+**Found by** the check of the promises.

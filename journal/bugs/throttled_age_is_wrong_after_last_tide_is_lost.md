@@ -18,3 +18,5 @@ That was [fixed later](one_lost_tide_lowers_age.md), by a rule that replaces the
 
 **The cost, measured** once, with three replicas. With 30% of all requests answered 503, 55 to 78% of an idle fleet's answers are `stale`, and 19 to 58% of a busy one's. Before, under 1% were.
 The clients then try another replica. With no fault, none of 13,000 answers was stale.
+
+**Found by** a random simulation.

@@ -9,3 +9,5 @@
 **Test.** `compactors_that_alone_get_503s_for_most_requests_stop_neither_writes_nor_sweeping`. `a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads` shows that it does not act on a shared shortage.
 
 **Cost.** No request. If all compactors but not the gatherer are throttled, the epoch passes between them, ever more rarely.
+
+**Found by** a developer or reviewer, with a test.

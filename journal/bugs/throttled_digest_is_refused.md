@@ -15,3 +15,5 @@
 The check of the promises once saw 429s while only the gatherer was throttled, and 15 s after throttling. That was before [throttling was redesigned](../throttling.md).
 A replica now limits its reads only after 503s of its own, and for at most 9 s after the last. The scenarios `compactors_that_alone_are_severely_throttled_cause_no_refusal_of_a_read` and
 `backpressure_is_released_when_a_long_shortage_ends` check both. Neither report was reproduced.
+
+**Found by** the check of the promises.

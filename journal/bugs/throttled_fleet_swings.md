@@ -9,3 +9,5 @@
 **Test.** `a_fleet_that_backed_off_too_far_recovers_without_swinging`, in `crates/bucket/src/client/throttling/tests.rs`. It was not run against the old rule.
 
 **Cost.** That entry has it.
+
+**Found by** the outside review of `cd17eb4`.

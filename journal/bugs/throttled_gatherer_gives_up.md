@@ -15,3 +15,5 @@ The stagger of a replica that limits its reads is five times as long, up to 6 s.
 **What is left.** Standbys still replace a gatherer that a shortage of writes has made late. With 8 writes a second for seven replicas, tides stop for up to 9 s.
 With both compactors dead, 30 replicas on 300 reads a second need 8.5 s on average and up to 12.5 s, where it was 9.7 and 14.5 s with the short stagger.
 `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` is expected to fail.
+
+**Found by** a developer or reviewer, with a test.

@@ -14,3 +14,5 @@ and the unit test `a_gatherers_503s_count_against_it_although_a_quiet_fleet_repo
 
 **Left.** Chance still decides when the first tide is held up, and a replica needs 3 s to take over. A gatherer that stores no tide at all takes no segments, so it sees no reports and does not stay out (`partial` seed 1603).
 Seeds 815, 941 and 1336 also still fail.
+
+**Found by** a random simulation.

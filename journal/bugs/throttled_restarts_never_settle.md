@@ -22,3 +22,5 @@ The same run then holds, with 5 to 8 s.
 and `a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads`.
 
 **Cost.** Under throttling, a strong read takes up to 1.3 s longer, and a dead replica holds the tidemark for up to 20 s longer. A compactor whose every read gets a 503 finds each failure 10 s later.
+
+**Found by** the check of the promises.

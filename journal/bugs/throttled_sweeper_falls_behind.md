@@ -11,3 +11,5 @@ gained about 16 objects a second for as long as that lasted. It came with
 **Test.** The scenario `the_sweeper_keeps_up_with_a_busy_fleet_whose_gaps_stay_stretched`. Without the fix, 270 objects become 470.
 
 **Cost.** While there is a backlog, deletes take more of a throttled store's writes. Not measured on real processes.
+
+**Found by** a developer or reviewer, with a test.

@@ -7,3 +7,5 @@
 **The fix, and its cost,** are those of [the lost seal](lost_gatherer_seal_forks_history.md): the copy is stored first.
 
 **The test** is `no_tide_counts_before_it_has_a_copy`.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **Test.** `a_token_does_not_cover_a_later_delete_of_its_log_while_timestamps_are_ahead`.
 
 **Cost.** Timestamps that are ahead rise by one more millisecond for each round trip to the bucket.
+
+**Found by** a developer or reviewer, with a test.

@@ -19,3 +19,5 @@ as well, in `gathered_rows_are_cut_into_cells_and_round_trip`.
 
 **A second reader** agrees that the test is as strict as before. The new expectation does not use the encoder's
 own rule.
+
+**Found by** CI.

@@ -7,3 +7,5 @@ is deleted a second after it arrived, and came back.
 also checked against the attempt's arrival.
 
 **Test.** The scenario `a_write_that_waits_for_its_key_does_not_undo_later_writes`.
+
+**Found by** the outside review of `cd17eb4`.

@@ -74,3 +74,5 @@ had accepted `row_deleted`, though they send no strong write. That is undone.
 It accepts any missing operation once `damage_done` is set, which any garbled answer, damaged object or lost object does for the rest of a run. The old oracle demanded every operation in those runs
 too. The reason given, that a lost write may have overruled it, holds only if a write was forfeited, and the exemption is now limited to that. In other runs the verdict above stands. The exemptions
 from "no later delete is undone" (keyed writes that drain, the reaper's deletes, wrong clocks) narrow only a new demand. The first of them hides an open bug, which has a test of its own.
+
+**Found by** the outside review of `cd17eb4`.

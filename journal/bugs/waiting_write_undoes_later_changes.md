@@ -14,3 +14,5 @@ of one log only. The fetch is gone. A write is counted as overruled only once it
 **Cost.** A token that names a segment is 8 characters longer. An add takes up to 6 more bytes before compression, until the tidemark has passed it. Three fixtures changed.
 
 **Still open.** A remove cannot take out only some adds, so it takes out a later add that had not seen all the older ones. That is the script's case `partial`.
+
+**Found by** a random simulation.

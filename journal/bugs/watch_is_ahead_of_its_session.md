@@ -19,3 +19,5 @@ An event can still be older than a read that came before it, since it may have w
 **Changed tests.** `without_rows_a_change_has_only_its_key_and_version` expects the new field.
 
 An independent review found it as strict as before: it still compares the whole event, and the listener checks every `session` against the event's `id`.
+
+**Found by** the outside review of `cd17eb4`.

@@ -9,3 +9,5 @@
 **Test.** `backlogs_leave_the_memory_that_a_read_needs` in `crates/replica/tests/stalls`.
 
 **Cost.** Up to an eighth of `--max-bytes` more memory. Many watches together prefetch less far ahead.
+
+**Found by** the outside review of `cd17eb4`.

@@ -11,3 +11,5 @@ is a second for each megabyte of the snapshot, from 10 s to ten minutes, and a l
 **Test.** `a_disk_is_refilled_each_time_that_it_is_wiped` in `crates/replica/tests/stalls`.
 
 **Cost.** A listing of the disk every 5 s, and one for each write that is refused.
+
+**Found by** the outside review of `cd17eb4`.

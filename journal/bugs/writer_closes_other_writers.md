@@ -10,3 +10,5 @@ A connection that never grew into the last quarter of the room is never closed.
 **Test.** `tables_that_are_not_used_do_not_get_a_busy_writer_closed` in `crates/tidemark/tests/api/floods.rs`, and `the_table_that_is_least_used_makes_room`.
 
 **Cost.** A connection that has had its `GOAWAY` can now be closed before its last few requests end, if the room fills meanwhile and all others that were asked are busier.
+
+**Found by** a developer or reviewer, with a test.

@@ -11,3 +11,5 @@ After a pause the lower bound can then be seconds behind, and it limited a repli
 **Tests.** `a_wrong_date_and_a_jump_of_the_wall_clock_do_not_let_a_fast_timer_raise_the_clock`, `a_replica_stamps_by_its_wall_clock_after_a_pause_in_which_the_stores_clock_has_jumped`, and a unit test in `date.rs`.
 
 **Cost.** For the 3 s after the store's clock has jumped, the lower bound may be about a second further behind, or by the length of a pause. Not measured.
+
+**Found by** a random simulation.
