@@ -3,7 +3,8 @@
 //! Replacing that object with a seal is all that the gatherer needs. Three things come first:
 //!
 //! - The owner may only be paused. It never rereads a slot that it has filled, so it would resume
-//!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
+//!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too,
+//!   in two slots, since the first may be free only because the bucket has lost its segment.
 //! - The segment's carrier may still be on its way, and would save its writes. So the next slot is
 //!   sealed too, if it is free. If the carrier wins that slot, nothing is given up.
 //! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
@@ -124,12 +125,26 @@ impl Round<'_> {
         }
     }
 
-    /// As [`Self::read_to_end`], and seals the log there.
+    /// As [`Self::read_to_end`], and goes on until the log ends in two seals in a row.
     pub(super) async fn seal_end(&self, lost: &mut LostWrites) -> Result<()> {
         for _ in 0..MAX_SEAL_ATTEMPTS {
-            let Some(free) = self.read_to_end(lost).await? else { return Ok(()) };
-            // Whether the seal or the owner's segment wins the slot, the next read will tell.
-            self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
+            if let Some(free) = self.read_to_end(lost).await? {
+                // Whether the seal or the owner's segment wins the slot, the next read will tell.
+                self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
+                continue;
+            }
+            let sealed = Position { log: lost.log, seq: lost.last + 1 };
+            let next = ObjectKey::Segment(sealed.next());
+            self.bucket.create(next, Seal::BY_REPAIR.encode(next)).await?;
+            match self.bucket.get(next).await? {
+                Some(bytes) if Seal::decode(next, &bytes).is_ok() => return Ok(()),
+                // The owner may have passed the seal's slot, and saved writes behind it.
+                Some(_) => {
+                    lost.unreadable.push(sealed.seq..=sealed.seq);
+                    lost.last = sealed.seq;
+                }
+                None => {}
+            }
         }
         Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
     }

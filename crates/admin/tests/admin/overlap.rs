@@ -271,3 +271,24 @@ async fn the_plan_names_the_carried_rows_of_another_chain() {
         assert!(plan.contains("precious"), "{plan}");
     }
 }
+
+/// The owner may have passed the first free slot, if the bucket has lost what it stored there.
+#[tokio::test(start_paused = true)]
+async fn a_retired_log_is_sealed_beyond_a_lost_last_slot() {
+    for has_empty_segment_behind in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let bad = db.push(1, vec![incr("given-up", 1)]).await;
+        let carrier = push_carrier(&db, bad).await;
+        let last =
+            if has_empty_segment_behind { push_carrier(&db, carrier).await } else { carrier };
+        db.lose(&[last]).await;
+        db.flip(bad, |size| size / 2).await;
+        if has_empty_segment_behind {
+            db.flip(carrier, |size| size / 2).await;
+        }
+        db.repaired().await;
+        let ObjectKey::Segment(last) = last else { unreachable!() };
+        let next = ObjectKey::Segment(last.next());
+        assert_eq!(db.bucket.get(next).await.unwrap(), Some(Seal::BY_REPAIR.encode(next)));
+    }
+}
