@@ -10,7 +10,7 @@
 //! | A missing or corrupt segment that the next one carries | `carried`: store it again from there | Nothing |
 //! | Any other such segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
-//! | A bad segment with no carrier, and no write behind it | The same | Its own writes |
+//! | A bad segment with no write behind it | The same | Its own writes |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
 //! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |
 //! | A snapshot file, or its twin | Store the other one's bytes there | Nothing |

@@ -6,7 +6,7 @@
 //!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too,
 //!   in two slots, since the first may be free only because the bucket has lost its segment.
 //! - The segment's carrier may still be on its way, and would save its writes. So the next slot is
-//!   sealed too, if it is free. If the carrier wins that slot, nothing is given up.
+//!   sealed too, if it is free or damaged. If the carrier wins that slot, nothing is given up.
 //! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
 //!   log would then go on beyond our seal.
 //!
@@ -56,9 +56,14 @@ impl Round<'_> {
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
-        let awaits_carrier = *damage != Damage::Foreign && !self.was_carrier_stored(slot);
+        let next = ObjectKey::Segment(slot.next());
+        let awaits_carrier = *damage != Damage::Foreign
+            && !matches!(self.history.segments.get(&next), Some(Content::Segment { .. }));
         let is_carried = async || -> Result<bool> {
-            Ok(awaits_carrier && read_carried(bucket, slot).await?.is_some())
+            match read_carried(bucket, slot).await {
+                Err(BucketError::Corrupt { .. }) => Ok(false),
+                carried => Ok(awaits_carrier && carried?.is_some()),
+            }
         };
         if is_repaired || newest.head.vector.includes(slot) || is_carried().await? {
             return Ok((Remedy::AlreadyRepaired, false));
@@ -66,8 +71,10 @@ impl Round<'_> {
         let remedy = Remedy::Retire(lost);
         self.announce(key, &remedy).await?;
         if awaits_carrier {
-            let next = ObjectKey::Segment(slot.next());
-            bucket.create(next, Seal::BY_REPAIR.encode(next)).await?;
+            let held = bucket.get_versioned(next).await?;
+            if !held.as_ref().is_some_and(|held| is_intact(next, held.value.clone())) {
+                replace(bucket, next, held, Seal::BY_REPAIR.encode(next)).await?;
+            }
         }
         if is_carried().await? {
             return Ok((Remedy::AlreadyRepaired, false));
@@ -91,9 +98,18 @@ impl Round<'_> {
 
     /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
     /// a seal comes first.
-    pub(super) async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
+    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
+        self.read_until(lost, usize::MAX).await
+    }
+
+    /// As [`Self::read_to_end`], but stops early once `lost` has this many `writes`.
+    pub(super) async fn read_until(
+        &self,
+        lost: &mut LostWrites,
+        writes: usize,
+    ) -> Result<Option<ObjectKey>> {
         let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
-        loop {
+        while lost.writes < writes {
             let mut seq = lost.last + 1;
             let slot = Position { log: lost.log, seq };
             match read_segment(self.bucket, slot).await {
@@ -123,6 +139,7 @@ impl Round<'_> {
             }
             lost.last = seq;
         }
+        Ok(None)
     }
 
     /// As [`Self::read_to_end`], and goes on until the log ends in two seals in a row.

@@ -6,9 +6,9 @@
 //! So if no later object attests a corrupt one, and it is no larger than a seal, the log ends there
 //! instead. A wrong guess shows no refused write, since a seal refuses none (rule W5).
 //!
-//! If a segment's carrier was never stored, its owner may still be waiting to answer its writes. It
-//! would call them saved once a tide included an empty segment in their place. So the log ends there
-//! too, unless that would drop writes that can be read, and that may have been saved.
+//! The owner of a bad segment may still be waiting to answer its writes, even if the carrier was
+//! stored. It would call them saved once a tide included an empty segment in their place. So the log
+//! ends there too, unless that would drop writes that can be read, and that may have been saved.
 //!
 //! A segment from a lost history says that its writes have seen tides whose numbers now mean other
 //! tides. Unchanged, such a write could bring back a row that was deleted in one of those. Its
@@ -46,7 +46,7 @@ impl Round<'_> {
         let alike = alike.map(|it| it.key).filter(|it| (key(slot.seq)..key(Seq::MAX)).contains(it));
         let alike: BTreeSet<_> = alike.collect();
         let run = (slot.seq..).take_while(|&seq| alike.contains(&key(seq)));
-        let mut run: Vec<_> = run.map(|seq| Position { log, seq }).collect();
+        let run: Vec<_> = run.map(|seq| Position { log, seq }).collect();
 
         let is_attested = slot.seq <= self.history.last_stored_segment(log, slot.seq - 1);
         let outcome = match (damage, self.last_common_tide(log)) {
@@ -54,12 +54,7 @@ impl Round<'_> {
                 return self.retire_with_rest(slot, damage, handled).await;
             }
             // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
-            (Damage::Missing, _) if alike.len() < MAX_MISSING => {
-                if run.len() > 1 && self.must_end_at(run[run.len() - 1]).await? {
-                    run.pop();
-                }
-                self.skip(&run).await?
-            }
+            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
             (Damage::Corrupt(_), _)
                 if is_attested
                     || self.follows_segment(slot) && self.is_larger_than_seal(slot).await? =>
@@ -88,21 +83,11 @@ impl Round<'_> {
         Ok(outcome)
     }
 
-    /// Whether the writes in `slot` may be unanswered, and no write behind it can be read.
+    /// Whether no write behind `slot` can be read, so that ending the log there costs no more.
     async fn must_end_at(&self, slot: Position) -> Result<bool> {
-        if self.was_carrier_stored(slot) {
-            return Ok(false);
-        }
         let mut behind = self.lost_from(slot.next());
-        self.read_to_end(&mut behind).await?;
+        self.read_until(&mut behind, 1).await?;
         Ok(behind.writes == 0)
-    }
-
-    /// Whether the slot after `slot` is known to have held a segment, or holds a damaged object.
-    pub(super) fn was_carrier_stored(&self, slot: Position) -> bool {
-        let held = self.history.segments.get(&ObjectKey::Segment(slot.next()));
-        held.is_some_and(|it| !it.is_seal())
-            || self.history.last_stored_segment(slot.log, slot.seq) > slot.seq
     }
 
     /// Whether the slot before `slot` is known to have held a segment. Otherwise the log ends there.

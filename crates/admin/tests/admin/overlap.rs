@@ -292,3 +292,22 @@ async fn a_retired_log_is_sealed_beyond_a_lost_last_slot() {
         assert_eq!(db.bucket.get(next).await.unwrap(), Some(Seal::BY_REPAIR.encode(next)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_whose_carrier_is_damaged_too_is_given_up_only_behind_a_seal() {
+    for has_empty_segment_behind in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let bad = db.push(1, vec![incr("unanswered", 1)]).await;
+        let carrier = push_carrier(&db, bad).await;
+        if has_empty_segment_behind {
+            push_carrier(&db, carrier).await;
+        }
+        for key in [bad, carrier] {
+            db.flip(key, |size| size / 2).await;
+        }
+        assert!(matches!(db.repaired().await[..], [Remedy::Retire(_)]));
+        for key in [bad, carrier] {
+            assert_eq!(db.bytes(key).await, Seal::BY_REPAIR.encode(key));
+        }
+    }
+}
