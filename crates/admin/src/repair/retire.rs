@@ -3,9 +3,10 @@
 //! Replacing that object with a seal is all that the gatherer needs. Three things come first:
 //!
 //! - The owner may only be paused. It never rereads a slot that it has filled, so it would resume
-//!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
+//!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too,
+//!   in two slots, since the first may be free only because the bucket has lost its segment.
 //! - The segment's carrier may still be on its way, and would save its writes. So the next slot is
-//!   sealed too, if it is free. If the carrier wins that slot, nothing is given up.
+//!   sealed too, if it is free or damaged. If the carrier wins that slot, nothing is given up.
 //! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
 //!   log would then go on beyond our seal.
 //!
@@ -55,9 +56,14 @@ impl Round<'_> {
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
-        let awaits_carrier = *damage != Damage::Foreign && !self.was_carrier_stored(slot);
+        let next = ObjectKey::Segment(slot.next());
+        let awaits_carrier = *damage != Damage::Foreign
+            && !matches!(self.history.segments.get(&next), Some(Content::Segment { .. }));
         let is_carried = async || -> Result<bool> {
-            Ok(awaits_carrier && read_carried(bucket, slot).await?.is_some())
+            match read_carried(bucket, slot).await {
+                Err(BucketError::Corrupt { .. }) => Ok(false),
+                carried => Ok(awaits_carrier && carried?.is_some()),
+            }
         };
         if is_repaired || newest.head.vector.includes(slot) || is_carried().await? {
             return Ok((Remedy::AlreadyRepaired, false));
@@ -65,8 +71,10 @@ impl Round<'_> {
         let remedy = Remedy::Retire(lost);
         self.announce(key, &remedy).await?;
         if awaits_carrier {
-            let next = ObjectKey::Segment(slot.next());
-            bucket.create(next, Seal::BY_REPAIR.encode(next)).await?;
+            let held = bucket.get_versioned(next).await?;
+            if !held.as_ref().is_some_and(|held| is_intact(next, held.value.clone())) {
+                replace(bucket, next, held, Seal::BY_REPAIR.encode(next)).await?;
+            }
         }
         if is_carried().await? {
             return Ok((Remedy::AlreadyRepaired, false));
@@ -90,9 +98,18 @@ impl Round<'_> {
 
     /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
     /// a seal comes first.
-    pub(super) async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
+    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
+        self.read_until(lost, usize::MAX).await
+    }
+
+    /// As [`Self::read_to_end`], but stops early once `lost` has this many `writes`.
+    pub(super) async fn read_until(
+        &self,
+        lost: &mut LostWrites,
+        writes: usize,
+    ) -> Result<Option<ObjectKey>> {
         let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
-        loop {
+        while lost.writes < writes {
             let mut seq = lost.last + 1;
             let slot = Position { log: lost.log, seq };
             match read_segment(self.bucket, slot).await {
@@ -122,14 +139,29 @@ impl Round<'_> {
             }
             lost.last = seq;
         }
+        Ok(None)
     }
 
-    /// As [`Self::read_to_end`], and seals the log there.
+    /// As [`Self::read_to_end`], and goes on until the log ends in two seals in a row.
     pub(super) async fn seal_end(&self, lost: &mut LostWrites) -> Result<()> {
         for _ in 0..MAX_SEAL_ATTEMPTS {
-            let Some(free) = self.read_to_end(lost).await? else { return Ok(()) };
-            // Whether the seal or the owner's segment wins the slot, the next read will tell.
-            self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
+            if let Some(free) = self.read_to_end(lost).await? {
+                // Whether the seal or the owner's segment wins the slot, the next read will tell.
+                self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
+                continue;
+            }
+            let sealed = Position { log: lost.log, seq: lost.last + 1 };
+            let next = ObjectKey::Segment(sealed.next());
+            self.bucket.create(next, Seal::BY_REPAIR.encode(next)).await?;
+            match self.bucket.get(next).await? {
+                Some(bytes) if Seal::decode(next, &bytes).is_ok() => return Ok(()),
+                // The owner may have passed the seal's slot, and saved writes behind it.
+                Some(_) => {
+                    lost.unreadable.push(sealed.seq..=sealed.seq);
+                    lost.last = sealed.seq;
+                }
+                None => {}
+            }
         }
         Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
     }
