@@ -183,7 +183,8 @@ impl StampClock {
 
     /// As [`Self::database_ms`], for a timestamp. The step after an outage may rest on the wall clock
     /// in a join request that has waited for a gatherer. So a machine that is behind even that step
-    /// adds the age that such a request can have, as far as the store confirms it.
+    /// goes by the store, if such a request's age can explain the store's lead. A larger lead may be
+    /// the store's own error.
     fn database_ms_for_stamp(&self, clocks: ClockReadings, header: &TideHeader) -> u64 {
         let now_ms = self.database_ms(clocks);
         let awaits_step =
@@ -192,7 +193,8 @@ impl StampClock {
             return now_ms;
         }
         let max_age_ms = JOIN_RESEND_INTERVAL.as_millis() as u64 + MAX_SKEW_MS;
-        clocks.store_earliest_ms.clamp(now_ms, now_ms.saturating_add(max_age_ms))
+        let lead_ms = clocks.store_earliest_ms.saturating_sub(now_ms);
+        if lead_ms <= max_age_ms { now_ms + lead_ms } else { now_ms }
     }
 
     /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is

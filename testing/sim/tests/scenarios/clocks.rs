@@ -412,6 +412,27 @@ fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
     crate::check_each(0..200, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
 
+/// The oracle checks each timestamp.
+#[test]
+fn a_slow_replica_that_starts_after_an_outage_does_not_follow_a_store_that_is_ahead() {
+    let scenario = async |world: &World| {
+        let [_, london, _] = regions(world);
+        london.skew_clock(-TEN_YEARS_MS);
+        all_ready(world).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(600)).await;
+        world.heal();
+        world.skew_store_clock(TEN_YEARS_MS);
+        first_tide_after_outage(world).await?;
+        for _ in 0..10 {
+            world.client().write(london, set("S1", "booked")).await.ok();
+            sleep(millis(100)).await;
+        }
+        Ok(())
+    };
+    crate::check_each(0..20, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
+}
+
 #[test]
 fn the_timestamps_of_a_slow_replica_do_not_fall_back_when_a_slow_machine_takes_over() {
     run_scenario(Plan::default(), async |world| {
