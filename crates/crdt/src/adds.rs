@@ -29,6 +29,8 @@ pub(crate) enum Add {
 pub struct SetAdd {
     /// The add's log. For a proposal this is the gatherer's log.
     pub log: LogId,
+    /// For a proposal, the log that it was proposed in.
+    pub proposed_in: Option<LogId>,
     /// The tide that has the add.
     pub tide: TideNo,
     /// The last tide that the add had seen.
@@ -101,9 +103,12 @@ impl Adds {
     pub fn origins(&self) -> impl Iterator<Item = SetAdd> {
         self.by_log.iter().filter_map(|&add| {
             let Origin { log, seen, tide } = add.origin()?;
-            let (log, timestamp) =
-                if let Add::Written(_, at) = add { (log, at) } else { (GATHERER_LOG, 0) };
-            Some(SetAdd { log, tide, seen: seen.unwrap_or(tide.saturating_sub(1)), timestamp })
+            let (log, proposed_in, timestamp) = match add {
+                Add::Written(_, at) => (log, None, at),
+                _ => (GATHERER_LOG, Some(log), 0),
+            };
+            let seen = seen.unwrap_or(tide.saturating_sub(1));
+            Some(SetAdd { log, proposed_in, tide, seen, timestamp })
         })
     }
 

@@ -372,13 +372,23 @@ impl Check<'_> {
                         == Order::Unseen
             });
         for op in history.own.iter().filter(|op| added_by(op.op()) == Some((field, member))) {
-            let (seen_tide, timestamp) = (op.write.seen, op.write.timestamp);
-            let add =
-                SetAdd { log: op.position.log, tide: TideNo::MAX, seen: seen_tide, timestamp };
+            let add = SetAdd {
+                log: op.position.log,
+                proposed_in: None,
+                tide: TideNo::MAX,
+                seen: op.write.seen,
+                timestamp: op.write.timestamp,
+            };
             if op.arrival > past.number { unseen.push(add) } else { seen.push(add) }
         }
+        // An add that follows a proposal in its log can outlast it: a remove may see only the
+        // proposal's tide, or the add may have seen a delete that the proposal has not.
         let has_seen = |later: &SetAdd, add: &SetAdd| {
-            add.tide <= later.seen || add.log == later.log && add.log != GATHERER_LOG
+            add.tide <= later.seen
+                || add.log == later.log && add.log != GATHERER_LOG
+                || later.proposed_in == Some(add.log)
+                    && add.tide <= later.tide
+                    && add.seen <= later.seen
         };
         unseen.retain(|later| seen.iter().all(|add| has_seen(later, add)));
         unseen.sort_by_key(|later| later.seen);

@@ -748,6 +748,75 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_from_a_replica_that_is_behi
     });
 }
 
+/// The later add has seen the first only through their log. Their tide may be the same or not.
+#[test]
+fn a_remove_that_waits_does_not_take_out_a_later_add_with_a_plain_key() {
+    for is_same_tide in [true, false] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, ..] = regions(world);
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(300)).await;
+            world.client().write(us_east, tag("S1", true)).await.unwrap();
+            let mut client = world.client();
+            client.timeout = secs(10);
+            let add = world.keyed_write(&client, world.new_key(0, None), tag("S1", true), false);
+            if !is_same_tide {
+                us_east.lose_requests(is_segment_put);
+            }
+            let later = async {
+                sleep(millis(40)).await;
+                client.send(us_east, &add).await.result.unwrap();
+            };
+            let recover = async {
+                sleep(millis(300)).await;
+                world.compactors.iter().for_each(Node::resume);
+                sleep(millis(500)).await;
+                us_east.reconnect();
+            };
+            futures::join!(fail_over(world, us_east, tag("S1", false)), later, recover).0.unwrap();
+            assert!(has_tag(world, "S1").await);
+            Ok(())
+        });
+    }
+}
+
+/// Both adds are in one log, but only the second has seen the delete.
+#[test]
+fn a_remove_that_waits_is_not_left_out_for_a_proposed_add_that_a_delete_overrules() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        world.client().write(london, delete("S1")).await.unwrap();
+        us_east.lose_requests(is_segment_put);
+        let (mut proposer, mut client) = (world.client(), world.client());
+        (proposer.timeout, client.timeout) = (secs(10), secs(10));
+        let add = world.keyed_write(&proposer, world.new_key(0, None), tag("S1", true), false);
+        let add_and_remove = async {
+            sleep(millis(100)).await;
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(700)).await;
+            world.compactors.iter().for_each(Node::pause);
+            us_east.reconnect();
+            client.write(us_east, tag("S1", true)).await.unwrap();
+            let resume = async {
+                sleep(millis(100)).await;
+                world.compactors.iter().for_each(Node::resume);
+            };
+            futures::join!(client.write(london, tag("S1", false)), resume).0.unwrap();
+        };
+        futures::join!(proposer.send(us_east, &add), add_and_remove).0.result.unwrap();
+        assert!(!has_tag(world, "S1").await);
+        Ok(())
+    });
+}
+
+fn is_segment_put(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Segment(_), .. })
+}
+
 /// The later write is a proposal, which no tide has decided when the first write's wait ends.
 #[test]
 fn a_proposal_that_has_waited_does_not_beat_a_later_proposal_of_its_replica() {
