@@ -847,3 +847,54 @@ fn a_proposal_that_has_waited_does_not_beat_a_later_proposal_of_its_replica() {
         Ok(())
     });
 }
+
+/// A known issue: this write may not wait for the gatherer to decide the proposal.
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_write_without_a_key_that_has_waited_does_not_beat_a_later_proposal() {
+    assert_a_later_proposal_wins(false);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_write_at_its_keys_home_that_has_waited_does_not_beat_a_later_proposal() {
+    assert_a_later_proposal_wins(true);
+}
+
+/// The first write waits for its session, and no tide has decided the second when that wait ends.
+fn assert_a_later_proposal_wins(first_has_key: bool) {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        let (mut first, mut second) = (world.client(), world.client());
+        (first.timeout, second.timeout) = (secs(10), secs(10));
+        first.write(us_east, set("other", "booked")).await.unwrap();
+        sydney.lose_requests(is_segment_put);
+        let earlier = async {
+            if first_has_key {
+                let key = world.new_key(0, sydney.home());
+                let older = world.keyed_write(&first, key, set("S1", "older"), false);
+                first.send(sydney, &older).await.result.unwrap();
+            } else {
+                first.write(sydney, set("S1", "older")).await.unwrap();
+            }
+        };
+        let newer = world.keyed_write(&second, world.new_key(0, None), set("S1", "newer"), false);
+        let later = async {
+            sleep(millis(100)).await;
+            second.send(sydney, &newer).await.result.unwrap();
+        };
+        let recover = async {
+            sleep(millis(200)).await;
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(1200)).await;
+            sydney.reconnect();
+        };
+        futures::join!(earlier, later, recover);
+        assert_ne!(status(world, "S1").await.unwrap(), "older", "the earlier write has won");
+        Ok(())
+    });
+}
