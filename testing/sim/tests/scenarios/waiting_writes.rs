@@ -748,6 +748,75 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_from_a_replica_that_is_behi
     });
 }
 
+/// The later add has seen the first only through their log. Their tide may be the same or not.
+#[test]
+fn a_remove_that_waits_does_not_take_out_a_later_add_with_a_plain_key() {
+    for is_same_tide in [true, false] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, ..] = regions(world);
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(300)).await;
+            world.client().write(us_east, tag("S1", true)).await.unwrap();
+            let mut client = world.client();
+            client.timeout = secs(10);
+            let add = world.keyed_write(&client, world.new_key(0, None), tag("S1", true), false);
+            if !is_same_tide {
+                us_east.lose_requests(is_segment_put);
+            }
+            let later = async {
+                sleep(millis(40)).await;
+                client.send(us_east, &add).await.result.unwrap();
+            };
+            let recover = async {
+                sleep(millis(300)).await;
+                world.compactors.iter().for_each(Node::resume);
+                sleep(millis(500)).await;
+                us_east.reconnect();
+            };
+            futures::join!(fail_over(world, us_east, tag("S1", false)), later, recover).0.unwrap();
+            assert!(has_tag(world, "S1").await);
+            Ok(())
+        });
+    }
+}
+
+/// Both adds are in one log, but only the second has seen the delete.
+#[test]
+fn a_remove_that_waits_is_not_left_out_for_a_proposed_add_that_a_delete_overrules() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        world.client().write(london, delete("S1")).await.unwrap();
+        us_east.lose_requests(is_segment_put);
+        let (mut proposer, mut client) = (world.client(), world.client());
+        (proposer.timeout, client.timeout) = (secs(10), secs(10));
+        let add = world.keyed_write(&proposer, world.new_key(0, None), tag("S1", true), false);
+        let add_and_remove = async {
+            sleep(millis(100)).await;
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(700)).await;
+            world.compactors.iter().for_each(Node::pause);
+            us_east.reconnect();
+            client.write(us_east, tag("S1", true)).await.unwrap();
+            let resume = async {
+                sleep(millis(100)).await;
+                world.compactors.iter().for_each(Node::resume);
+            };
+            futures::join!(client.write(london, tag("S1", false)), resume).0.unwrap();
+        };
+        futures::join!(proposer.send(us_east, &add), add_and_remove).0.result.unwrap();
+        assert!(!has_tag(world, "S1").await);
+        Ok(())
+    });
+}
+
+fn is_segment_put(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Segment(_), .. })
+}
+
 /// The later write is a proposal, which no tide has decided when the first write's wait ends.
 #[test]
 fn a_proposal_that_has_waited_does_not_beat_a_later_proposal_of_its_replica() {
@@ -775,6 +844,57 @@ fn a_proposal_that_has_waited_does_not_beat_a_later_proposal_of_its_replica() {
         let (first, second, ()) = futures::join!(first.send(sydney, &older), later, recover);
         first.result.and(second.result).unwrap();
         assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
+        Ok(())
+    });
+}
+
+/// A known issue: this write may not wait for the gatherer to decide the proposal.
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_write_without_a_key_that_has_waited_does_not_beat_a_later_proposal() {
+    assert_a_later_proposal_wins(false);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_write_at_its_keys_home_that_has_waited_does_not_beat_a_later_proposal() {
+    assert_a_later_proposal_wins(true);
+}
+
+/// The first write waits for its session, and no tide has decided the second when that wait ends.
+fn assert_a_later_proposal_wins(first_has_key: bool) {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        let (mut first, mut second) = (world.client(), world.client());
+        (first.timeout, second.timeout) = (secs(10), secs(10));
+        first.write(us_east, set("other", "booked")).await.unwrap();
+        sydney.lose_requests(is_segment_put);
+        let earlier = async {
+            if first_has_key {
+                let key = world.new_key(0, sydney.home());
+                let older = world.keyed_write(&first, key, set("S1", "older"), false);
+                first.send(sydney, &older).await.result.unwrap();
+            } else {
+                first.write(sydney, set("S1", "older")).await.unwrap();
+            }
+        };
+        let newer = world.keyed_write(&second, world.new_key(0, None), set("S1", "newer"), false);
+        let later = async {
+            sleep(millis(100)).await;
+            second.send(sydney, &newer).await.result.unwrap();
+        };
+        let recover = async {
+            sleep(millis(200)).await;
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(1200)).await;
+            sydney.reconnect();
+        };
+        futures::join!(earlier, later, recover);
+        assert_ne!(status(world, "S1").await.unwrap(), "older", "the earlier write has won");
         Ok(())
     });
 }
