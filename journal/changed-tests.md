@@ -949,3 +949,8 @@ Second reader: the first is stricter, and the last as strict. The second is loos
 | `short_bursts_of_503s_have_no_lasting_effect…`, `backpressure_is_released_when_a_long_shortage_ends` and the third in `throttling.rs` that allows one tide less than usual | The usual number is at most 40, the ticks in two seconds. The timing and the allowance of one are the same. | The times of the PUTs vary, so two seconds hold 39 to 41 tides. In seed 5 the first count was 41 and the last 39, with a tide at every tick in both. |
 
 Second reader: looser by one tide where the first count was 41. That count was above what the ticks allow, so the old test could fail with no tide missing.
+
+## An import of no rows
+
+`a_restored_database_remembers_keys_for_as_long_as_the_original` made its empty database by importing a blank line, which is [now refused](bugs/import_accepts_blank_input.md).
+It imports a row without fields instead. That stores nothing either, and the demands are the same.

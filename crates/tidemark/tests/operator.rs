@@ -176,7 +176,8 @@ async fn a_backup_restores_only_if_it_is_whole() {
 
 #[tokio::test]
 async fn a_restored_database_remembers_keys_for_as_long_as_the_original() {
-    for rows in [rows(), "\n".into()] {
+    // A row without fields does not exist, so the second database is empty.
+    for rows in [rows(), r#"{"table":"t","key":"k"}"#.into()] {
         let operator = Operator::start().await;
         operator.succeeds("init --bucket s3://lab/old --remember 7d", "");
         operator.succeeds("import --bucket s3://lab/old -", &rows);
