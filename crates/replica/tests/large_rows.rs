@@ -277,9 +277,8 @@ async fn a_watch_names_a_row_that_is_too_large_and_goes_on() {
     assert_eq!(named, [key("m")].into());
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_watch_names_a_large_row_that_it_cannot_fetch_in_time_and_goes_on() {
-    let database = Database::start().await;
+/// Stores a large row `m`. Returns its writer, and a replica whose link takes `per_byte`.
+async fn large_row_behind_slow_link(database: &Database, per_byte: Duration) -> [Replica; 2] {
     let writer = database.replica(Hold::Hot).await;
     // Members that do not compress.
     let random = |n: usize| {
@@ -290,15 +289,45 @@ async fn a_watch_names_a_large_row_that_it_cannot_fetch_in_time_and_goes_on() {
     save(&writer, "m", 0..8000, random).await;
     compaction().await;
 
-    // Each of the row's files takes over 5 s on this link.
-    let link =
-        ThrottleConfig { wait_get_per_byte: Duration::from_micros(15), ..Default::default() };
+    let link = ThrottleConfig { wait_get_per_byte: per_byte, ..Default::default() };
     let env = database.bucket.env();
-    let bucket = Bucket::new(Arc::new(ThrottledStore::new(database.store, link)), env.clone());
+    let bucket =
+        Bucket::new(Arc::new(ThrottledStore::new(database.store.clone(), link)), env.clone());
     let disk = Bucket::local(Arc::new(InMemory::new()), env.clone());
     let config = Config { hold: Hold::Hot, memory: 8 << 20, ..Config::default() };
     let replica = Replica::start(bucket, disk, config).await.unwrap();
     replica.ready().await;
+    [writer, replica]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_falls_behind_a_busy_large_row_stops_fetching_it() {
+    let database = Database::start().await;
+    // The row takes just over 4 s, so no heartbeat cancels its read.
+    let [writer, replica] = large_row_behind_slow_link(&database, Duration::from_micros(14)).await;
+    let prefix = RowKey::prefix("t", "").unwrap();
+    let mut watch = replica.watch(prefix, None, &RequestOptions::default()).await.unwrap();
+    let watching = async {
+        while !matches!(watch.next().await.expect("the watch goes on"), Event::TooLarge { .. }) {}
+    };
+
+    let write = async |n: usize| {
+        sleep(Duration::from_millis(50) * n as u32).await;
+        save(&writer, "m", n..n + 1, add).await
+    };
+    let writing = join_all((0..400).map(write));
+    tokio::select! {
+        biased;
+        () = watching => {}
+        _ = writing => panic!("the watch still fetches the row"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_names_a_large_row_that_it_cannot_fetch_in_time_and_goes_on() {
+    let database = Database::start().await;
+    // The row takes over 5 s.
+    let [writer, replica] = large_row_behind_slow_link(&database, Duration::from_micros(15)).await;
     let prefix = RowKey::prefix("t", "").unwrap();
     let mut watch = replica.watch(prefix, None, &RequestOptions::default()).await.unwrap();
     // Only the first change to the row is waited for.

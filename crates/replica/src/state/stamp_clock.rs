@@ -182,14 +182,15 @@ impl StampClock {
     }
 
     /// As [`Self::database_ms`], for a timestamp. The step after an outage may rest on the wall clock
-    /// in a join request that has waited for a gatherer. So a machine that is behind even that step
+    /// in a join request that has waited for a gatherer. So a machine that is far behind that step
     /// goes by the store, if such a request's age can explain the store's lead. A larger lead may be
     /// the store's own error.
     fn database_ms_for_stamp(&self, clocks: ClockReadings, header: &TideHeader) -> u64 {
         let now_ms = self.database_ms(clocks);
         let awaits_step =
             !header.clock_is_current && self.step_ms > 0 && self.step_ms == header.clock_step_ms;
-        if !awaits_step || clocks.wall_ms >= now_ms {
+        let lag = Duration::from_millis(now_ms.saturating_sub(clocks.wall_ms));
+        if !awaits_step || lag <= MAX_SMALL_CLOCK_STEP {
             return now_ms;
         }
         let max_age_ms = JOIN_RESEND_INTERVAL.as_millis() as u64 + MAX_SKEW_MS;

@@ -58,6 +58,9 @@ const MAX_SLOW_ROW_MEMORY: usize = 1 << 20;
 /// For this long afterwards such rows are named at once, or one that keeps changing would delay
 /// every round.
 const SLOW_ROW_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A read of one row that takes this long starts that delay too, if the watch is already
+/// [`SLOW_ROW_TIMEOUT`] behind.
+const SLOW_ROW_WHILE_BEHIND: Duration = Duration::from_secs(1);
 /// The maximum number of rows that are delivered ahead of their tide at one time.
 const MAX_DELIVERED_EARLY: usize = 256;
 
@@ -83,7 +86,7 @@ pub struct Watch {
     next_heartbeat: Instant,
     /// Since when the watch has been trying to read the next rows.
     reading_since: Option<Instant>,
-    /// When a row last took too long, and was named as too large.
+    /// When a row last took too long to read.
     slow_row_at: Option<Instant>,
     /// Since when the watch has been trying to list the next keys.
     listing_since: Option<Instant>,
@@ -329,9 +332,15 @@ impl Watch {
             // The heartbeat cancels a read that is too slow. The next read then has fewer rows.
             let row_memory = self.row_memory;
             self.row_memory = row_memory.max(READ_MEMORY / count.div_ceil(2));
-            let shared = &self.replica.shared;
+            let (shared, began) = (&self.replica.shared, Instant::now());
             // Boxed, or the future's type is nested too deeply for a caller to spawn it.
             let mut answer = read_rows(shared, keys, &options, estimate).boxed().await;
+            if keys.len() == 1
+                && began.elapsed() >= SLOW_ROW_WHILE_BEHIND
+                && self.pending_tide.is_some_and(|(_, since)| since.elapsed() >= SLOW_ROW_TIMEOUT)
+            {
+                self.slow_row_at = Some(Instant::now());
+            }
             if keys.len() == 1 && matches!(answer, Err(Error::TooLarge)) {
                 self.slow_row_at = is_slow.then(Instant::now).or(self.slow_row_at);
                 let no_rows = read_rows(shared, &[], &options, estimate).boxed().await;

@@ -412,21 +412,33 @@ fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
     crate::check_each(0..200, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
 
-/// The oracle checks each timestamp.
 #[test]
 fn a_slow_replica_that_starts_after_an_outage_does_not_follow_a_store_that_is_ahead() {
+    timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, TEN_YEARS_MS);
+    timestamps_after_an_outage_do_not_lead(-800, 2_500);
+}
+
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn a_very_slow_replica_does_not_follow_a_store_that_is_two_seconds_ahead() {
+    timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, 2_500);
+}
+
+fn timestamps_after_an_outage_do_not_lead(replica_skew_ms: i64, store_skew_ms: i64) {
     let scenario = async |world: &World| {
         let [_, london, _] = regions(world);
-        london.skew_clock(-TEN_YEARS_MS);
+        london.skew_clock(replica_skew_ms);
         all_ready(world).await?;
         world.nodes().for_each(Node::kill);
         sleep(secs(600)).await;
         world.heal();
-        world.skew_store_clock(TEN_YEARS_MS);
+        world.skew_store_clock(store_skew_ms);
         first_tide_after_outage(world).await?;
         for _ in 0..10 {
             world.client().write(london, set("S1", "booked")).await.ok();
             sleep(millis(100)).await;
+            let lead_ms = world.newest_tide().max_timestamp.saturating_sub(world.true_time_ms());
+            assert!(lead_ms < 500, "a write is stamped {lead_ms} ms ahead");
         }
         Ok(())
     };
