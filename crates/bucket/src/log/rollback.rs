@@ -102,8 +102,15 @@ pub async fn check_reachable(
             Next::Other | Next::Lost => {
                 // The store may have denied every key until just before that read.
                 let previous = last.term_of(expected.tide - 1).expect("the slot was probed");
-                if find_next(bucket, previous, expected).await? != next {
-                    return Err(Error::Unreachable("its answers about a tide differ".into()));
+                match (next, find_next(bucket, previous, expected).await?) {
+                    (first, second) if first == second => {}
+                    // The gatherer has gone on meanwhile, and has reached a slot that is probed.
+                    (Next::Other, Next::Lost) => {
+                        if !are_segments_gone(bucket, snapshot, expected, last).await? {
+                            break;
+                        }
+                    }
+                    _ => return Err(Error::Unreachable("its answers about a tide differ".into())),
                 }
                 if bucket.manifest().await?.value.header.tide >= expected.tide {
                     break;
