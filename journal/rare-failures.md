@@ -250,3 +250,8 @@ Of 37,000 runs from seed 1400000000, 21 missed a deadline after the faults had e
 | `keyed` 1400001319, `clocks` 1400000961 and 1400001186, `restore` 1400001140 | **Open**, though the second and fourth now take another course, and `faults` 1400000464 fails instead. With a far gatherer a strong read takes about 3 s, and more if it must wait for an earlier drain. Long gaps, failing LISTs or the sealing of dead logs then use up its 5 s. Drains that overlap would cure it, but that changes rule R5, and was not tried. |
 | `partial` 1400000017, 1400000922, 1400001183, 1400001387, 1400003616 and 1400004415 | **Open.** A gatherer alone got 503s, and [gave way late](bugs/throttled_gatherer_gives_up_late.md), 13 to 28 s after they began. A strong read fell into the takeover. |
 | `partial` 1400002267 and 1400002306 | **Open.** The compactor got 503s for 80% of its reads of snapshot files, and was still merging after two minutes. [The rule for that](bugs/throttled_compactor_keeps_its_epoch.md) counts only 503s for tides and segments. It was not widened: a store may limit the snapshot's prefix for everyone, and each change of compactor discards work. |
+
+## At `cdd43aa`
+
+About 11,000 runs of the eight kinds, from seed 1500000000, had eleven failures. Three were timestamps that ran ahead, which [is fixed](bugs/old_join_request_lowers_timestamps.md).
+Five strong reads timed out, two compactions were late, and in `restore` 1500000250 a replica took no writes in time. Those eight were not traced. The first seven look like the open causes above.

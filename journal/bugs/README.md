@@ -193,6 +193,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
+| [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
 | [store_and_most_machines_run_fast](store_and_most_machines_run_fast.md) | The store and most machines ran fast, and rows were deleted early although one replica was right |
 | [store_and_one_machine_creep_ahead](store_and_one_machine_creep_ahead.md) | The store and one replica went ahead in small steps, and rows were deleted minutes early |
@@ -232,6 +233,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [tide_without_copy_loses_keyed_write](tide_without_copy_loses_keyed_write.md) | A keyed write was answered from a tide that had no copy |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
 | [token_covers_later_delete](token_covers_later_delete.md) | A token seemed to cover a later delete while timestamps were ahead |
+| [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |

@@ -1,0 +1,10 @@
+# Two gatherers that are half cut off in a row delay writes by 11 to 15 s
+
+This bug is **still open**. No fix has been tried.
+
+**How it shows.** In `testing/promises/run.py --mix flapping --seed 4523`, and in the script `deadlines/two_half_cut_gatherers_delay_writes`, which is expected to fail. No answer is wrong.
+
+**Cause,** from the record. The first takeover takes 4.5 s. The far successor begins on the backlog with a small window, and has read little when it loses its reads. Replacing it takes 4.7 s more.
+A compactor that has recovered meanwhile still stays out for 15 s.
+
+**Found by** the check of the promises.
