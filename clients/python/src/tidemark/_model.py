@@ -175,7 +175,7 @@ class Reset:
 
 @dataclass(frozen=True, slots=True)
 class TooLarge:
-    """A row has changed that is over 64 MiB, or too large to fetch in time. Read it with `fields`."""
+    """A changed row is over 64 MiB, or too large to fetch in time. Read it with `fields`."""
 
     table: str
     key: str
