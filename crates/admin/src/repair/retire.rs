@@ -146,6 +146,10 @@ impl Round<'_> {
     pub(super) async fn seal_end(&self, lost: &mut LostWrites) -> Result<()> {
         for _ in 0..MAX_SEAL_ATTEMPTS {
             if let Some(free) = self.read_to_end(lost).await? {
+                // The upper seal goes first. If the repair ended after the lower one, the log would
+                // be retired there, and an owner that has passed that slot would go on saving.
+                let upper = ObjectKey::Segment(Position { log: lost.log, seq: lost.last + 2 });
+                self.bucket.create(upper, Seal::BY_REPAIR.encode(upper)).await?;
                 // Whether the seal or the owner's segment wins the slot, the next read will tell.
                 self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
                 continue;

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use object_store::memory::InMemory;
 use tidemark_admin::repair::{Remedy, repair};
-use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Segment};
+use tidemark_bucket::{Bucket, Env, ObjectKey};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 
+use crate::store::{Action, Intercepted, Request};
 use crate::test_db::{TestDb, delete, incr};
 
 /// Pushes a write to each of `rows` in log 1, each segment carrying the one before.
@@ -310,4 +312,24 @@ async fn a_segment_whose_carrier_is_damaged_too_is_given_up_only_behind_a_seal()
             assert_eq!(db.bytes(key).await, Seal::BY_REPAIR.encode(key));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_cannot_seal_beyond_a_lost_last_slot_does_not_seal_that_slot() {
+    let store = InMemory::new();
+    let mut db = TestDb::on(Arc::new(store.clone())).await.filled().await;
+    let bad = db.push(1, vec![incr("given-up", 1)]).await;
+    let carrier = push_carrier(&db, bad).await;
+    db.lose(&[carrier]).await;
+    db.flip(bad, |size| size / 2).await;
+    let ObjectKey::Segment(lost) = carrier else { unreachable!() };
+    let upper_seal = Seal::BY_REPAIR.encode(ObjectKey::Segment(lost.next()));
+    let hanging = Intercepted::new(move |request| {
+        let hangs = matches!(request, Request::Put(body) if body == upper_seal);
+        async move { if hangs { std::future::pending().await } else { Action::Pass } }
+    });
+    let operator = Bucket::new(Arc::new(hanging.over(&store)), Env::system(2));
+    repair(&operator, true, Arc::new(())).await.unwrap_err();
+    assert_eq!(db.bucket.get(carrier).await.unwrap(), None);
+    assert!(matches!(db.repaired().await[..], [Remedy::Retire(_)]));
 }
