@@ -255,3 +255,7 @@ Of 37,000 runs from seed 1400000000, 21 missed a deadline after the faults had e
 
 About 11,000 runs of the eight kinds, from seed 1500000000, had eleven failures. Three were timestamps that ran ahead, which [is fixed](bugs/old_join_request_lowers_timestamps.md).
 Five strong reads timed out, two compactions were late, and in `restore` 1500000250 a replica took no writes in time. Those eight were not traced. The first seven look like the open causes above.
+
+## At `ff48138`
+
+Of the first 5,000 runs from seed 1600000000, two failed, and neither was traced. In `keyed-mixed` 1600000197 a live owner had not stored its lost segment again. In `partial` 1600000129 a compaction was late.

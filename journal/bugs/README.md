@@ -144,10 +144,12 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
+| [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` does not name a lost segment whose carrier is damaged |
 | [repair_plan_hides_its_deletes](repair_plan_hides_its_deletes.md) | A repair failed halfway on deletes that its plan had not named |
 | [repair_plan_omits_carried_rows](repair_plan_omits_carried_rows.md) | The plan of `repair` left out a segment that only its carrier had |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_behind_live_replica](repair_seals_behind_live_replica.md) | After `repair`, a returning replica saved new writes behind the seals |
+| [repair_seals_below_a_returning_replica](repair_seals_below_a_returning_replica.md) | `repair` can seal a log beneath writes that a returning replica has just saved |
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
 | [resent_key_is_called_misdated](resent_key_is_called_misdated.md) | A resent write was refused as misdated after an outage |
 | [restart_forgets_own_writes](restart_forgets_own_writes.md) | A restarted replica answered without a write that it had saved and shown |
