@@ -165,12 +165,22 @@ pub struct Write {
     /// an ordinary write.
     #[serde(skip)]
     pub commit_mode: CommitMode,
+    /// How far below `timestamp` the write's register values rank. It is 0 unless the write has
+    /// waited (rule W8 in `docs/protocol.md`), and a segment stores it separately too.
+    #[serde(skip)]
+    pub value_lag: u64,
 }
 
 impl Write {
     /// An ordinary write. The duration of an `expire` among `ops` counts from `timestamp`.
     pub fn new(seen: TideNo, timestamp: Timestamp, mut ops: Vec<Op>) -> Self {
         ops.iter_mut().for_each(|op| op.change.resolve_deadline(timestamp));
-        Self { seen, timestamp, ops, commit_mode: CommitMode::default() }
+        Self { seen, timestamp, ops, commit_mode: CommitMode::default(), value_lag: 0 }
+    }
+
+    /// The timestamp of the write's register values. It is above that of every value of the same
+    /// registers in the tides up to `seen`, so those lose with or without their timestamps.
+    pub fn value_timestamp(&self) -> Timestamp {
+        self.timestamp.saturating_sub(self.value_lag)
     }
 }

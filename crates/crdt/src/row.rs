@@ -60,7 +60,7 @@ impl Row {
         let origin = Origin { log, seen: Some(write.seen), tide };
         let lower = LowerLayer { after, tombstone: self.tombstone };
         let mut set_register = |field, value| {
-            let written = Register::written(origin, write.timestamp, value);
+            let written = Register::written(origin, write.value_timestamp(), value);
             self.registers.update(field, |register| register.join(written, lower));
         };
         match change {

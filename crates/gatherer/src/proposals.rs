@@ -131,7 +131,7 @@ mod tests {
             let ops = vec![Op { row: RowKey::new("t", row).unwrap(), change: Change::Delete }];
             let commit_mode = CommitMode { is_proposal, receipt: None };
             let dot = Dot { position: Position { log: 1, seq: 1 }, index };
-            (dot, Arc::new(Write { seen, timestamp: 0, ops, commit_mode }))
+            (dot, Arc::new(Write { commit_mode, ..Write::new(seen, 0, ops) }))
         };
         let mut kept = writes.iter().enumerate().map(stamp).collect();
         proposals.decide(&mut kept, tidemark);

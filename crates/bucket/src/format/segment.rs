@@ -18,6 +18,8 @@ const COMMIT_MODES: u16 = 1;
 const AWAITED_HOMES: u16 = 2;
 /// The tag of the extension that holds [`Segment::carried`].
 const CARRIED: u16 = 3;
+/// The tag of the extension that holds each write's [`Write::value_lag`].
+const VALUE_LAGS: u16 = 4;
 
 /// One group commit: the writes that a replica took since its last segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,10 @@ impl Segment {
             frame::put_extension(&mut extensions, COMMIT_MODES, &commit_modes);
             required = Features::KEYED_WRITES;
         }
+        if self.writes.iter().any(|write| write.value_lag > 0) {
+            let lags: Vec<_> = self.writes.iter().map(|write| write.value_lag).collect();
+            frame::put_extension(&mut extensions, VALUE_LAGS, &lags);
+        }
         frame::put_extension(&mut extensions, AWAITED_HOMES, &self.awaited_homes);
         frame::serialize(required, self, &extensions)
     }
@@ -103,6 +109,10 @@ impl Segment {
         let commit_modes: Vec<CommitMode> = frame::get_extension(key, &extensions, COMMIT_MODES)?;
         for (write, commit_mode) in segment.writes.iter_mut().zip(commit_modes) {
             Arc::make_mut(write).commit_mode = commit_mode;
+        }
+        let lags: Vec<u64> = frame::get_extension(key, &extensions, VALUE_LAGS)?;
+        for (write, lag) in segment.writes.iter_mut().zip(lags) {
+            Arc::make_mut(write).value_lag = lag;
         }
         // No SST can hold such a key, so the segment would crash one gatherer after another.
         let fits = |row: &RowKey| (1..=MAX_KEY_SIZE).contains(&row.as_bytes().len());

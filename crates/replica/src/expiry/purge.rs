@@ -53,7 +53,7 @@ pub(super) async fn purge(
                 }
                 let ops = vec![Op { row: key.clone(), change: Change::Delete }];
                 let commit_mode = |_| CommitMode { is_proposal: true, receipt: None };
-                proposed.push(stamp(shared, state, &request, ops, commit_mode)?.dot);
+                proposed.push(stamp(shared, state, &request, ops, None, commit_mode)?.dot);
                 rows.push(key);
             }
             Ok(proposed)

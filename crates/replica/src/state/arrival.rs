@@ -7,6 +7,9 @@
 //! floor must keep rising. So the operations that those later writes overrule are left out, as in
 //! the Thomas write rule. The result is the same as if the write had been concurrent with them.
 //!
+//! The registers that the write still sets must rank as they would have at its arrival too, against
+//! values that are still on their way. So they keep an earlier timestamp than the rest of the write.
+//!
 //! An operation is left out only if the write certainly did not have to see the other. That never
 //! depends on comparing the clocks of two machines. A write is refused if the tides that would tell
 //! have left the memory.
@@ -71,6 +74,8 @@ pub(crate) struct Overtaken {
     pub doubtful: Option<RowKey>,
     /// Whether the write would beat a later value in a proposal that no tide has decided yet.
     pub beats_proposal: bool,
+    /// The timestamp for the registers that the write still sets, if it may have waited.
+    pub value_timestamp: Option<Timestamp>,
 }
 
 impl Overtaken {
@@ -147,6 +152,17 @@ struct History<'a> {
     own: &'a [&'a OwnOp],
 }
 
+/// The timestamps that one register of the write has got since the arrival, or has in the own log.
+struct Rivals {
+    register: (RowKey, Text),
+    /// The highest of all, whether or not it counts, except those in `proposed_later`.
+    highest: Option<Timestamp>,
+    /// That of the value that wins, if the write did not have to see it.
+    unseen_winner: Option<Timestamp>,
+    /// Those of the undecided proposals that arrived after the write.
+    proposed_later: Vec<Timestamp>,
+}
+
 /// How another write stands to the one that waited.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Order {
@@ -163,10 +179,14 @@ impl State {
         self.arrivals += 1;
         // Clocks may give it the timestamp in a token of this log, which would then seem to cover it.
         let after_tokens = self.own.as_ref()?.last_saved_timestamp().saturating_add(1);
+        // A write that waits must not outrank a later arrival, even if the clock goes back.
+        let last = self.last_arrival.filter(|it| it.0 == log).map_or(0, |it| it.1);
+        let timestamp = self.clock.clone().stamp(log, clocks, &header).max(after_tokens).max(last);
+        self.last_arrival = Some((log, timestamp));
         Some(Past {
             number: self.arrivals,
             log,
-            timestamp: self.clock.clone().stamp(log, clocks, &header).max(after_tokens),
+            timestamp,
             header,
             pin: self.layers.pin_for_arrival(),
         })
@@ -181,7 +201,8 @@ impl State {
         {
             return Err(Error::Timeout);
         }
-        let mut check = Check { state: self, past, awaited, found: Overtaken::default() };
+        let mut check =
+            Check { state: self, past, awaited, found: Overtaken::default(), rivals: Vec::new() };
         if self.header.tide == past.header.tide && self.last_stamped_arrival <= past.number {
             return Ok(check.found);
         }
@@ -193,6 +214,7 @@ impl State {
             changes.added.extend(added_by(op));
         }
         rows.into_iter().try_for_each(|(key, changes)| check.row(key, changes))?;
+        check.rank_registers();
         Ok(check.found)
     }
 }
@@ -203,15 +225,45 @@ struct Check<'a> {
     past: &'a Past,
     awaited: Awaited<'a>,
     found: Overtaken,
+    rivals: Vec<Rivals>,
 }
 
 impl Check<'_> {
+    /// Chooses one timestamp for all registers of the write, and finds those in which it loses.
+    ///
+    /// A stored value loses its timestamp once it is stable, and then loses to any later write. So
+    /// each register is either left out, or set with a timestamp above all that it has.
+    fn rank_registers(&mut self) {
+        let mut timestamp = self.past.timestamp;
+        let mut lost = std::mem::take(&mut self.rivals);
+        lost.sort_by_key(|it| std::cmp::Reverse(it.unseen_winner));
+        let mut kept = Vec::new();
+        while let Some(it) = lost.pop_if(|it| it.unseen_winner < Some(timestamp)) {
+            timestamp = timestamp.max(it.highest.unwrap_or(0));
+            kept.push(it);
+        }
+        // Equal timestamps are in order only if both writes have seen the same tide.
+        let taken = kept.iter().flat_map(|it| it.proposed_later.iter().chain(&it.highest));
+        let taken = BTreeSet::from_iter(taken);
+        while taken.contains(&timestamp) && timestamp < Timestamp::MAX {
+            timestamp += 1;
+        }
+        self.found.overwritten.extend(lost.into_iter().map(|it| it.register));
+        self.found.beats_proposal =
+            kept.iter().flat_map(|it| &it.proposed_later).any(|&it| it <= timestamp);
+        self.found.value_timestamp = Some(timestamp);
+    }
+
     fn row(&mut self, key: &RowKey, changes: Changes) -> Result<(), Error> {
         let own = self.state.own_log().ok_or(Error::NotReady)?;
         let (proposed, own): (Vec<_>, Vec<_>) =
             own.ops(key, 0).partition(|op| op.write.is_proposal());
-        let later = proposed.iter().filter(|op| op.arrival > self.past.number);
-        let proposed = BTreeSet::from_iter(later.filter_map(|op| register_of(op.op())));
+        let mut proposals = BTreeMap::<&Text, Vec<&OwnOp>>::new();
+        for op in proposed {
+            if let Some(field) = register_of(op.op()) {
+                proposals.entry(field).or_default().push(op);
+            }
+        }
         let (elements, after) = (changes.elements(), self.past.header.tide);
         let is_split = self.state.layers().has_split_delta(key, after);
         let per_range = elements.len().div_ceil(if is_split { MAX_RANGES } else { 1 });
@@ -239,11 +291,9 @@ impl Check<'_> {
             }
             for ElementKey { kind, field, member } in elements {
                 if *kind == FieldKind::Register {
-                    if self.is_overwritten(field, &mut history)? {
-                        self.found.overwritten.insert((key.clone(), field.clone()));
-                    } else if proposed.contains(field) {
-                        self.found.beats_proposal = true;
-                    }
+                    let proposals = proposals.remove(field).unwrap_or_default();
+                    let rivals = self.rivals_in(field, &mut history, proposals)?;
+                    self.rivals.extend(rivals);
                 } else if self.is_added_again(field, member, &mut history)? {
                     self.found.added_again.insert((key.clone(), field.clone(), member.clone()));
                 }
@@ -306,14 +356,43 @@ impl Check<'_> {
         orders.max().unwrap_or(Order::Seen)
     }
 
-    /// Whether the value that wins in the register `field` is newer than the write, and unseen.
+    /// The other values of the register `field`, if it has any. `proposals` are the own log's.
+    fn rivals_in(
+        &self,
+        field: &Text,
+        history: &mut History,
+        proposals: Vec<&OwnOp>,
+    ) -> Result<Option<Rivals>, Error> {
+        let (later, earlier): (Vec<_>, Vec<_>) =
+            proposals.into_iter().partition(|op| op.arrival > self.past.number);
+        let own = history.own.iter().filter(|op| register_of(op.op()) == Some(field));
+        let own = own.chain(&earlier).map(|op| op.write.value_timestamp());
+        let gathered = history.deltas.iter().flat_map(|delta| delta.writes_to(field));
+        let highest = gathered.map(|it| it.timestamp).chain(own).max();
+        if highest.is_none() && later.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Rivals {
+            register: (history.key.clone(), field.clone()),
+            highest,
+            unseen_winner: self.unseen_winner(field, history)?,
+            proposed_later: later.iter().map(|op| op.write.value_timestamp()).collect(),
+        }))
+    }
+
+    /// The timestamp of the value that wins in the register `field`, if that is newer than the
+    /// write, and unseen.
     ///
     /// In doubt the write goes on. Refusing it would starve strong writes to a busy register.
-    fn is_overwritten(&self, field: &Text, history: &mut History) -> Result<bool, Error> {
+    fn unseen_winner(
+        &self,
+        field: &Text,
+        history: &mut History,
+    ) -> Result<Option<Timestamp>, Error> {
         let (past, key) = (self.past, history.key);
         let is_newer = |it: &RegisterWrite| {
             let is_later = self.arrived_later(key, OwnChange::Register(field, it.timestamp));
-            (it.log == past.log || it.timestamp >= past.timestamp)
+            it.timestamp >= past.timestamp
                 && self.order(it.tide, it.log, it.seen, it.timestamp, is_later) == Order::Unseen
         };
         // A delete that no tide covers overrules all values before it.
@@ -328,12 +407,13 @@ impl Check<'_> {
             );
         }
         values.extend(newest_own.map(|op| {
-            let (timestamp, seen, log) = (op.write.timestamp, op.write.seen, op.position.log);
+            let (timestamp, seen, log) =
+                (op.write.value_timestamp(), op.write.seen, op.position.log);
             (RegisterWrite { timestamp, log, tide: TideNo::MAX, seen }, op.arrival > past.number)
         }));
         values.sort_by_key(|(it, _)| (it.timestamp, it.log, it.tide, it.seen));
         let Some(lowest) = values.iter().position(|&(_, is_newer)| is_newer) else {
-            return Ok(false);
+            return Ok(None);
         };
         // A value can only win if it has seen every delete, also those from before the arrival.
         for &(value, is_newer) in values[lowest..].iter().rev() {
@@ -345,10 +425,10 @@ impl Check<'_> {
                         && delete.tide <= value.tide
             };
             if history.deltas.iter().filter_map(Row::tombstone).all(has_seen) {
-                return Ok(is_newer);
+                return Ok(is_newer.then_some(value.timestamp));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Whether an unseen add of `member` has seen every add that the write must take out. Whatever

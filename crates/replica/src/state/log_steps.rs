@@ -2,7 +2,7 @@
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::SendTiming;
-use tidemark_crdt::{CommitMode, Dot, LogId, Op, Position, Receipt, Seq, WriteKey};
+use tidemark_crdt::{CommitMode, Dot, LogId, Op, Position, Receipt, Seq, Timestamp, WriteKey};
 use tokio::time::Instant;
 
 use super::own_log::CutSegment;
@@ -25,12 +25,13 @@ impl State {
 
     /// Adds a write to the own log, if there is one, as having seen the last tide applied.
     /// `commit_mode` is given the write's place in the log. `past` is the state when the write
-    /// arrived.
+    /// arrived, and `value_timestamp` is from [`State::overtaken`].
     pub fn stamp_write(
         &mut self,
         ops: Vec<Op>,
         commit_mode: impl FnOnce(Dot) -> CommitMode,
         past: &Past,
+        value_timestamp: Option<Timestamp>,
     ) -> Option<Stamped> {
         assert!(!self.closing, "a write was stamped during shutdown");
         let own = self.own.as_mut()?;
@@ -39,7 +40,8 @@ impl State {
         let timestamp = self.clock.stamp_after_wait(own.id(), past.timestamp, &self.header);
         self.last_stamped_arrival = self.last_stamped_arrival.max(past.number);
         let rows = Vec::from_iter(ops.iter().map(|op| op.row.clone()));
-        let stamped = own.append(ops, commit_mode, &self.header, timestamp, past.number);
+        let value_lag = value_timestamp.map_or(0, |it| timestamp.saturating_sub(it));
+        let stamped = own.append(ops, commit_mode, &self.header, timestamp, value_lag, past.number);
         self.recent_rows.add(stamped.dot.position, rows);
         Some(stamped)
     }

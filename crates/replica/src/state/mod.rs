@@ -40,7 +40,7 @@ use std::time::Duration;
 use tidemark_bucket::Env;
 use tidemark_bucket::format::{Manifest, Role, TideHeader};
 use tidemark_bucket::sst::KeyRange;
-use tidemark_crdt::{LogId, Position, Row, RowKey, Seq, TideNo};
+use tidemark_crdt::{LogId, Position, Row, RowKey, Seq, TideNo, Timestamp};
 use tokio::time::Instant;
 
 pub use self::arrival::Arrival;
@@ -93,6 +93,8 @@ pub(crate) struct State {
     /// How many writes have arrived, and the highest of their numbers that has been stamped.
     arrivals: u64,
     last_stamped_arrival: u64,
+    /// The log and the timestamp of the last write that arrived.
+    last_arrival: Option<(LogId, Timestamp)>,
     drain_marks: DrainMarks,
     keys: RecentKeys,
     recent_rows: RecentRows,
@@ -146,6 +148,7 @@ impl State {
             clock: StampClock::new(&manifest.header, env),
             arrivals: 0,
             last_stamped_arrival: 0,
+            last_arrival: None,
             drain_marks: DrainMarks::default(),
             keys: RecentKeys::default(),
             recent_rows: RecentRows::default(),

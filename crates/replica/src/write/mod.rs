@@ -134,7 +134,9 @@ async fn stamp_when_writable(
         }
         let mut ops = batch.into_ops();
         overtaken.remove_from(&mut ops);
-        let stamped = stamp(shared, state, request, ops, |_| CommitMode::default())?;
+        let stamped = stamp(shared, state, request, ops, overtaken.value_timestamp, |_| {
+            CommitMode::default()
+        })?;
         report_overruled(state, &overtaken);
         Ok(Step::Stamped(stamped))
     };

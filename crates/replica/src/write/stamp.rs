@@ -124,6 +124,7 @@ pub(crate) fn stamp(
     state: &mut State,
     request: &WriteRequest<'_, impl Fn() -> bool>,
     ops: Vec<Op>,
+    value_timestamp: Option<Timestamp>,
     commit_mode: impl FnOnce(Dot) -> CommitMode,
 ) -> Result<Stamped, Error> {
     let own = state.own_log().ok_or(Error::NotReady)?;
@@ -138,11 +139,11 @@ pub(crate) fn stamp(
         Some(past) if may_expire_early(shared, state, &request.arrival, past.timestamp, &ops) => {
             None
         }
-        Some(past) => state.stamp_write(ops, commit_mode, past),
+        Some(past) => state.stamp_write(ops, commit_mode, past, value_timestamp),
         // The reaper's delete arrives only now. It needs no time, so a wrong clock on that machine
         // must not raise later timestamps.
         None => (state.note_arrival(ClockReadings::default()))
-            .and_then(|past| state.stamp_write(ops, commit_mode, &past)),
+            .and_then(|past| state.stamp_write(ops, commit_mode, &past, None)),
     };
     stamped.ok_or(Error::NotReady)
 }

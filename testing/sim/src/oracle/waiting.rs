@@ -105,9 +105,14 @@ impl Oracle {
             let mut deletes = self.events_of(&op.row, past).filter(|it| it.is_delete());
             let is_register = |it: &&Event| register_of(it.change()) == register_of(&op.change);
             let rivals = self.counting_events(&op.row, past).into_iter().filter(is_register);
-            let winner = rivals.max_by_key(|it| (it.write.timestamp, it.dot.position.log, it.dot));
+            let winner =
+                rivals.max_by_key(|it| (it.write.value_timestamp(), it.dot.position.log, it.dot));
+            // It must lose by the same timestamp that it has in its other registers.
+            let resolution_ms = CLOCK_RESOLUTION.as_millis() as u64;
+            let outranks =
+                |it: &&Event| it.write.value_timestamp() + resolution_ms >= write.value_timestamp();
             let is_overruled = op.change != Change::Delete && deletes.any(may_overrule)
-                || register_of(&op.change).and(winner).is_some_and(may_overrule)
+                || register_of(&op.change).and(winner).filter(outranks).is_some_and(may_overrule)
                 || self.is_added_again(op, past, may_overrule);
             let is_excused = is_overruled || self.has_forfeited_write_to(&op.row);
             ensure!(is_excused, Saved, "write {id} has lost {op:?}");

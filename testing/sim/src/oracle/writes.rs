@@ -275,7 +275,9 @@ impl Oracle {
 
         if purged_row(write).is_none() {
             let owner = self.logs[&at.position.log].owner.as_ref().expect("it stored the write");
-            self.clocks.check_timestamp(id, write.timestamp, asked.at, &owner.name)?;
+            for timestamp in [write.timestamp, write.value_timestamp()] {
+                self.clocks.check_timestamp(id, timestamp, asked.at, &owner.name)?;
+            }
         }
 
         let in_tides = |other: &Counted| self.is_in(&tide.header.vector, other);

@@ -848,16 +848,13 @@ fn a_proposal_that_has_waited_does_not_beat_a_later_proposal_of_its_replica() {
     });
 }
 
-/// A known issue: this write may not wait for the gatherer to decide the proposal.
+/// This write may not wait for the gatherer to decide the proposal.
 #[test]
-#[should_panic(expected = "the earlier write has won")]
 fn a_write_without_a_key_that_has_waited_does_not_beat_a_later_proposal() {
     assert_a_later_proposal_wins(false);
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "the earlier write has won")]
 fn a_write_at_its_keys_home_that_has_waited_does_not_beat_a_later_proposal() {
     assert_a_later_proposal_wins(true);
 }
@@ -895,6 +892,68 @@ fn assert_a_later_proposal_wins(first_has_key: bool) {
         };
         futures::join!(earlier, later, recover);
         assert_ne!(status(world, "S1").await.unwrap(), "older", "the earlier write has won");
+        Ok(())
+    });
+}
+
+/// The write waits for its session. A later batch is still on its way when that wait ends, and a
+/// yet later write has raised the highest timestamp. With `has_rival`, one of the two registers
+/// has a later value by then.
+#[test]
+fn a_write_that_waits_loses_every_register_to_a_later_batch_that_is_still_on_its_way() {
+    for has_rival in [true, false] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, london, sydney] = regions(world);
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(300)).await;
+            let mut client = world.client();
+            client.timeout = secs(10);
+            client.write(london, set("other", "booked")).await.unwrap();
+            sydney.lose_requests(is_segment_put);
+            let both = |value| [set("S1", value), set("S2", value)].concat();
+            let rival =
+                write_after(world, 50, us_east, set(if has_rival { "S1" } else { "S3" }, "rival"));
+            let later = write_after(world, 100, sydney, both("newer"));
+            let recover = async {
+                write_after(world, 200, us_east, set("other", "held")).await;
+                world.compactors.iter().for_each(Node::resume);
+                sleep(millis(1200)).await;
+                sydney.reconnect();
+            };
+            futures::join!(client.write(us_east, both("older")), rival, later, recover).0.unwrap();
+            for name in ["S1", "S2"] {
+                assert_eq!(status(world, name).await.as_deref(), Some("newer"), "{name}");
+            }
+            Ok(())
+        });
+    }
+}
+
+/// The token covers a value from a clock that is ahead. To beat it, the batch needs a timestamp
+/// above the later batch's, and so beats that in both registers.
+#[test]
+fn a_write_that_waits_has_one_timestamp_for_all_its_registers() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        world.skew_store_clock(900);
+        london.skew_clock(900);
+        sleep(secs(10)).await;
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(1000)).await;
+        let mut client = world.client();
+        client.timeout = secs(10);
+        client.write(london, set("S1", "covered")).await.unwrap();
+        let both = |value| [set("S1", value), set("S2", value)].concat();
+        let later = async {
+            write_after(world, 50, sydney, both("later")).await;
+            world.compactors.iter().for_each(Node::resume);
+        };
+        futures::join!(client.write(us_east, both("waited")), later).0.unwrap();
+        let (first, second) = (status(world, "S1").await, status(world, "S2").await);
+        assert_ne!(first.as_deref(), Some("covered"));
+        assert_eq!(first, second);
         Ok(())
     });
 }

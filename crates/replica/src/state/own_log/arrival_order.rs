@@ -56,7 +56,7 @@ impl ArrivalOrder {
         for op in &write.ops {
             let change = match &op.change {
                 Change::Set { field, .. } | Change::Unset { field } => {
-                    OwnChange::Register(field, write.timestamp)
+                    OwnChange::Register(field, write.value_timestamp())
                 }
                 // A tide shows a proposal's deletes and adds as the gatherer's.
                 _ if write.is_proposal() => continue,

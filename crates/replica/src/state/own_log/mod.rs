@@ -220,6 +220,7 @@ impl OwnLog {
         commit_mode: impl FnOnce(Dot) -> CommitMode,
         applied: &Arc<TideHeader>,
         timestamp: Timestamp,
+        value_lag: u64,
         arrival: u64,
     ) -> Stamped {
         let size = ops.iter().map(Op::size).sum::<usize>() + STORED_OP_OVERHEAD * ops.len().max(1);
@@ -230,7 +231,8 @@ impl OwnLog {
         let position = Position { log: self.id, seq };
         let dot = Dot { position, index: self.open.writes.len() };
         let commit_mode = commit_mode(dot);
-        let write = Arc::new(Write { commit_mode, ..Write::new(applied.tide, timestamp, ops) });
+        let write = Write::new(applied.tide, timestamp, ops);
+        let write = Arc::new(Write { commit_mode, value_lag, ..write });
         let (waiter, outcome) = oneshot::channel();
         let memory = memory_of(&write.ops);
         self.overlay.add(position, &write, arrival);

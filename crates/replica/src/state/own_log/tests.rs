@@ -34,7 +34,7 @@ fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
     let mut log = OwnLog::new(1);
     let sizes_and_tides = [(10, 3), (10, 4), (1, 4), (80, 5), (1, 6), (1, 7)];
     let seqs = sizes_and_tides.map(|(values, seen)| {
-        log.append(batch(values), ordinary, &header(seen), 0, 0).dot.position.seq
+        log.append(batch(values), ordinary, &header(seen), 0, 0, 0).dot.position.seq
     });
     assert_eq!(seqs, [1, 1, 2, 3, 4, 4]);
 
@@ -50,7 +50,7 @@ fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
 fn every_unsent_segment_is_refused_when_the_log_ends() {
     let mut log = OwnLog::new(1);
     let [mut sent, mut full, mut open] =
-        [(); 3].map(|()| log.append(batch(20), ordinary, &header(1), 0, 0).outcome);
+        [(); 3].map(|()| log.append(batch(20), ordinary, &header(1), 0, 0, 0).outcome);
     cut(&mut log, 1);
     drop(log);
     assert!(sent.try_recv().is_err(), "its outcome is unknown");
@@ -67,7 +67,7 @@ fn each_of_many_overruled_writes_is_reported_once() {
     let (mut log, applied) = (OwnLog::new(1), header(1));
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for write in 0..WRITES {
-        log.append(vec![op.clone(); 2], ordinary, &applied, 0, 0);
+        log.append(vec![op.clone(); 2], ordinary, &applied, 0, 0, 0);
         if write == 1000 {
             cut(&mut log, 1);
         }
@@ -86,9 +86,9 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
     for tide in 2..100 {
         let applied = header(tide - 1);
         if tide < 5 {
-            log.append(vec![incr(row())], ordinary, &applied, 0, 0);
+            log.append(vec![incr(row())], ordinary, &applied, 0, 0, 0);
         }
-        log.append((0..1000).map(|n| incr(other(tide, n))).collect(), ordinary, &applied, 0, 0);
+        log.append((0..1000).map(|n| incr(other(tide, n))).collect(), ordinary, &applied, 0, 0, 0);
         next.tide = tide;
         next.vector.logs.insert(1, cut(&mut log, tide - 1).0);
         log.on_tide_applied(&next);
@@ -120,7 +120,7 @@ fn a_row_that_is_read_after_each_of_many_writes() {
     let (mut log, applied) = (OwnLog::new(1), header(1));
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for written in 1..=WRITES {
-        log.append(vec![op.clone()], ordinary, &applied, 0, 0);
+        log.append(vec![op.clone()], ordinary, &applied, 0, 0, 0);
         if written % 1000 == 0 {
             cut(&mut log, 1);
             let (seq, _) = cut(&mut log, 1);

@@ -105,7 +105,8 @@ impl KeyedAttempt<'_> {
             let decision = refusal.unwrap_or(saved);
             Receipt { decision, checksum: self.checksum, proposal, until: None }
         };
-        let stamped = stamp(self.shared, state, request, ops, |dot| CommitMode {
+        let value_timestamp = overtaken.value_timestamp;
+        let stamped = stamp(self.shared, state, request, ops, value_timestamp, |dot| CommitMode {
             is_proposal: !is_fast,
             receipt: Some((key.receipt_row().clone(), receipt_at(dot))),
         })?;
