@@ -63,7 +63,7 @@ timestamp is judged as that of each log that it may belong to (`a_write_that_wai
   A fix needs a new final answer that is kept in the receipt, or deletes that are answered only after the longest round trip. The same goes for a register's value.
 - *A `remove` that waits still takes out some later adds* (D11): those of a strong pull, of the token's log, and at times of the own log, since a stored add has no timestamp. Also an add
   that had not seen all the older ones, since a remove cannot take out only some.
-- *A later value of a register can lose* if it is still on its way at the stamp (D9). The write's timestamp must exceed all in the tides that it has seen, and it does not read the row.
+- *A later value of a register could lose* if it was still on its way at the stamp (D9). That [was fixed later](waiting_batch_has_two_timestamps.md).
 
 **Verdict on the changed tests.** The oracle is as strict as before about lost operations: it accepts one only if its own model finds a write that overrules it, and that
 neither the replica, the token nor a strong pull made it see. It accepts a missing `remove` in the same way. Its new demand, that no later delete is undone, now spares keyed writes that drain. It wrongly took a proposal as shown by its own replica once any replica had

@@ -11,7 +11,6 @@ Both were saved, and the first won.
 
 **Cost.** Such a write takes up to one more round trip through the gatherer.
 
-**Not changed.** A write without a key, or at its key's home, must not wait for the gatherer. It still beats such a proposal, which is a
-[later value that is still on its way](../../docs/promises.md#a-write-that-waits). It is a [known issue](../../README.md#known-issues), shown by the two scenarios that end in `…does_not_beat_a_later_proposal`.
+A write without a key, or at its key's home, must not wait for the gatherer. It now [loses by its timestamp](waiting_batch_has_two_timestamps.md).
 
 **Found by** a developer, from reading the code.

@@ -69,6 +69,18 @@ fn a_segment_keeps_the_one_that_it_carries() {
 }
 
 #[test]
+fn a_segment_and_its_carrier_keep_the_value_timestamp_of_each_write() {
+    let (empty, next) = (Segment::empty(header().id()), POSITION.next());
+    let write = |value_lag| Write { value_lag, ..Write::new(39, 1_800_000_000_039, Vec::new()) };
+    let segment =
+        Segment { writes: [0, 1500, 0].map(|lag| write(lag).into()).into(), ..empty.clone() };
+    let read = Segment::decode(ObjectKey::Segment(POSITION), segment.encode(POSITION)).unwrap();
+    assert_eq!(read.writes[1].value_timestamp(), 1_799_999_998_539);
+    assert_eq!(read, segment);
+    assert_eq!(empty.carrying(&segment).previous(next).unwrap(), Some(segment));
+}
+
+#[test]
 fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
     let (header, write) = (header(), keyed_write("tidemark:1800000000.a@2", false));
     let mut timing = Announcements::from(SendTiming::default());
