@@ -62,7 +62,8 @@ struct WriteAnswer {
 )]
 pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let (arrival, params) = (replica.arrival(), input.params()?);
-    let may_predate_pause = input.peer.may_predate(replica.resumed_at());
+    let may_be_old =
+        input.peer.may_predate(replica.resumed_at()) || input.peer.has_waited_in_pipeline();
     let (request, _permit) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
     timeout_at(input.arrived + params.timeout, input.peer.flush_cancellations()).await.ok();
     let options = input.admit(replica, RequestKind::Write, &params).await?;
@@ -72,7 +73,7 @@ pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response,
     let (if_exists, disconnected) = (request.if_exists, || input.peer.has_disconnected());
     let (result, keyed) = match &key {
         // Its client may have given up long ago, and deleted the row since.
-        _ if may_predate_pause => {
+        _ if may_be_old => {
             let failure = WriteError { outcome: Outcome::Refused, error: Error::NotReady };
             (Err(failure), key.as_ref().map(|_| keyed_fields(replica, false)))
         }

@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::pauses::Backlog;
 use super::pings::Pings;
+use super::pipeline::Pipeline;
 use super::read_shares::FEW_PER_CONNECTION;
 use super::slots::Slot;
 use super::socket::Socket;
@@ -45,6 +46,7 @@ pub(super) struct Connection {
     pub socket: Socket,
     pub slot: Slot,
     backlog: Backlog,
+    pipeline: Pipeline,
     /// Whether HTTP/2 frames may have left the socket, and wait for a turn to be decoded.
     pub has_waiting_frames: AtomicBool,
     over_limit: AtomicBool,
@@ -75,6 +77,7 @@ impl Connection {
             socket: Socket::new(stream),
             slot,
             backlog,
+            pipeline: Pipeline::default(),
             has_waiting_frames: AtomicBool::new(false),
             over_limit,
             has_been_anonymous,
@@ -177,6 +180,11 @@ impl Peer<'_> {
     /// Whether the request may have waited in a socket during the pause that ended at `resumed_at`.
     pub fn may_predate(&self, resumed_at: Option<Instant>) -> bool {
         self.connection.backlog.predates(resumed_at)
+    }
+
+    /// Whether the request may have waited long behind earlier ones on its connection.
+    pub fn has_waited_in_pipeline(&self) -> bool {
+        self.connection.pipeline.has_waited_long()
     }
 
     /// Waits for a cancellation that a full socket may have held back, so that
@@ -305,7 +313,8 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
     let phase = ConnectionPhase::new();
     let service = service_fn(|request: http::Request<_>| {
         let request = request.map(RequestBody::Http1);
-        let request_guard = phase.begin_request();
+        connection.pipeline.begin(!phase.is_mid_head());
+        let (request_guard, began) = (phase.begin_request(), Instant::now());
         async move {
             // Boxed, so that an idle connection does not carry room for the state of a request.
             let mut response = Box::pin(handler.answer(request, peer)).await;
@@ -318,6 +327,7 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
                 Box::pin(handler.admit_anonymous()).await;
                 connection.settle_turn();
             }
+            connection.pipeline.end(began.elapsed(), connection.socket.reads().is_none());
             request_guard.set_answer_size(response.body().size());
             response.body_mut().request_guard = Some(request_guard);
             Ok::<_, Infallible>(response)

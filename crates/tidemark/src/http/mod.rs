@@ -26,6 +26,7 @@ mod http2;
 mod listener;
 mod pauses;
 mod pings;
+mod pipeline;
 mod problem;
 mod provisional;
 mod read_shares;

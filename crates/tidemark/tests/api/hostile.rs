@@ -1,5 +1,7 @@
 //! Clients that are slow, that are too many, or that have gone.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use serde_json::json;
 
 use crate::client::Client;
@@ -64,6 +66,34 @@ async fn a_write_whose_client_disconnects_during_the_wait_for_its_session_is_nev
     eventually("a write is saved", saved).await;
     assert_eq!(second.keys().await, ["first", "waited"]);
     assert!(second.metric("tidemark_abandoned_writes_total").await > Some(0.0));
+}
+
+#[tokio::test]
+async fn a_write_that_waits_long_behind_another_request_on_its_connection_is_refused() {
+    let (cluster, client) = start(2, &[]).await;
+    let home = Client::of(&cluster, SECOND).get("/readyz").await.ok()["home"].clone();
+    // Away from its key's home, this write waits for at least 5 s.
+    let born = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 3;
+    let keyed = client.with("Idempotency-Key", &format!("tidemark:{born}.slow@{home}"));
+    let slow = write(&keyed, "slow", "?timeout_ms=30000");
+
+    let (mut together, mut apart) = (client.connect().await, client.connect().await);
+    let mut patient = client.connect().await;
+    together.send([slow.clone(), write(&client, "together", "")].concat()).await;
+    apart.send(&slow).await;
+    patient.send(&slow).await;
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    apart.send(write(&client, "apart", "")).await;
+    for mut connection in [together, apart] {
+        connection.answer().await.ok();
+        connection.answer().await.refused(503, "not_ready");
+    }
+
+    // A write that is sent after a slow answer has not waited.
+    patient.answer().await.ok();
+    patient.send(write(&client, "patient", "")).await;
+    patient.answer().await.ok();
+    assert_eq!(client.keys().await, ["patient", "slow"]);
 }
 
 #[tokio::test]
