@@ -12,7 +12,9 @@ For the same reason a later value that was still on its way, or in an undecided 
 That is all that compaction needs: a stable value loses its timestamp, and must then lose to the write just as it did before. A register is left out only if its winner is at or above that timestamp.
 Deletes, adds and tokens use the write's other timestamp, which still never falls within a log. Arrivals at one log now never get falling timestamps either.
 
-**Tests.** In `waiting_writes.rs`: `a_write_that_waits_loses_every_register_to_a_later_batch_that_is_still_on_its_way`, `a_write_that_waits_has_one_timestamp_for_all_its_registers`,
+The first version also rose above values that a delete had overruled, and so beat a later value in another register. A tester of the fix found that, with the script `overruled_value_raises_waiting_write`.
+
+**Tests.** In `waiting_writes.rs`: `a_write_that_waits_loses_every_register_to_a_later_batch_that_is_still_on_its_way`, `a_write_that_waits_has_one_timestamp_for_all_its_registers`, `a_value_that_a_delete_overrules_does_not_raise_a_waiting_write`,
 and the two that end in `…does_not_beat_a_later_proposal`, which were expected to fail. The simulator's oracle now rejects a register that is left out for a value with a lower timestamp than the write's.
 
 **Cost.** The format changed: a segment with such a write has one more extension, of 1 to 3 bytes for each of its writes. No speed was measured.

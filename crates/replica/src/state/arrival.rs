@@ -155,7 +155,7 @@ struct History<'a> {
 /// The timestamps that one register of the write has got since the arrival, or has in the own log.
 struct Rivals {
     register: (RowKey, Text),
-    /// The highest of all, whether or not it counts, except those in `proposed_later`.
+    /// The highest that may count, except those in `proposed_later`.
     highest: Option<Timestamp>,
     /// That of the value that wins, if the write did not have to see it.
     unseen_winner: Option<Timestamp>,
@@ -363,32 +363,31 @@ impl Check<'_> {
         history: &mut History,
         proposals: Vec<&OwnOp>,
     ) -> Result<Option<Rivals>, Error> {
-        let (later, earlier): (Vec<_>, Vec<_>) =
-            proposals.into_iter().partition(|op| op.arrival > self.past.number);
-        let own = history.own.iter().filter(|op| register_of(op.op()) == Some(field));
-        let own = own.chain(&earlier).map(|op| op.write.value_timestamp());
-        let gathered = history.deltas.iter().flat_map(|delta| delta.writes_to(field));
-        let highest = gathered.map(|it| it.timestamp).chain(own).max();
-        if highest.is_none() && later.is_empty() {
+        let winner = self.winner(field, history)?;
+        if winner.is_none() && proposals.is_empty() {
             return Ok(None);
         }
+        let (later, earlier): (Vec<_>, Vec<_>) =
+            proposals.into_iter().partition(|op| op.arrival > self.past.number);
+        let timestamps =
+            |ops: Vec<&OwnOp>| Vec::from_iter(ops.iter().map(|op| op.write.value_timestamp()));
         Ok(Some(Rivals {
             register: (history.key.clone(), field.clone()),
-            highest,
-            unseen_winner: self.unseen_winner(field, history)?,
-            proposed_later: later.iter().map(|op| op.write.value_timestamp()).collect(),
+            highest: timestamps(earlier).into_iter().chain(winner.map(|it| it.0)).max(),
+            unseen_winner: winner.and_then(|(timestamp, is_newer)| is_newer.then_some(timestamp)),
+            proposed_later: timestamps(later),
         }))
     }
 
-    /// The timestamp of the value that wins in the register `field`, if that is newer than the
-    /// write, and unseen.
+    /// The highest timestamp that may count in the register `field` since the arrival, and whether
+    /// that value certainly counts, is newer than the write, and unseen.
     ///
     /// In doubt the write goes on. Refusing it would starve strong writes to a busy register.
-    fn unseen_winner(
+    fn winner(
         &self,
         field: &Text,
         history: &mut History,
-    ) -> Result<Option<Timestamp>, Error> {
+    ) -> Result<Option<(Timestamp, bool)>, Error> {
         let (past, key) = (self.past, history.key);
         let is_newer = |it: &RegisterWrite| {
             let is_later = self.arrived_later(key, OwnChange::Register(field, it.timestamp));
@@ -412,12 +411,14 @@ impl Check<'_> {
             (RegisterWrite { timestamp, log, tide: TideNo::MAX, seen }, op.arrival > past.number)
         }));
         values.sort_by_key(|(it, _)| (it.timestamp, it.log, it.tide, it.seen));
-        let Some(lowest) = values.iter().position(|&(_, is_newer)| is_newer) else {
-            return Ok(None);
-        };
+        let lowest_newer = values.iter().position(|&(_, is_newer)| is_newer);
         // A value can only win if it has seen every delete, also those from before the arrival.
-        for &(value, is_newer) in values[lowest..].iter().rev() {
-            self.extend_back(history, value.seen)?;
+        for (index, &(value, is_newer)) in values.iter().enumerate().rev() {
+            match self.extend_back(history, value.seen) {
+                Err(error) if lowest_newer.is_some_and(|it| it <= index) => return Err(error),
+                // It is always safe to beat a value that does not count.
+                Ok(()) | Err(_) => {}
+            }
             let has_seen = |delete: Tombstone| {
                 delete.tide <= value.seen
                     || delete.log == value.log
@@ -425,7 +426,7 @@ impl Check<'_> {
                         && delete.tide <= value.tide
             };
             if history.deltas.iter().filter_map(Row::tombstone).all(has_seen) {
-                return Ok(is_newer.then_some(value.timestamp));
+                return Ok(Some((value.timestamp, is_newer)));
             }
         }
         Ok(None)

@@ -957,3 +957,25 @@ fn a_write_that_waits_has_one_timestamp_for_all_its_registers() {
         Ok(())
     });
 }
+
+/// London has not seen the delete, so the batch need not beat its value.
+#[test]
+fn a_value_that_a_delete_overrules_does_not_raise_a_waiting_write() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        london.delay_answers(millis(1500), |it| matches!(it, Request::Get { .. }));
+        sleep(millis(300)).await;
+        world.client().write(us_east, delete("S1")).await.unwrap();
+        let later = async {
+            write_after(world, 300, us_east, set("S2", "newer")).await;
+            write_after(world, 100, london, set("S1", "overruled")).await;
+            london.reconnect();
+        };
+        let older = [set("S1", "older"), set("S2", "older")].concat();
+        futures::join!(fail_over(world, us_east, older), later).0.unwrap();
+        assert_eq!(status(world, "S1").await.as_deref(), Some("older"));
+        assert_eq!(status(world, "S2").await.as_deref(), Some("newer"));
+        Ok(())
+    });
+}
