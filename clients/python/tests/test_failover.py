@@ -1,9 +1,11 @@
 """Failing over, and sending writes again."""
 
+import json
 import select
 import socket
 import threading
 import time
+from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
@@ -173,3 +175,35 @@ def lose_one_answer(replica: str, instead: bytes) -> str:
     url = f"http://127.0.0.1:{listener.getsockname()[1]}"
     threading.Thread(target=serve, daemon=True).start()
     return url
+
+
+def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: type[Client]) -> None:
+    ages: dict[int, int] = {}
+    reads: list[int] = []
+
+    class OfGivenAge(BaseHTTPRequestHandler):
+        """Answers every read with its port's age, and never says that it is ready."""
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            reads.append(age := ages[self.connection.getsockname()[1]])
+            version = {"tide": 1, "next_log": 1, "logs": {}}
+            answer = {"rows": [None], "version": version, "session": "t"}
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps({**answer, "age_ms": age, "stale": age > 1000}).encode())
+
+    with ExitStack() as stack:
+        servers = [stack.enter_context(HTTPServer(("127.0.0.1", 0), OfGivenAge)) for _ in range(2)]
+        for server in servers:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            stack.callback(server.shutdown)
+        near, far = (server.server_port for server in servers)
+        db = connect([f"http://127.0.0.1:{port}" for port in (near, far)])
+
+        ages.update({near: 2000, far: 9000})
+        assert db.get(S1).age_ms == 2000
+        assert reads == [2000, 9000]
+        ages[far] = 0
+        time.sleep(1.1)
+        assert not db.get(S1).stale

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from cluster import Cluster
 
-from tidemark import AsyncClient, Change, Client, NoSuchRow, RowId
+from tidemark import AsyncClient, Change, Client, NoSuchRow, RowId, _json
 
 REAL, MISSING = RowId("shipments", "real"), RowId("shipments", "missing")
 
@@ -79,3 +79,30 @@ def test_a_child_takes_no_event_from_a_watch_of_its_parent(cluster: Cluster) -> 
         db.write([REAL.incr("scans")])
         run_in_children(expect_change, expect_change)
         expect_change()
+
+
+def test_a_child_does_not_wait_for_an_answer_that_its_parent_is_decoding(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    decode, is_decoding, has_forked = _json.decode, threading.Event(), threading.Event()
+
+    def decode_first_slowly(body: bytes) -> Any:
+        if not is_decoding.is_set():
+            is_decoding.set()
+            has_forked.wait()
+        return decode(body)
+
+    with Client(cluster.start(1)) as db:
+        monkeypatch.setattr(_json, "decode", decode_first_slowly)
+        reading = threading.Thread(target=db.status)
+        reading.start()
+        is_decoding.wait()
+
+        def read() -> None:
+            assert db.get(REAL).value is None
+
+        try:
+            run_in_children(read)
+        finally:
+            has_forked.set()
+            reading.join()

@@ -127,3 +127,19 @@ pub struct Digest {
     /// How many rows there are.
     pub rows: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_float_is_read_back_exactly() {
+        for value in (1..1000).map(|n| f64::from(n) / 7.0 * 1.1) {
+            let row = serde_json::json!({
+                "table": "t", "key": "k", "registers": {"f": value}, "counters": {}, "sets": {},
+            });
+            let row: Row = serde_json::from_str(&row.to_string()).unwrap();
+            assert_eq!(row.register::<f64>("f").unwrap(), Some(value));
+        }
+    }
+}

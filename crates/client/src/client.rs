@@ -222,13 +222,21 @@ impl Client {
             ExpectedLatency::Quick
         };
         let on_failure = |_, failure: &mut Failure| self.note_failure(sent, failure);
-        let (mut answer, mut replica) =
+        let (mut answer, replica) =
             self.fleet.retry_with(None, expected, attempt, on_failure).await?;
-        while self.fleet.record_freshness(replica, answer.1.stale) && pull == Pull::Recent {
-            match self.fleet.retry(expected, attempt).await {
-                Ok((other, from)) if from != replica => (answer, replica) = (other, from),
-                // No other replica answers, and a stale answer is better than none.
-                _ => break,
+        self.fleet.record_freshness(replica, answer.1.stale);
+        let mut asked = vec![replica];
+        while answer.1.stale
+            && pull == Pull::Recent
+            && let Some(first) = self.fleet.take_alternative(&asked)
+        {
+            let retry = self.fleet.retry_with(Some(first), expected, attempt, |_, _| {});
+            // If no other replica answers, a stale answer is better than none.
+            let Ok((other, from)) = retry.await else { break };
+            asked.extend([first, from]);
+            self.fleet.record_freshness(from, other.1.stale);
+            if !other.1.stale || other.1.age_ms < answer.1.age_ms {
+                answer = other;
             }
         }
         let (value, Common { version, stale, age_ms, session }) = answer;

@@ -157,13 +157,17 @@ impl Fleet {
         self.has_asked_for_home.get_or_init(ask).await;
     }
 
-    /// Records whether an answer of `replica` was `stale`. Returns whether to try another replica.
-    pub fn record_freshness(&self, replica: usize, stale: bool) -> bool {
+    /// Records whether an answer of `replica` was `stale`.
+    pub fn record_freshness(&self, replica: usize, stale: bool) {
         match stale {
             true => self.demote(replica, Condition::Degraded),
             false => self.health.set(replica, Condition::Healthy),
         }
-        stale && self.health.is_any_healthy()
+    }
+
+    /// A replica that may give a fresher answer than those `asked` did.
+    pub fn take_alternative(&self, asked: &[usize]) -> Option<usize> {
+        self.health.take_alternative(asked)
     }
 
     /// Makes every session prefer the other replicas, until this one is ready again.

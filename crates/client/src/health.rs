@@ -28,6 +28,8 @@ pub(crate) struct Health(Mutex<Vec<Replica>>);
 #[derive(Clone, Debug, Default)]
 struct Replica {
     condition: Condition,
+    /// When a call last showed the condition, or set out to.
+    tried_at: Option<Instant>,
     /// While the replica is not healthy: the time of the last health check, and the wait until the
     /// next.
     last_check: Option<(Instant, Duration)>,
@@ -63,12 +65,27 @@ impl Health {
         order
     }
 
-    pub fn is_any_healthy(&self) -> bool {
-        self.replicas().iter().any(|replica| replica.condition == Condition::Healthy)
+    /// The best replica, besides those `asked`, that may give a fresher answer than they did. One
+    /// that failed a moment ago is left out, so that an outage does not multiply every read.
+    pub fn take_alternative(&self, asked: &[usize]) -> Option<usize> {
+        let order = self.order();
+        let mut replicas = self.replicas();
+        let is_due = |replica: &Replica| {
+            let wait = match replica.condition {
+                Condition::Healthy => Duration::ZERO,
+                Condition::Degraded => MIN_HEALTH_CHECK_INTERVAL,
+                Condition::Unresponsive => MAX_HEALTH_CHECK_INTERVAL,
+            };
+            replica.tried_at.is_none_or(|at| at.elapsed() >= wait)
+        };
+        let found = order.into_iter().find(|it| !asked.contains(it) && is_due(&replicas[*it]))?;
+        replicas[found].tried_at = Some(Instant::now());
+        Some(found)
     }
 
     pub fn set(&self, replica: usize, condition: Condition) {
         let replica = &mut self.replicas()[replica];
+        replica.tried_at = Some(Instant::now());
         let last_check = replica.last_check.unwrap_or((Instant::now(), MIN_HEALTH_CHECK_INTERVAL));
         replica.last_check = (condition != Condition::Healthy).then_some(last_check);
         replica.condition = condition;

@@ -49,7 +49,7 @@ impl RowId {
     /// Gives a register a value. Of two concurrent values, the later one wins.
     ///
     /// If an object in the value starts with the name that `serde_json` reserves, the write fails
-    /// with [`Error::Usage`].
+    /// with [`Error::Usage`]. JSON has no NaN or infinity, and `serde_json` turns those into `null`.
     pub fn set(&self, field: &str, value: impl Into<serde_json::Value>) -> Op {
         match Json::of(&value.into()) {
             Ok(value) => self.set_json(field, value),

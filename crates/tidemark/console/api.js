@@ -61,10 +61,20 @@ export async function watch(table, prefix, signal) {
   return stream;
 }
 
+/** The next piece of a watch. A replica sends one at least every 5 s, so a silent watch is dead. */
+async function readWatch(reader) {
+  const SILENCE_MS = 12_000;
+  let timer;
+  const silence = new Promise((_, reject) => {
+    timer = setTimeout(reject, SILENCE_MS, new Error("the watch is silent"));
+  });
+  return Promise.race([reader.read(), silence]).finally(() => clearTimeout(timer));
+}
+
 /** Yields once with no event, when the first `id` has said where the stream begins. */
 async function* events(reader) {
   let [unfinished, hasBegun] = ["", false];
-  for (let read = await reader.read(); !read.done; read = await reader.read()) {
+  for (let read = await readWatch(reader); !read.done; read = await readWatch(reader)) {
     const blocks = (unfinished + read.value).split("\n\n");
     unfinished = blocks.pop();
     for (const block of blocks) {

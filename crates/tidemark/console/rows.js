@@ -64,7 +64,8 @@ function apply({ key, row }, after) {
 async function followOnce({ table, prefix, trail }, signal) {
   const after = trail.at(-1);
   const read = () => api.scan(table, { prefix, after, limit: PAGE }, signal);
-  const events = await api.watch(table, narrowest(prefix, await read()), signal);
+  const watched = narrowest(prefix, await read());
+  const events = await api.watch(table, watched, signal);
   // Read again now that the watch has begun, so that no change can fall between the two.
   const page = await read();
   shown = { rows: new Map(rowsOf(page).map((row) => [row.key, row])), next: page.next };
@@ -72,7 +73,9 @@ async function followOnce({ table, prefix, trail }, signal) {
   showState("Changes appear as this replica learns of them.", true);
 
   const readAt = performance.now();
-  const isDue = () => shown.next !== null && performance.now() - readAt > RESCAN_MS;
+  // The watch misses rows if it is narrow, even if the second read found the page to be the last.
+  const isPartial = () => shown.next !== null || watched !== prefix;
+  const isDue = () => isPartial() && performance.now() - readAt > RESCAN_MS;
   const applying = (async () => {
     for await (const { event, data } of events) {
       if (event === "reset" || signal.aborted) return;

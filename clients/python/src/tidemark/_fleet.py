@@ -114,16 +114,21 @@ class Fleet:
         limit = self.retry_for - min(TIMER_SLACK, self.retry_for / 10)
         deadline, sent = time.monotonic() + (limit or math.inf), session.token
         result, received, index = yield from self._retry(call, session, sent, first, deadline)
-        while self._note_freshness(index, result) and call.params["pull"] == "recent":
-            stale_index = index
+        self._note_freshness(index, result)
+        asked = {index}
+        while isinstance(result, Answer) and result.stale and call.params["pull"] == "recent":
+            first = self._health.take_alternative(asked)
+            if first is None or self._spare_time(deadline) <= 0:
+                break
             try:
-                retry = self._retry(call, session, sent, None, deadline)
-                result, received, index = yield from retry
+                other, token, index = yield from self._retry(call, session, sent, first, deadline)
             except ReadFailed:
+                # No other replica answers, and a stale answer is better than none.
                 break
-            # No other replica answers, and a stale answer is better than none.
-            if index == stale_index:
-                break
+            asked |= {first, index}
+            self._note_freshness(index, other)
+            if isinstance(other, Answer) and (not other.stale or other.age_ms < result.age_ms):
+                result, received = other, token
         if received is not None:
             session.advance(sent, received)
         return result
@@ -200,14 +205,12 @@ class Fleet:
         """How long until it is too late to start another attempt."""
         return deadline - time.monotonic() - min(MIN_RETRY_TIME, self.retry_for / 4)
 
-    def _note_freshness(self, index: int, result: object) -> bool:
-        """Notes what `result` shows of its replica. Says whether another may give a fresher one."""
+    def _note_freshness(self, index: int, result: object) -> None:
+        """Notes what `result` shows of its replica."""
         if isinstance(result, Answer) and result.stale:
             self._avoid(index, Condition.DEGRADED)
-            return self._health.is_any_working()
-        if isinstance(result, Answer | Saved):
+        elif isinstance(result, Answer | Saved):
             self._health.set(index, Condition.WORKING)
-        return False
 
     def _avoid_if_at_fault(self, index: int, failure: Failure, deadline: float) -> Plan[None]:
         """Makes every session avoid this replica, if `failure` is the replica's fault.

@@ -1,6 +1,8 @@
 """Which replicas seem to work, and so the order in which to try them. No I/O."""
 
+import math
 import time
+from collections.abc import Collection
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -21,9 +23,18 @@ class Condition(IntEnum):
     """The replica does not answer."""
 
 
+ASK_AGAIN_AFTER = {
+    Condition.WORKING: -math.inf,
+    Condition.DEGRADED: MIN_PROBE_INTERVAL,
+    Condition.UNRESPONSIVE: MAX_PROBE_INTERVAL,
+}
+
+
 @dataclass
 class _Replica:
     condition: Condition = Condition.WORKING
+    tried_at: float = 0.0
+    """When a call last showed the condition, or set out to."""
     probed_at: float = 0.0
     probe_interval: float = MIN_PROBE_INTERVAL
     latency: float = 0.0
@@ -47,11 +58,22 @@ class Health:
             at for at in order if self._replicas[at].condition != Condition.UNRESPONSIVE
         ] or order
 
-    def is_any_working(self) -> bool:
-        return any(replica.condition == Condition.WORKING for replica in self._replicas)
+    def take_alternative(self, asked: Collection[int]) -> int | None:
+        """The best replica, besides those `asked`, that may give a fresher answer than they did.
+
+        One that failed a moment ago is left out, so that an outage does not multiply every read.
+        """
+        now = time.monotonic()
+        for index in self.order():
+            replica = self._replicas[index]
+            if index not in asked and now >= replica.tried_at + ASK_AGAIN_AFTER[replica.condition]:
+                replica.tried_at = now
+                return index
+        return None
 
     def set(self, index: int, condition: Condition) -> None:
         replica = self._replicas[index]
+        replica.tried_at = time.monotonic()
         if replica.condition == Condition.WORKING:
             replica.probed_at, replica.probe_interval = time.monotonic(), MIN_PROBE_INTERVAL
         replica.condition = condition

@@ -3,7 +3,6 @@
 import os
 import ssl
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any, Protocol, TypeAlias
 from urllib.parse import quote, urlsplit
 
@@ -92,6 +91,7 @@ class Response:
         self.is_complete = False
         self.keep_alive = False
         self.stream: Stream | None = None
+        self._decoded: Any = None
 
     def __repr__(self) -> str:
         return f"status {self.status}"
@@ -109,9 +109,12 @@ class Response:
         """When to stop waiting for more of it."""
         return self.request.body_deadline if self.status else self.request.head_deadline
 
-    @cached_property
+    # Not a `cached_property`. In Python 3.11 that holds a lock, which a forked child may inherit.
+    @property
     def json(self) -> Any:
-        return _json.decode(self.take_body())
+        if self._decoded is None:
+            self._decoded = _json.decode(self.take_body())
+        return self._decoded
 
     def take_body(self) -> bytes:
         """What has arrived of the body since the last call."""

@@ -1,12 +1,14 @@
 //! Failing over.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_client::{Client, Error, Options, Pull, WriteError};
 use tidemark_lab::cluster::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::{FIRST, SECOND, THIRD, client, scans, shipment, start, without_retries};
@@ -218,6 +220,40 @@ async fn behind_every_session() -> Result<String> {
             tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
         }
         anyhow::Ok(())
+    });
+    Ok(url)
+}
+
+#[tokio::test]
+async fn a_stale_read_is_repeated_at_a_replica_that_was_stale_before() -> Result<()> {
+    let (near, far) = (Arc::new(AtomicU64::new(2000)), Arc::new(AtomicU64::new(9000)));
+    let mut db = Client::new([of_age(near).await?, of_age(far.clone()).await?])?;
+    assert_eq!(db.get(&shipment("S1"), Pull::Recent).await?.age_ms, 2000);
+    far.store(0, Ordering::Relaxed);
+    sleep(Duration::from_millis(1100)).await;
+    assert!(!db.get(&shipment("S1"), Pull::Recent).await?.stale);
+    Ok(())
+}
+
+/// An HTTP/1.1 server that answers every read with `age_ms`, and never says that it is ready.
+async fn of_age(age_ms: Arc<AtomicU64>) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let answer = async |mut client: TcpStream, age_ms: u64| {
+        let status = if client.read_u8().await? == b'P' { 200 } else { 503 };
+        let body = serde_json::json!({
+            "rows": [null], "version": {"tide": 1, "next_log": 1, "logs": {}},
+            "session": "t", "age_ms": age_ms, "stale": age_ms > 1000,
+        });
+        let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
+        client.write_all(answer.as_bytes()).await?;
+        client.shutdown().await?;
+        tokio::io::copy(&mut client, &mut tokio::io::sink()).await
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(answer(client, age_ms.load(Ordering::Relaxed)));
+        }
     });
     Ok(url)
 }

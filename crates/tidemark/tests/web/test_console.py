@@ -98,6 +98,39 @@ def test_a_large_table_is_paged_and_stays_live(page, members):
     expect(page.locator("#live")).to_contain_text("a table name must be")
 
 
+def test_a_table_that_shrinks_to_one_page_as_it_is_opened_stays_live(page, members):
+    replica, keys = members["replica-0"], [f"P{number:02}" for number in range(21)]
+    write(replica, *(op("set", key, "port", value="Botany", table="edge") for key in keys))
+
+    def shrink(route):
+        write(replica, op("delete", "P20", table="edge"))
+        route.continue_()
+
+    page.route("**/edge/watch?*", shrink, times=1)
+    page.goto(replica.url + "/#table=edge")
+    expect(page.locator("#rows th")).to_have_text(keys[:20])
+    write(replica, op("set", "A", "port", value="Botany", table="edge"))
+    expect(page.locator("#rows th")).to_have_text(["A", *keys[:19]])
+
+
+def test_a_watch_that_goes_silent_is_replaced(page, members):
+    page.add_init_script("""
+        const original = fetch;
+        let pieces = 0;
+        window.fetch = async (url, options) => {
+          const answer = await original(url, options);
+          if (!url.includes("quiet/watch") || pieces > 0) return answer;
+          const transform = (piece, stream) => pieces++ === 0 && stream.enqueue(piece);
+          return new Response(answer.body.pipeThrough(new TransformStream({ transform })));
+        };
+    """)
+    replica = members["replica-0"]
+    page.goto(replica.url + "/#table=quiet")
+    expect(page.locator("#no-rows")).to_be_visible()
+    write(replica, op("set", "S1", "port", value="Botany", table="quiet"))
+    expect(page.locator("#rows th")).to_have_text(["S1"])
+
+
 def test_a_compactor_has_a_console_too(page, members):
     page.goto(members["compactor-0"].url)
     expect(page.locator("#health")).to_have_text(re.compile("At work|Standing by"))

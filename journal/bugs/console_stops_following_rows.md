@@ -1,0 +1,13 @@
+# The console showed old rows for ever, and said that it was live
+
+**How it showed.** In `console_stops_following_rows`, a new row never appeared: after a table had shrunk to one page just as it was opened, or after the watch's connection had died without a reset.
+
+**Cause.** The first read chose a narrow watch, and the second decided that the page need not be read again. And the console ignored missing heartbeats.
+
+**Fix.** A page with a narrow watch is always read again. A watch that is silent for 12 s is replaced, as in the libraries.
+
+**Tests.** `test_a_table_that_shrinks_to_one_page_as_it_is_opened_stays_live` and `test_a_watch_that_goes_silent_is_replaced`.
+
+**Cost.** None.
+
+**Found by** a tester of the clients.
