@@ -1,11 +1,15 @@
-# `repair` does not name a lost segment whose carrier is damaged
+# `repair` did not name a lost segment whose carrier was damaged
 
-This bug is **still open**. The fix below has not been tried.
+**How it showed.** In the script `repair_omits_lost_slot_before_damaged_carrier`. The plan named only the carrier's slot, although the write before it was gone too.
 
-**How it shows.** In the script `losses/repair_omits_lost_slot_before_damaged_carrier`, which is expected to fail. The plan names only the carrier's slot, although the write before it is gone too.
+**Cause.** The gatherer takes a free slot before a damaged object for a hole, but `verify` and `repair` took no evidence from a damaged object. There was a worse case.
+If the next segment carried the damaged one, `repair` stored that again and said "Lost: nothing". The gatherer then ended the log at the free slot, and dropped every write behind it.
 
-**Cause,** by reading. `last_stored_segment` in `admin/src/verify/evidence.rs` takes no evidence from a damaged object, so `retire` counts from the carrier.
+**Fix** (`before_last_corrupt` in `admin/src/verify/history.rs`). A free slot before a corrupt object that is still needed counts as missing, unless the next slot carries it.
+A carried segment is stored again only once the slot before it has had its remedy.
 
-**A fix to try.** Begin the report at the first free slot that no tide includes and no segment carries.
+**Tests.** Those in `admin/tests/admin/returning.rs`, in the patterns that have a lost slot before a damaged one.
+
+**Cost.** `verify` and `repair` may name a slot whose PUT never landed.
 
 **Found by** a tester of the operator's tools, with a fuzzer.

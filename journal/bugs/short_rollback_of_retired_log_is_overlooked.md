@@ -12,6 +12,4 @@ The bucket alone cannot tell. The tides that had the log's position are gone, an
 
 **Cost.** A few kilobytes of memory. No further request, except at a hole in the tides.
 
-**Left.** Segments do not count if the tide that gathers them also retires their log.
-
 **Found by** a tester of lost objects.

@@ -12,6 +12,7 @@ use super::segment::fill_unless_intact;
 use super::{Outcome, Remedy, Round};
 use crate::Result;
 use crate::verify::{Damage, Problem};
+use crate::walk::Walk;
 
 impl Round<'_> {
     /// The slot of `problem`, if its segment can be stored again from the next.
@@ -40,10 +41,24 @@ impl Round<'_> {
         };
         let segment = match self.segment_before(slot).await? {
             Some(before) => segment.carrying(&before),
+            // A segment that carries nothing would let the gatherer end the log at the slot before.
+            None if self.is_still_needed(Position { seq: slot.seq - 1, ..slot }).await? => {
+                return Ok((
+                    Remedy::Blocked("the segment before it must be repaired first"),
+                    false,
+                ));
+            }
             None => segment,
         };
         fill_unless_intact(self.bucket, ObjectKey::Segment(slot), segment.encode(slot)).await?;
         Ok((Remedy::RestoreSegment, true))
+    }
+
+    /// Whether `slot` was found to stop its log, and no tide has got past it since.
+    async fn is_still_needed(&self, slot: Position) -> Result<bool> {
+        let key = ObjectKey::Segment(slot);
+        Ok(self.history.problems.iter().any(|problem| problem.key == key && problem.needed)
+            && !Walk::to_end(self.bucket, &mut ()).await?.head.vector.includes(slot))
     }
 
     async fn segment_before(&self, slot: Position) -> Result<Option<Segment>> {

@@ -101,9 +101,10 @@ pub async fn repair(
         shown.get_or_insert_with(|| shown_by(&round, &history));
         // What lies after a repaired tide can be judged only now.
         let unblocked = round.iter().any(|it| it.applied && it.problem.key == history.walk.end());
-        round.retain(|finding| finding.applied || !unblocked);
+        let is_repeated = unblocked || round.iter().any(|it| it.remedy == retire::HAS_NEW_WRITES);
+        round.retain(|finding| finding.applied || !is_repeated);
         findings.extend(round);
-        if !unblocked {
+        if !is_repeated {
             break;
         }
     }

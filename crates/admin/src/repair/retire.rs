@@ -1,30 +1,36 @@
 //! Retiring a log at a damaged slot that `segment` cannot get past.
 //!
-//! Replacing that object with a seal is all that the gatherer needs. Three things come first:
+//! Replacing that object with a seal is all that the gatherer needs. But the owner may only be paused
+//! or cut off, and may return between any two requests. The repair may also end between any two.
+//! So the steps have this order:
 //!
-//! - The owner may only be paused. It never rereads a slot that it has filled, so it would resume
-//!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too,
-//!   in two slots, since the first may be free only because the bucket has lost its segment.
-//! - The segment's carrier may still be on its way, and would save its writes. So the next slot is
-//!   sealed too, if it is free or damaged. If the carrier wins that slot, nothing is given up.
-//! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
-//!   log would then go on beyond our seal.
+//! 1. Announce that the log will end there.
+//! 2. Stop the owner, with seals behind the last object of the log. These cut off nothing saved.
+//! 3. Read what the log holds now, and announce that too if it differs.
+//! 4. Seal the next slot, if it is free or damaged, since a carrier there would save the segment's
+//!    writes. If the carrier wins that slot, nothing is given up.
+//! 5. Seal the slot itself.
+//!
+//! A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
+//! log would then go on beyond our seal, so the tides are flushed first.
 //!
 //! These seals are marked ([`Seal::BY_REPAIR`]). So the gatherer does not take the first for one that
 //! has landed in a hole, and a later repair does not take the others for evidence.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Slot, TideId};
+use futures::StreamExt;
+use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
 use tidemark_bucket::log::{
-    FreeSlot, claim_copy, examine_free_slot, read_carried, read_segment, store_from_copies,
+    FreeSlot, claim_copy, examine_free_slot, read_carried, read_slot, store_from_copies,
 };
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
-use tidemark_crdt::Position;
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
+use tidemark_crdt::{Position, Seq};
 
 use super::segment::{is_intact, is_mended};
 use super::{LostWrites, Outcome, Remedy, Round, replace};
-use crate::verify::{Content, Damage};
+use crate::verify::Damage;
 use crate::walk::Walk;
 use crate::{Error, Result};
 
@@ -32,139 +38,159 @@ use crate::{Error, Result};
 const MAX_GATHERING_TIME: Duration = Duration::from_secs(2);
 /// An owner that wins this many races for its next slot is certainly not paused.
 const MAX_SEAL_ATTEMPTS: usize = 50;
+const MAX_CONCURRENT_READS: usize = 16;
+/// The plan did not show these writes, and another remedy may keep them. So it is made again.
+pub(super) const HAS_NEW_WRITES: Remedy = Remedy::Blocked("its replica has stored more writes");
 
 impl Round<'_> {
     /// Plans to end the log of `slot` just before it, and does so if told to act.
     pub(super) async fn retire(&self, slot: Position, damage: &Damage) -> Result<Outcome> {
         let (bucket, key) = (self.bucket, ObjectKey::Segment(slot));
-        let mut lost = self.lost_from(slot);
+        let is_foreign = *damage == Damage::Foreign;
+        let (planned, _) = self.read_from(slot, slot.seq).await?;
         if !self.may_give_up(key) {
-            self.read_to_end(&mut lost).await?;
-            return Ok((Remedy::Retire(lost), false));
+            return Ok((Remedy::Retire(planned), false));
         }
-        if *damage != Damage::Foreign
-            && let Some(reason) = self.wait_for_owner(&[slot]).await?
-        {
+        if !is_foreign && let Some(reason) = self.wait_for_owner(&[slot]).await? {
             return Ok((reason, false));
         }
-        self.seal_end(&mut lost).await?;
+        let is_carried = async || -> Result<bool> {
+            match read_carried(bucket, slot).await {
+                Err(BucketError::Corrupt { .. }) => Ok(false),
+                carried => Ok(!is_foreign && carried?.is_some()),
+            }
+        };
+        if is_carried().await? {
+            return Ok((Remedy::AlreadyRepaired, false));
+        }
+        self.announce(key, &Remedy::Retire(planned.clone())).await?;
+        self.seal_end(slot).await?;
+
         let newest = self.flushed().await?;
+        let (lost, _) = self.read_from(slot, planned.last).await?;
         let old = bucket.get_versioned(key).await?;
         let is_repaired = match &old {
-            Some(_) if *damage == Damage::Foreign => false,
+            Some(_) if is_foreign => false,
             Some(old) if *damage == Damage::Missing => is_mended(key, old.value.clone()),
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
-        let next = ObjectKey::Segment(slot.next());
-        let awaits_carrier = *damage != Damage::Foreign
-            && !matches!(self.history.segments.get(&next), Some(Content::Segment { .. }));
-        let is_carried = async || -> Result<bool> {
-            match read_carried(bucket, slot).await {
-                Err(BucketError::Corrupt { .. }) => Ok(false),
-                carried => Ok(awaits_carrier && carried?.is_some()),
-            }
-        };
         if is_repaired || newest.head.vector.includes(slot) || is_carried().await? {
-            return Ok((Remedy::AlreadyRepaired, false));
+            return self.report_behind_seal(slot, lost.last).await;
         }
-        let remedy = Remedy::Retire(lost);
-        self.announce(key, &remedy).await?;
-        if awaits_carrier {
+        if lost.writes > planned.writes && !is_foreign {
+            return Ok((HAS_NEW_WRITES, false));
+        }
+        if lost != planned {
+            self.announce(key, &Remedy::Retire(lost.clone())).await?;
+        }
+        if !is_foreign {
+            let next = ObjectKey::Segment(slot.next());
             let held = bucket.get_versioned(next).await?;
             if !held.as_ref().is_some_and(|held| is_intact(next, held.value.clone())) {
                 replace(bucket, next, held, Seal::BY_REPAIR.encode(next)).await?;
             }
         }
-        if is_carried().await? {
-            return Ok((Remedy::AlreadyRepaired, false));
+        if !is_carried().await? && replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await? {
+            return Ok((Remedy::Retire(lost), true));
         }
-        Ok((remedy, replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await?))
+        match self.report_behind_seal(slot, lost.last).await? {
+            // Whatever has changed the slot may not have repaired it.
+            (Remedy::AlreadyRepaired, _) if !self.is_readable(slot).await? => {
+                Ok((Remedy::Retire(lost), false))
+            }
+            outcome => Ok(outcome),
+        }
     }
 
-    /// Begins to count the writes from `slot` on, with none read yet.
-    pub(super) fn lost_from(&self, slot: Position) -> LostWrites {
-        let owner = self.history.walk.head.owners.get(&slot.log);
-        LostWrites {
-            log: slot.log,
+    /// The outcome if someone else has repaired `slot` after the log was sealed. The first seal by
+    /// a repair still ends the log, which is known to reach the slot `last`.
+    async fn report_behind_seal(&self, slot: Position, last: Seq) -> Result<Outcome> {
+        let (LostWrites { last, .. }, seal) = self.read_from(slot, last).await?;
+        let Some(seq) = seal.filter(|&seal| seal <= last) else {
+            return Ok((Remedy::AlreadyRepaired, false));
+        };
+        let remedy = Remedy::Retire(self.read_from(Position { seq, ..slot }, last).await?.0);
+        self.announce(ObjectKey::Segment(slot), &remedy).await?;
+        Ok((remedy, true))
+    }
+
+    /// All that a log holds from the slot `first` on, whatever gaps and seals lie between. The log is
+    /// known to reach the slot `last`. Also returns the first slot that has a seal by a repair.
+    async fn read_from(&self, first: Position, last: Seq) -> Result<(LostWrites, Option<Seq>)> {
+        let (bucket, log) = (self.bucket, first.log);
+        let owner = self.history.walk.head.owners.get(&log);
+        let mut lost = LostWrites {
+            log,
             owner: owner.map(|owner| owner.join.clone()).unwrap_or_default(),
-            first: slot.seq,
-            last: slot.seq - 1,
+            first: first.seq,
+            last: last.max(self.history.last_stored_segment(log, first.seq - 1)),
             unreadable: Vec::new(),
             writes: 0,
             rows: Default::default(),
-        }
-    }
-
-    /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
-    /// a seal comes first.
-    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
-        self.read_until(lost, usize::MAX).await
-    }
-
-    /// As [`Self::read_to_end`], but stops early once `lost` has this many `writes`.
-    pub(super) async fn read_until(
-        &self,
-        lost: &mut LostWrites,
-        writes: usize,
-    ) -> Result<Option<ObjectKey>> {
-        let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
-        while lost.writes < writes {
-            let mut seq = lost.last + 1;
-            let slot = Position { log: lost.log, seq };
-            match read_segment(self.bucket, slot).await {
-                Ok(None) if seq > stored => return Ok(Some(ObjectKey::Segment(slot))),
-                Ok(None) => {
-                    let mut later = self.history.slots_after(lost.log, seq);
-                    let next = later.find(|&(seq, content)| {
-                        !matches!(content, Content::Damaged(Damage::Missing))
-                            || self.history.is_carried(Position { seq, ..slot })
-                    });
-                    let last_missing = next.map_or(stored, |(next, _)| stored.min(next - 1));
-                    lost.unreadable.push(seq..=last_missing);
-                    seq = last_missing;
+        };
+        let read = |seq| async move {
+            (seq, read_slot::<Segment>(bucket, ObjectKey::Segment(Position { log, seq })).await)
+        };
+        let listed = self.list_from(first).await?;
+        let mut slots = futures::stream::iter(listed).map(read).buffered(MAX_CONCURRENT_READS);
+        let (mut unread, mut seal) = (first.seq, None);
+        while let Some((seq, held)) = slots.next().await {
+            let segment = match held {
+                Ok(Some(Slot::Filled(segment))) => segment,
+                Ok(Some(Slot::Sealed(Seal::BY_REPAIR))) => {
+                    seal.get_or_insert(seq);
+                    continue;
                 }
-                // This seal has landed in a hole.
-                Ok(Some(Slot::Sealed(Seal::FINAL))) if seq <= stored => {
-                    lost.unreadable.push(seq..=seq);
+                Ok(_) => continue,
+                Err(BucketError::Corrupt { .. }) => {
+                    lost.last = lost.last.max(seq);
+                    continue;
                 }
-                Ok(Some(Slot::Sealed(_))) => return Ok(None),
-                Ok(Some(Slot::Filled(segment))) => {
-                    lost.writes += segment.writes.len();
-                    let ops = segment.writes.iter().flat_map(|write| &write.ops);
-                    lost.rows.extend(ops.map(|op| op.row.clone()));
-                }
-                Err(BucketError::Corrupt { .. }) => lost.unreadable.push(seq..=seq),
                 Err(error) => return Err(error.into()),
+            };
+            let carried = (seq > unread).then(|| segment.previous(Position { log, seq }));
+            let carried = carried.and_then(|it| it.ok().flatten());
+            let readable = seq - Seq::from(carried.is_some());
+            lost.unreadable.extend((readable > unread).then(|| unread..=readable - 1));
+            for write in carried.iter().chain([&segment]).flat_map(|it| &it.writes) {
+                lost.writes += 1;
+                lost.rows.extend(write.ops.iter().map(|op| op.row.clone()));
             }
-            lost.last = seq;
+            (unread, lost.last) = (seq + 1, lost.last.max(seq));
         }
-        Ok(None)
+        lost.unreadable.extend((lost.last >= unread).then_some(unread..=lost.last));
+        Ok((lost, seal))
     }
 
-    /// As [`Self::read_to_end`], and goes on until the log ends in two seals in a row.
-    pub(super) async fn seal_end(&self, lost: &mut LostWrites) -> Result<()> {
+    /// The slots of a log that hold an object now, from `first` on.
+    async fn list_from(&self, first: Position) -> Result<BTreeSet<Seq>> {
+        let listed = self.bucket.list(Prefix::Log(first.log), usize::MAX).await?;
+        let slots = listed.into_iter().filter_map(|object| match object.key {
+            ObjectKey::Segment(Position { seq, .. }) if seq >= first.seq => Some(seq),
+            _ => None,
+        });
+        Ok(slots.collect())
+    }
+
+    /// Stops the owner of a log that reaches the slot `known`, with seals behind its last object.
+    pub(super) async fn seal_end(&self, known: Position) -> Result<()> {
+        let stored = self.history.last_stored_segment(known.log, known.seq);
+        let (mut end, mut sealed) = (Position { seq: stored, ..known }, None);
         for _ in 0..MAX_SEAL_ATTEMPTS {
-            if let Some(free) = self.read_to_end(lost).await? {
-                // The upper seal goes first. If the repair ended after the lower one, the log would
-                // be retired there, and an owner that has passed that slot would go on saving.
-                let upper = ObjectKey::Segment(Position { log: lost.log, seq: lost.last + 2 });
-                self.bucket.create(upper, Seal::BY_REPAIR.encode(upper)).await?;
-                // Whether the seal or the owner's segment wins the slot, the next read will tell.
-                self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
-                continue;
-            }
-            let sealed = Position { log: lost.log, seq: lost.last + 1 };
-            let next = ObjectKey::Segment(sealed.next());
-            self.bucket.create(next, Seal::BY_REPAIR.encode(next)).await?;
-            match self.bucket.get(next).await? {
-                Some(bytes) if Seal::decode(next, &bytes).is_ok() => return Ok(()),
-                // The owner may have passed the seal's slot, and saved writes behind it.
-                Some(_) => {
-                    lost.unreadable.push(sealed.seq..=sealed.seq);
-                    lost.last = sealed.seq;
+            for seq in self.list_from(end.next()).await?.into_iter().rev() {
+                let key = ObjectKey::Segment(Position { seq, ..end });
+                if self.bucket.get(key).await?.is_some_and(|it| Seal::decode(key, &it).is_err()) {
+                    end.seq = seq;
+                    break;
                 }
-                None => {}
+            }
+            if sealed == Some(end) {
+                return Ok(());
+            }
+            match seal_after(self.bucket, end).await? {
+                Some(taken) => end = taken,
+                None => sealed = Some(end),
             }
         }
         Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
@@ -174,6 +200,35 @@ impl Round<'_> {
     pub(super) async fn flushed(&self) -> Result<&Walk> {
         self.flushed.get_or_try_init(|| flush_gatherer(self.bucket)).await
     }
+}
+
+/// Seals the three slots after `end`. Stops at a slot that the owner wins, and returns it.
+///
+/// A slot may be free only because the bucket has lost its segment, and the owner then meets no seal
+/// there. A marked seal ends the log alone, so it must not be the only one. The first seal is
+/// therefore an ordinary one, which the gatherer and the owner can pass (rule X2). Two in a row stop
+/// the owner, and only then is that one marked, and the lowest slot sealed.
+async fn seal_after(bucket: &Bucket, end: Position) -> Result<Option<Position>> {
+    let steps =
+        [(2, Seal::FINAL), (3, Seal::BY_REPAIR), (2, Seal::BY_REPAIR), (1, Seal::BY_REPAIR)];
+    for (distance, seal) in steps {
+        let slot = Position { seq: end.seq + distance, ..end };
+        let key = ObjectKey::Segment(slot);
+        if bucket.create(key, seal.encode(key)).await? {
+            continue;
+        }
+        let Some(held) = bucket.get_versioned(key).await? else { return Ok(Some(slot)) };
+        let is_sealed = match Seal::decode(key, &held.value) {
+            Ok(Seal::FINAL) if seal == Seal::BY_REPAIR => {
+                replace(bucket, key, Some(held), seal.encode(key)).await?
+            }
+            held => held.is_ok(),
+        };
+        if !is_sealed {
+            return Ok(Some(slot));
+        }
+    }
+    Ok(None)
 }
 
 async fn flush_gatherer(bucket: &Bucket) -> Result<Walk> {

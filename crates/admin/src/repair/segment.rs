@@ -20,10 +20,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Entry, Seal, Segment, Slot};
-use tidemark_bucket::log::may_be_seal;
-use tidemark_bucket::{Bucket, ObjectKey};
+use tidemark_bucket::log::{may_be_seal, read_segment};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
+use super::retire::HAS_NEW_WRITES;
 use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
@@ -76,18 +77,48 @@ impl Round<'_> {
         handled: &mut BTreeSet<ObjectKey>,
     ) -> Result<Outcome> {
         let outcome = self.retire(slot, damage).await?;
-        if let (Remedy::Retire(_), _) = outcome {
-            let later = self.history.slots_after(slot.log, slot.seq);
-            handled.extend(later.map(|(seq, _)| ObjectKey::Segment(Position { seq, ..slot })));
-        }
+        let after = match &outcome.0 {
+            Remedy::Retire(lost) => lost.first - 1,
+            remedy if *remedy == HAS_NEW_WRITES => slot.seq,
+            _ => return Ok(outcome),
+        };
+        let later = self.history.slots_after(slot.log, after);
+        handled.extend(later.map(|(seq, _)| ObjectKey::Segment(Position { seq, ..slot })));
         Ok(outcome)
     }
 
-    /// Whether no write behind `slot` can be read, so that ending the log there costs no more.
+    /// Whether a gatherer that got past `slot` would reach no write, so that ending the log there
+    /// costs no more.
     async fn must_end_at(&self, slot: Position) -> Result<bool> {
-        let mut behind = self.lost_from(slot.next());
-        self.read_until(&mut behind, 1).await?;
-        Ok(behind.writes == 0)
+        let stored = self.history.last_stored_segment(slot.log, slot.seq);
+        let mut at = slot.next();
+        loop {
+            match read_segment(self.bucket, at).await {
+                Ok(Some(Slot::Filled(segment))) if !segment.writes.is_empty() => return Ok(false),
+                Ok(Some(Slot::Filled(_))) | Err(BucketError::Corrupt { .. }) => {}
+                // This seal has landed in a hole.
+                Ok(Some(Slot::Sealed(Seal::FINAL))) if at.seq <= stored => {}
+                Ok(None) if at.seq <= stored => {
+                    let mut later = self.history.slots_after(slot.log, at.seq);
+                    let next = later.find(|&(seq, content)| {
+                        !matches!(content, Content::Damaged(Damage::Missing))
+                            || self.history.is_carried(Position { seq, ..slot })
+                    });
+                    at.seq = next.map_or(stored, |(next, _)| stored.min(next - 1));
+                }
+                Ok(_) => return Ok(true),
+                Err(error) => return Err(error.into()),
+            }
+            at = at.next();
+        }
+    }
+
+    /// Whether `slot` or the next has its segment.
+    pub(super) async fn is_readable(&self, slot: Position) -> Result<bool> {
+        match read_segment(self.bucket, slot).await {
+            Err(BucketError::Corrupt { .. }) => Ok(false),
+            held => Ok(matches!(held?, Some(Slot::Filled(_)))),
+        }
     }
 
     /// Whether the slot before `slot` is known to have held a segment. Otherwise the log ends there.
@@ -116,10 +147,14 @@ impl Round<'_> {
         self.announce(ObjectKey::Segment(first), &remedy).await?;
         // Each passes on the evidence for the slots before it, so that none of them is sealed.
         let stored = self.history.last_stored_segment(first.log, first.seq - 1);
-        let fill = |slot: Position| {
+        let fill = |slot: Position| async move {
+            // Its carrier may have landed just now.
+            if self.is_readable(slot).await? {
+                return Ok(());
+            }
             let acknowledged = stored.min(slot.seq - 1);
             let empty = Segment { floor: owner.floor, acknowledged, ..Segment::empty(head.id()) };
-            fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot))
+            fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot)).await
         };
         let fills =
             futures::stream::iter(slots.to_vec()).map(fill).buffer_unordered(MAX_CONCURRENT_WRITES);
@@ -162,7 +197,7 @@ impl Round<'_> {
         }
         self.announce(ObjectKey::Segment(first), &remedy).await?;
         // If the owner is only paused, it must not go on saving writes in the lost history.
-        self.seal_end(&mut self.lost_from(last)).await?;
+        self.seal_end(last).await?;
         // After an interruption, the next repair does not know that tides were replayed, and lowers
         // the rest further. Those must be the earlier segments, since `seen` never falls in a log.
         let at_once = if self.replayed.is_some() { 1 } else { MAX_CONCURRENT_WRITES };

@@ -117,7 +117,8 @@ impl History {
         for log in covered.logs.keys().copied().chain(covered.next_log..head.vector.next_log) {
             let covered = covered.logs.get(&log).copied().unwrap_or(0);
             let included = included.get(&log).copied().unwrap_or(covered);
-            expect(Log::Replica(log), covered + 1..=self.last_stored_segment(log, included));
+            let last = self.last_stored_segment(log, included).max(self.before_last_corrupt(log));
+            expect(Log::Replica(log), covered + 1..=last);
         }
 
         let listed = unread.iter().map(|&key| Listed { key, size: 0 }).collect();
@@ -143,6 +144,16 @@ impl History {
             objects.extend(found.remove(&key).or(missing).map(|content| (key, content)));
         }
         Ok(Manifest::clone(&manifest))
+    }
+
+    /// The slot before the last corrupt object that `log` needs, or 0. That object may have shown that
+    /// the slots before it were filled, so a free one among them is not taken for the end (rule X8).
+    fn before_last_corrupt(&self, log: LogId) -> Seq {
+        let corrupt = self.slots_after(log, 0).filter(|&(seq, content)| {
+            matches!(content, Content::Damaged(Damage::Corrupt(_)))
+                && self.is_needed(ObjectKey::Segment(Position { log, seq }))
+        });
+        corrupt.last().map_or(0, |(seq, _)| seq - 1)
     }
 
     /// The objects that belong to another history. `manifest` is the newest.

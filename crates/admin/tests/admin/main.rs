@@ -13,6 +13,7 @@ mod lost;
 mod overlap;
 mod repair;
 mod restored;
+mod returning;
 mod status;
 mod store;
 mod test_db;
