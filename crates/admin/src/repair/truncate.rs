@@ -188,7 +188,9 @@ impl Round<'_> {
             {
                 // The floor to which the segments of the log will be lowered.
                 let (floor, join) = (head.tide, JoinRequest::new("unknown", "unknown"));
-                header.owners.insert(slot.log, Owner { floor, nonce: nonce(), join });
+                // With another nonce, the log's mark would no longer show its lost segments.
+                let nonce = history.marks.get(&slot.log).map_or_else(nonce, |mark| mark.owner);
+                header.owners.insert(slot.log, Owner { floor, nonce, join });
                 header.vector.next_log = header.vector.next_log.max(slot.log + 1);
             }
         }

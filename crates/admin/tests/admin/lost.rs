@@ -10,6 +10,7 @@ use tidemark_admin::Progress;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
 use tidemark_bucket::format::{Entry, Manifest, Seal, Segment};
+use tidemark_bucket::log::store_saved_mark;
 use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 use tokio::time::sleep;
@@ -235,6 +236,25 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
     assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_mark_of_a_log_that_lost_tides_had_admitted_still_shows_its_lost_segments() {
+    let mut db = TestDb::in_use().await;
+    let log = db.admit("london-3");
+    let mut lost = vec![db.tide().await, db.tide().await];
+    db.push(log, vec![incr("kept", 1)]).await;
+    for _ in 0..3 {
+        lost.push(db.push(log, vec![incr("gone", 1)]).await);
+    }
+    let nonce = db.header.nonce_of(log).unwrap();
+    store_saved_mark(&db.bucket, Position { log, seq: 3 }, nonce).await.unwrap();
+    db.lose(&lost).await;
+    let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+    let text = String::from_iter(findings.iter().map(ToString::to_string));
+    assert!(text.contains("Lost: slots 2 to 3 of log 3"), "{text}");
+    assert!(matches!(db.repaired().await[..], [Remedy::Retire(_)]));
+    assert!(db.export().await.unwrap().contains("kept"));
 }
 
 #[tokio::test(start_paused = true)]
