@@ -8,7 +8,7 @@ The replica returned and called the waiting write saved. No replica ever showed 
 **Fix** (`must_end_at` in `admin/src/repair/segment.rs`, and `retire.rs`). `repair` ends the log before a bad segment whenever no write behind it can be read, whatever became of the carrier.
 It also puts a seal in place of a damaged carrier, so that an owner which sends the carrier again meets a seal.
 
-**Still open** if writes that can be read lie behind the two. They may have been saved, so the log must go on, as in the earlier entry.
+**Not fixed by this** if writes that can be read lie behind the two. They may have been saved, so the log must go on. [A later fix](write_is_told_saved_after_repair_before_a_gap.md) covers that case.
 
 **Test.** `a_segment_whose_carrier_is_damaged_too_is_given_up_only_behind_a_seal`.
 

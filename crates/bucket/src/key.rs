@@ -103,6 +103,12 @@ pub enum ObjectKey {
 }
 
 impl ObjectKey {
+    /// The key of a second copy of the last report that gives up segments of `log`. Unlike the first,
+    /// it can be found without LIST.
+    pub fn last_loss_of(log: LogId) -> Self {
+        Self::LossReport(Nonce(log.into()))
+    }
+
     /// The number of [mailboxes](ObjectKey::Mailbox) that a gatherer polls.
     pub const MAILBOXES: u64 = 16;
     /// The numbers of further mailboxes, for when many replicas overwrite each other in those.

@@ -65,6 +65,13 @@ pub const TRUST_404_FOR: Duration = Duration::from_millis(2500);
 /// way were deleted sooner.
 pub const MIN_TIDE_RETENTION: Duration = Duration::from_secs(2);
 
+// Repair, after the store has lost objects.
+
+/// `repair` gives up a segment only after its log has stood still for this long. That is longer than
+/// an idle replica waits between two segments, and than a takeover by a replica. A replica checks for
+/// such a repair before it calls an older write saved.
+pub const REPAIR_DELAY: Duration = Duration::from_secs(12);
+
 // Failure detection and takeover. A *silence* is a time in which probes find the next slot free.
 
 /// A silence starts anew if two of its probes are further apart than this. The reader may have been

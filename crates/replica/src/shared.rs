@@ -20,6 +20,7 @@ use crate::admission::cpu::CpuLoad;
 use crate::cache::{Caches, Snapshot};
 use crate::config::Budget;
 use crate::state::{State, WakeUps};
+use crate::write::LossProbes;
 use crate::{AnswerBudget, Config, Error, RequestOptions, Session, Version};
 
 /// A digest reads every row, so only this many run at once.
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub digests: Semaphore,
     /// Held while the manifest is read for a status.
     pub status_refresh: tokio::sync::Mutex<()>,
+    pub loss_probes: LossProbes,
 }
 
 impl Shared {
@@ -79,6 +81,7 @@ impl Shared {
             wanted_download: Mutex::default(),
             digests: Semaphore::new(DIGEST_CONCURRENCY),
             status_refresh: Default::default(),
+            loss_probes: LossProbes::default(),
         }
     }
 

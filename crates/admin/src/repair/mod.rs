@@ -220,7 +220,12 @@ impl<'a> Round<'a> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        announce(self.bucket, self.progress, &finding).await
+        announce(self.bucket, self.progress, &finding).await?;
+        // An owner that returns looks for this before it calls a write saved that has waited.
+        if let Remedy::Skip { log, .. } | Remedy::Retire(LostWrites { log, .. }) = *remedy {
+            self.bucket.put(ObjectKey::last_loss_of(log), format!("{finding}\n").into()).await?;
+        }
+        Ok(())
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {

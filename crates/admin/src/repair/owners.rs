@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector};
 use tokio::time::{Instant, sleep};
@@ -17,8 +18,6 @@ use crate::verify::Damage;
 use crate::walk::Walk;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Longer than an idle replica waits between two segments, and than a takeover by a replica.
-const STILL_TIME: Duration = Duration::from_secs(12);
 /// How long to wait for a log that moves, but in which no segment is stored again.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
@@ -108,7 +107,7 @@ impl Watched {
     }
 
     fn is_moving(&self) -> bool {
-        !self.holes.is_empty() && self.moved_at.elapsed() < STILL_TIME
+        !self.holes.is_empty() && self.moved_at.elapsed() < REPAIR_DELAY
     }
 }
 

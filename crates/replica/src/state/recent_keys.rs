@@ -13,21 +13,21 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 #[derive(Default)]
 pub(crate) struct RecentKeys {
     /// The keys that took the fast path here, by the time at which that ends.
-    fast: BTreeMap<u64, BTreeMap<RowKey, (Position, Receipt)>>,
+    fast: BTreeMap<u64, BTreeMap<RowKey, (Position, Receipt, Instant)>>,
     /// When each live home was last named in a segment.
     asked: BTreeMap<LogId, Instant>,
 }
 
 impl RecentKeys {
-    /// The segment and the receipt with which `key` took the fast path, if it did and that path is
-    /// still open.
-    pub fn in_own_log(&self, key: &WriteKey) -> Option<(Position, Receipt)> {
+    /// The segment, the receipt and the time with which `key` took the fast path, if it did and that
+    /// path is still open.
+    pub fn in_own_log(&self, key: &WriteKey) -> Option<(Position, Receipt, Instant)> {
         self.fast.get(&key.fast_until_ms())?.get(key.receipt_row()).copied()
     }
 
     pub fn add_to_own_log(&mut self, key: &WriteKey, position: Position, receipt: Receipt) {
         let keys = self.fast.entry(key.fast_until_ms()).or_default();
-        keys.insert(key.receipt_row().clone(), (position, receipt));
+        keys.insert(key.receipt_row().clone(), (position, receipt, Instant::now()));
     }
 
     /// Whether to name `home` in the next segment. If so, records the time. A client can invent any

@@ -17,9 +17,11 @@
 //! - `push` stores segments, at the times that `push_schedule` chooses.
 //! - `log_lifecycle` gets a log, and cleans up when the log has ended.
 //! - `segment_repair` stores a segment again if the bucket loses it.
+//! - `given_up` checks that `repair` has not dropped a write that has waited for long.
 //! - `keyed` makes a write with an idempotency key take effect only once. Such a write may be sent
 //!   again at any time, so it may also be stamped again while its client waits.
 
+mod given_up;
 mod keyed;
 mod log_lifecycle;
 mod push;
@@ -30,6 +32,8 @@ mod stamp;
 use tidemark_crdt::{Batch, CommitMode, Position, RowKey};
 use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::given_up::LossProbes;
+use self::given_up::check_not_given_up;
 pub use self::keyed::KeyedAnswer;
 pub(crate) use self::log_lifecycle::run_logs;
 pub(crate) use self::stamp::{WriteRequest, stamp, when_writable};
@@ -91,9 +95,10 @@ impl Replica {
 impl Stamped {
     /// Waits until the write's segment is saved.
     async fn saved(self, shared: &Shared, deadline: Instant) -> Result<Saved, WriteError> {
-        let position = self.dot.position;
+        let (position, stamped_at) = (self.dot.position, Instant::now());
         match timeout_at(deadline, self.outcome).await {
             Ok(Ok(WriteOutcome::Saved(own_timestamp))) => {
+                check_not_given_up(shared, position.log, stamped_at, deadline).await?;
                 let session = Session {
                     database: shared.database,
                     tide: self.seen,

@@ -265,9 +265,28 @@ fn a_write_that_repair_has_given_up_is_not_called_saved_later() {
     }
 }
 
-/// An open bug. The bucket is the same as after two losses, when the write behind would be saved.
+/// The bucket is the same as after two losses, so the log goes on behind an empty segment.
 #[test]
-#[should_panic(expected = "a write that was given up is called saved")]
 fn a_write_that_repair_has_given_up_before_a_gap_is_not_called_saved_later() {
-    owner_returns_after_repair(Behind::Write, 0);
+    [0, 10].into_iter().for_each(|lead| owner_returns_after_repair(Behind::Write, lead));
+}
+
+#[test]
+fn a_write_that_has_waited_through_a_long_cut_is_saved_if_nothing_was_repaired() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        us_east.cut_off(Cut { reads: true, writes: true, silent: false });
+        let outage = async {
+            sleep(secs(20)).await;
+            us_east.reconnect();
+        };
+        let mut client = world.client();
+        client.timeout = secs(60);
+        let ((), written) = futures::join!(outage, client.write(us_east, set("S1", "booked")));
+        written.unwrap();
+        world.quiesce().await?;
+        assert!(shows(world, london, "S1").await);
+        Ok(())
+    });
 }

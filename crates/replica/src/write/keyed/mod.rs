@@ -37,7 +37,7 @@ use tidemark_crdt::{Batch, Decision, GATHERER_LOG, Op, Position, Receipt, Row, T
 use self::receipt::ReceiptLookup;
 use self::request_hash::request_hash;
 use self::step::Step;
-use super::{Saved, WriteRequest, drain_before_write, when_writable};
+use super::{Saved, WriteRequest, check_not_given_up, drain_before_write, when_writable};
 use crate::drain::ask_for_drain;
 use crate::shared::Shared;
 use crate::state::{Drained, State};
@@ -135,12 +135,13 @@ impl KeyedAttempt<'_> {
                     }
                     return Ok(KeyedAnswer { result: Ok(saved), replayed: false });
                 }
-                Step::InOwnLog(position, receipt) => {
+                Step::InOwnLog(position, receipt, stamped_at) => {
                     let is_saved = |state: &mut State| state.has_saved(position).then_some(());
                     shared.wait_until(deadline, is_saved).await.ok_or_else(|| self.timed_out())?;
                     // A vector includes every position of a retired log, but the log may have ended
                     // before the other attempt's segment.
                     if shared.lock().own_log().is_some_and(|own| own.has_saved(position)) {
+                        check_not_given_up(shared, position.log, stamped_at, deadline).await?;
                         break (receipt, true);
                     }
                 }

@@ -24,8 +24,8 @@ const MAX_UNKNOWN_HOME_WAIT_MS: u64 = 8_000;
 pub(super) enum Step {
     /// The attempt was stamped by the fast path, with this receipt.
     Fast(Stamped, Receipt),
-    /// Another attempt is in this segment of the own log, with this receipt.
-    InOwnLog(Position, Receipt),
+    /// Another attempt is in this segment of the own log, with this receipt, since this time.
+    InOwnLog(Position, Receipt, Instant),
     Proposed(Dot),
     Found(Receipt),
     /// The receipt's row must be fetched first.
@@ -56,8 +56,8 @@ impl KeyedAttempt<'_> {
         };
         let drain = (wants_drain && self.drained.is_none()).then_some(Step::Drain);
         if is_fast {
-            if let Some((position, receipt)) = state.recent_keys().in_own_log(key) {
-                return Ok(Step::InOwnLog(position, receipt));
+            if let Some((position, receipt, stamped_at)) = state.recent_keys().in_own_log(key) {
+                return Ok(Step::InOwnLog(position, receipt, stamped_at));
             }
             if key.fast_until_ms().saturating_sub(self.now_ms(&header)) > MAX_FAST_PATH_AHEAD_MS {
                 return Err(Error::NotReady);

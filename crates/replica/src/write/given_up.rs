@@ -1,0 +1,60 @@
+//! Checking that `repair` has not given up a write while its replica was paused or cut off.
+//!
+//! `repair` can put an empty segment in place of a lost one. The owner's carrier may still land after
+//! that, and a tide includes the slot, so the write would look saved (rule W5 in `docs/protocol.md`).
+//! `repair` therefore stores a report for the log first, and looks for the carrier afterwards. The
+//! owner does the same in the other order, so at least one of them sees the other.
+
+use tidemark_bucket::timing::REPAIR_DELAY;
+use tidemark_bucket::{Backoff, ObjectKey};
+use tidemark_crdt::LogId;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use crate::shared::Shared;
+use crate::{Error, WriteError};
+
+const PROBE_BACKOFF: Backoff = Backoff::from_millis(200);
+
+/// The last probe for a report. After an outage, thousands of writes share one.
+#[derive(Default)]
+pub(crate) struct LossProbes(Mutex<Option<Probe>>);
+
+struct Probe {
+    log: LogId,
+    sent_at: Instant,
+    has_report: bool,
+}
+
+/// Fails if a write that has just been saved in `log` may have been given up. That takes a request only
+/// if it was stamped so long ago that a repair had the time.
+pub(super) async fn check_not_given_up(
+    shared: &Shared,
+    log: LogId,
+    stamped_at: Instant,
+    deadline: Instant,
+) -> Result<(), WriteError> {
+    let saved_at = Instant::now();
+    if saved_at - stamped_at < REPAIR_DELAY {
+        return Ok(());
+    }
+    let has_report = async {
+        let mut last = shared.loss_probes.0.lock().await;
+        loop {
+            if let Some(probe) = last.as_ref().filter(|it| it.log == log && it.sent_at >= saved_at)
+            {
+                return probe.has_report;
+            }
+            let sent_at = Instant::now();
+            match shared.bucket.head(ObjectKey::last_loss_of(log)).await {
+                Ok(size) => *last = Some(Probe { log, sent_at, has_report: size.is_some() }),
+                Err(_) => PROBE_BACKOFF.wait(shared.bucket.env()).await,
+            }
+        }
+    };
+    match timeout_at(deadline, has_report).await {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(WriteError::unknown(Error::NotReady)),
+        Err(_) => Err(WriteError::unknown(shared.timeout_error())),
+    }
+}
