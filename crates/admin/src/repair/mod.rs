@@ -101,9 +101,10 @@ pub async fn repair(
         shown.get_or_insert_with(|| shown_by(&round, &history));
         // What lies after a repaired tide can be judged only now.
         let unblocked = round.iter().any(|it| it.applied && it.problem.key == history.walk.end());
-        round.retain(|finding| finding.applied || !unblocked);
+        let is_repeated = unblocked || round.iter().any(|it| it.remedy == retire::HAS_NEW_WRITES);
+        round.retain(|finding| finding.applied || !is_repeated);
         findings.extend(round);
-        if !unblocked {
+        if !is_repeated {
             break;
         }
     }
@@ -219,7 +220,12 @@ impl<'a> Round<'a> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        announce(self.bucket, self.progress, &finding).await
+        announce(self.bucket, self.progress, &finding).await?;
+        // An owner that returns looks for this before it calls a write saved that has waited.
+        if let Remedy::Skip { log, .. } | Remedy::Retire(LostWrites { log, .. }) = *remedy {
+            self.bucket.put(ObjectKey::last_loss_of(log), format!("{finding}\n").into()).await?;
+        }
+        Ok(())
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {
