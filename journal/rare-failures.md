@@ -258,4 +258,4 @@ Five strong reads timed out, two compactions were late, and in `restore` 1500000
 
 ## At `ff48138`
 
-Of the first 5,000 runs from seed 1600000000, two failed, and neither was traced. In `keyed-mixed` 1600000197 a live owner had not stored its lost segment again. In `partial` 1600000129 a compaction was late.
+Of the first 5,000 runs from seed 1600000000, two failed. In `keyed-mixed` 1600000197 a live owner had not stored its lost segment again, which [is fixed](bugs/lost_segments_come_back_one_at_a_time.md). In `partial` 1600000129 a compaction was late. That was not traced.

@@ -134,9 +134,10 @@ pub(super) fn close_sealed_log<'a>(
 /// its seals (rule L5). The next log does not wait for this.
 async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
     let (last_saved, uncovered) = complete_writes(ended).await;
-    let first_uncovered = || {
+    let first_uncovered = |after| {
         let header = shared.lock().header().clone();
-        uncovered.iter().find(|segment| !header.vector.includes(segment.position)).cloned()
+        let mut later = uncovered.iter().filter(|segment| segment.position.seq > after);
+        later.find(|segment| !header.vector.includes(segment.position)).cloned()
     };
     let owner = shared.lock().header().nonce_of(last_saved.log);
     let retired =

@@ -69,7 +69,7 @@ impl<'a> Pusher<'a> {
         let mut repairing = std::pin::pin!(run_segment_repair(
             bucket,
             owner,
-            || shared.lock().own_log()?.uncovered().next(),
+            |after| shared.lock().own_log()?.uncovered().find(|it| it.position.seq > after),
             || shared.lock().own_log().map_or(0, OwnLog::saved),
         ));
         loop {

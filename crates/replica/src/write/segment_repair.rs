@@ -18,20 +18,25 @@ use crate::state::StoredSegment;
 /// A stored segment that no tide has covered after this long is checked for damage or loss.
 const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
 
-/// Keeps checking the oldest stored segment that no tide covers. Never returns.
+/// Keeps checking the oldest stored segment that no tide covers. If that one was lost, the next is
+/// checked at once, and so on, since the owner may die before a tide has moved on. Never returns.
 ///
-/// `owner` is the log's nonce, unless the log has been retired.
+/// `owner` is the log's nonce, unless the log has been retired. `first_uncovered` gives the oldest
+/// such segment after a slot.
 pub(super) async fn run_segment_repair(
     bucket: &Bucket,
     owner: Option<Nonce>,
-    first_uncovered: impl Fn() -> Option<StoredSegment>,
+    first_uncovered: impl Fn(Seq) -> Option<StoredSegment>,
     last_saved: impl Fn() -> Seq,
 ) {
     let bucket = &bucket.in_background();
-    let mut marked = 0;
+    let (mut marked, mut just_restored) = (0, None);
     loop {
-        sleep(CHECK_SEGMENT_AFTER / 2).await;
-        if let Some(StoredSegment { position, sent_at, bytes }) = first_uncovered()
+        if just_restored.is_none() {
+            sleep(CHECK_SEGMENT_AFTER / 2).await;
+        }
+        let after = just_restored.take().unwrap_or(0);
+        if let Some(StoredSegment { position, sent_at, bytes }) = first_uncovered(after)
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
             let last = Position { seq: last_saved(), ..position };
@@ -45,13 +50,15 @@ pub(super) async fn run_segment_repair(
                     marked = last.seq;
                 }
             };
-            futures::join!(repair_segment(bucket, position, bytes), mark).0.ok();
+            let (was_lost, ()) = futures::join!(repair_segment(bucket, position, bytes), mark);
+            just_restored = was_lost.unwrap_or(false).then_some(position.seq);
         }
     }
 }
 
-/// Makes sure that the stored segment at `position` still has its `bytes`.
-async fn repair_segment(bucket: &Bucket, position: Position, bytes: Bytes) -> Result<()> {
+/// Makes sure that the stored segment at `position` still has its `bytes`. Returns whether it was
+/// lost.
+async fn repair_segment(bucket: &Bucket, position: Position, bytes: Bytes) -> Result<bool> {
     let key = ObjectKey::Segment(position);
     let held = bucket.get_versioned(key).await?;
     let seal = held.as_ref().and_then(|held| Seal::decode(key, &held.value).ok());
@@ -68,12 +75,14 @@ async fn repair_segment(bucket: &Bucket, position: Position, bytes: Bytes) -> Re
             Error::lost(key).raise_alarm();
             tracing::warn!(%key, "writing a lost segment again, in place of a seal");
             bucket.swap(key, bytes, &held.revision).await?;
+            return Ok(true);
         }
         None => {
             Error::lost(key).raise_alarm();
             tracing::warn!(%key, "writing a lost segment again");
             bucket.create(key, bytes).await?;
+            return Ok(true);
         }
     }
-    Ok(())
+    Ok(false)
 }

@@ -329,3 +329,40 @@ fn a_slot_that_is_filled_again_during_the_gatherers_check_is_not_sealed() {
         world.quiesce().await
     });
 }
+
+/// From the random run `keyed-mixed` 1600000197, in which the lost segments came back too slowly.
+#[test]
+fn an_owner_stores_a_row_of_lost_segments_again_without_waiting_for_a_tide() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        // Nobody can store a tide, so the oldest lost segment stays the oldest that is in none.
+        let is_tide = |it: &Request| {
+            matches!(it, Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), .. })
+        };
+        let names = ["S1", "S2", "S3"];
+        world.compactors.iter().for_each(Node::kill);
+        world.replicas.iter().for_each(|it| it.lose_requests(is_tide));
+        sleep(millis(200)).await;
+        let mut positions = Vec::new();
+        for name in names {
+            positions
+                .push(world.client().write(us_east, set(name, "booked")).await.unwrap().position);
+        }
+        sleep(millis(200)).await;
+        let (log, last) = (positions[0].log, positions[2].seq + 1);
+        let first = world.newest_tide().vector.logs[&log] + 1;
+        let lost =
+            Vec::from_iter((first..=last).map(|seq| ObjectKey::Segment(Position { log, seq })));
+        lost.iter().for_each(|&key| world.lose(key));
+
+        let are_back = || lost.iter().all(|key| world.objects().contains(key));
+        expect(world, secs(6), "all are stored again", are_back).await?;
+        us_east.kill();
+        world.quiesce().await?;
+        for name in names {
+            assert!(shows(world, london, name).await);
+        }
+        Ok(())
+    });
+}
