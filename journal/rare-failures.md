@@ -254,8 +254,15 @@ Of 37,000 runs from seed 1400000000, 21 missed a deadline after the faults had e
 ## At `cdd43aa`
 
 About 11,000 runs of the eight kinds, from seed 1500000000, had eleven failures. Three were timestamps that ran ahead, which [is fixed](bugs/old_join_request_lowers_timestamps.md).
-Five strong reads timed out, two compactions were late, and in `restore` 1500000250 a replica took no writes in time. Those eight were not traced. The first seven look like the open causes above.
+Five strong reads timed out, two compactions were late, and in `restore` 1500000250 a replica took no writes in time. The first seven were not traced, and look like the open causes above. For the last, see below.
 
 ## At `ff48138`
 
 Of the first 5,000 runs from seed 1600000000, two failed. In `keyed-mixed` 1600000197 a live owner had not stored its lost segment again, which [is fixed](bugs/lost_segments_come_back_one_at_a_time.md). In `partial` 1600000129 a compaction was late. That was not traced.
+
+## The last random runs
+
+| Runs | What the traces show |
+|---|---|
+| `restore` 1500000250, `faults` 1700000226 | **Open.** A lone replica in Sydney starts with no compactor, and with tides 300 ms apart. It takes over after 8.3 s behind half a seal, or after 6.6 s behind three terms, and the drain after its admission uses up the rest of the 10 s. `late_recovery.rs` has a scenario that is expected to fail. To wait less before a takeover would make needless takeovers more likely, and was not tried. |
+| `restore` 1710000641 | **Open.** An old manifest was put back 0.9 s after a newer one. A replica had read the manifest within `keep`, and never saw the newer one, so it did not look for the copy (X5). It took over and published, and the others went on from there. Nothing that the old manifest needs can have been swept in that time. With the oracle's two demands for a stop and a repair taken out, the run keeps every other promise. A look before each swap would cure it, but adds a round trip to every takeover, and was not tried. `histories.rs` has a scenario that is expected to fail. |

@@ -304,3 +304,28 @@ fn a_replica_of_the_old_database_stores_nothing_in_the_new_one() {
         world.quiesce().await
     });
 }
+
+/// Still open. A process that has read the manifest within `keep` does not look for its newest copy
+/// (rule X5). From the random run `restore` 1710000641.
+#[test]
+#[should_panic(expected = "breaks Manifest: generation")]
+fn a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(5)).await;
+        let name = world.manifest().compactor.clone();
+        let compactor = world.compactors.iter().find(|it| it.name() == name).unwrap();
+        let others = || world.nodes().filter(|it| it.name() != name);
+        others().for_each(Node::pause);
+        sleep(secs(3)).await;
+        let (backup, next) = (world.back_up(), world.manifest().generation + 1);
+        let has_copy = || world.objects().contains(&ObjectKey::ManifestCopy(next));
+        expect(world, secs(30), "a newer manifest has its copy", has_copy).await?;
+        compactor.kill();
+        world.put_back_old_manifest(&backup);
+        others().for_each(Node::resume);
+
+        sleep(secs(30)).await;
+        world.recover_from_old_manifest().await
+    });
+}

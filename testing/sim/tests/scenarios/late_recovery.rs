@@ -56,6 +56,36 @@ fn a_larger_far_fleet_recovers_in_time_from_half_a_seal_after_throttling() {
     recovers_from_half_a_seal(9);
 }
 
+/// Still open. The replica catches up, waits out the silence, takes over and drains, and each step
+/// takes several of its long round trips. From the random run `restore` 1500000250.
+#[test]
+#[should_panic(expected = "takes no writes")]
+fn a_lone_far_replica_that_starts_behind_half_a_seal_takes_writes_in_time() {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let clients = Workload::default().start(world);
+        sleep(world.rng().millis(3_000..=6_000)).await;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        // Its old log gets a backlog, which the drain after its admission must read.
+        world.replicas[0].lose_requests(|it| it.is_seal());
+        sleep(world.rng().millis(0..=6_000)).await;
+        drop(clients);
+        world.replicas[0].kill();
+        world.replicas[0].reconnect();
+        world.replicas[0].start();
+        sleep(secs(10)).await;
+        let detail = "the replica takes no writes".into();
+        let late = Violation { promise: Promise::Available, detail };
+        world.replicas[0].is_ready().then_some(()).ok_or(late)
+    };
+    let plan = Plan { tide_gap: Some(millis(300)), push_gap: Some(millis(150)), ..far_replicas(1) };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
 /// Makes strong reads at every replica, at random times, for this long.
 async fn strong_reads_succeed(world: &World, time: Duration) -> Result<(), Violation> {
     let end = Instant::now() + time;

@@ -3,12 +3,15 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Damage, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World};
+use tidemark_sim::{
+    Damage, Level, Node, Plan, Promise, Region, ReplicaPlan, Request, Violation, Workload, World,
+    simulate,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    all_ready, expect, gatherer, key, millis, regions, run_scenario, seals_term, secs, set,
-    short_timers, shows,
+    all_ready, check_each, expect, gatherer, key, millis, regions, run_scenario, seals_term, secs,
+    set, short_timers, shows,
 };
 
 /// No new snapshot covers the lost tide within the scenario.
@@ -659,4 +662,36 @@ fn no_answer_of_a_healthy_idle_database_is_stale() {
         }
         Ok(())
     });
+}
+
+/// Still open. A snapshot covers the lost tide before the replica has put it back, so the replica
+/// resyncs. It then cannot tell what came while the write waited for its session (rule W8).
+#[test]
+#[should_panic(expected = "a write that waited is refused: NotReady")]
+fn a_write_that_waits_behind_a_lost_tide_is_not_refused() {
+    let mut plan = short_timers();
+    plan.settings.keep = secs(2);
+    let scenario = async |world: &World| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        let _clients = Workload::default().start(world);
+        sleep(world.rng().millis(3_000..=4_000)).await;
+        // The tide is lost when the near processes have read it, and before Sydney has.
+        sydney.pause();
+        sleep(millis(300)).await;
+        world.lose(world.newest_tide().id().key());
+        sydney.resume();
+
+        let mut client = world.client();
+        client.write(us_east, set("first", "booked")).await.unwrap();
+        let has_waited = sydney.is_ready();
+        match client.write(sydney, set("second", "booked")).await {
+            Err(failure) if has_waited => {
+                let detail = format!("a write that waited is refused: {:?}", failure.error);
+                Err(Violation { promise: Promise::Available, detail })
+            }
+            _ => Ok(()),
+        }
+    };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }

@@ -9,13 +9,15 @@ use tidemark_bucket::ObjectKey;
 use tidemark_lsm::CompactionOptions;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    FaultRates, Level, Node, Partition, Plan, Promise, Region, ReplicaPlan, Request, Violation,
-    World, simulate,
+    Cut, FaultRates, Level, Node, Partition, Plan, Promise, Region, ReplicaPlan, Request,
+    Violation, World, simulate,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::throttling::{recovers, seven_replicas, thirty_replicas, write_everywhere};
-use crate::{all_ready, check_each, expect, key, millis, run_scenario, secs, set, short_timers};
+use crate::{
+    all_ready, check_each, expect, gatherer, key, millis, run_scenario, secs, set, short_timers,
+};
 
 /// Runs `work` while each replica gets a write after every `pause`, or as soon as it has answered.
 async fn with_writes<T>(world: &World, pause: Duration, work: impl Future<Output = T>) -> T {
@@ -282,4 +284,31 @@ fn replicas_whose_start_makes_the_store_throttle_are_always_ready_in_time() {
             all_ready(world).await
         })
     });
+}
+
+/// Expected to fail. The replica's GETs for swept tides, its checks of the manifest and its resync
+/// compete with the takeover for the store's few reads.
+#[test]
+#[should_panic(expected = "it takes writes")]
+fn a_replica_that_returns_to_a_throttled_store_before_a_takeover_takes_writes_in_time() {
+    let plan = Plan { settings: short_timers().settings, ..seven_replicas() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        world.throttle(Partition { writes: 80, reads: 97 });
+        let replica = &world.replicas[5];
+        let cut = async {
+            sleep(secs(5)).await;
+            replica.cut_off(Cut::BLACK_HOLE);
+            sleep(secs(10)).await;
+            replica.reconnect();
+            let takeover = async {
+                sleep(secs(2)).await;
+                gatherer(world).kill();
+            };
+            let is_ready = expect(world, secs(10), "it takes writes", || replica.is_ready());
+            tokio::join!(is_ready, takeover).0
+        };
+        with_writes(world, millis(100), cut).await
+    };
+    check_each(0..200, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
