@@ -7,7 +7,7 @@
 **Cause.** Until the database's clock has made up an outage, such a replica stamps by the step that the tides announce. If the gatherer's own clock
 is behind too, the first tides take that step from the wall clocks in join requests. Those had waited for a gatherer, and were up to 2 s old.
 
-**Fix** (`database_ms_for_stamp` in `replica/src/state/stamp_clock.rs`). While the step is awaited, a replica whose wall clock is over 12 s behind it goes by the
+**The first fix** has been [replaced](slow_replica_follows_the_store_after_outage.md). While the step is awaited, a replica whose wall clock is over 12 s behind it goes by the
 store's clock, if that is at most 3 s ahead of the step. The database's clock, expiry and keys are not affected.
 
 **Test.** That scenario, which now has 200 seeds. Seeds 13, 43, 62 and 140 failed.
@@ -16,6 +16,5 @@ At first it added 3 s also where the store was further ahead, which put timestam
 found that, and `a_slow_replica_that_starts_after_an_outage_does_not_follow_a_store_that_is_ahead` covers it.
 A tester showed it on real processes too, and with a replica only 0.3 s behind (`slow_replica_stamps_ahead_after_outage`), which the limit of 12 s now excludes.
 
-**Cost.** If the store's clock is up to 3 s ahead, that replica's timestamps can be as far ahead until the step is made. That is a known issue, with an expected failure.
-The fix stays because that needs two wrong clocks, and the old bug only one. It does not help if the store is further ahead, or the replica under 12 s behind.
-Letting the gatherer work out the age of a join request might cure all of these, and has not been tried.
+**Cost.** If the store's clock is up to 3 s ahead, that replica's timestamps can be as far ahead until the step is made.
+It did not help if the store was further ahead, or the replica under 12 s behind.

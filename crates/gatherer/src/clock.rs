@@ -38,6 +38,10 @@ const MAX_UNCONFIRMED: Duration = Duration::from_secs(2);
 /// A current clock announces a step up to this size. That is more than the lag at which it counts as
 /// current, because it runs slow, and so falls further behind while the step waits for a poll.
 const MAX_EXPECTED_STEP_MS: u64 = MAX_SMALL_STEP_MS + 2_000;
+/// For this long after a takeover, the clock does not count as current while the store's is ahead of
+/// it, and of this machine's, by over [`MAX_START_LAG_MS`].
+const START_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_START_LAG_MS: u64 = 500;
 
 /// What the gatherer's sources of time show at one moment.
 #[derive(Clone, Copy)]
@@ -145,6 +149,8 @@ pub(crate) struct DatabaseClock {
     witnessed_ms: u64,
     /// Whether a large step has been tried since then.
     has_tried_step: bool,
+    /// When this term began.
+    began: Instant,
 }
 
 impl DatabaseClock {
@@ -163,6 +169,7 @@ impl DatabaseClock {
             is_current: false,
             witnessed_ms: 0,
             has_tried_step: false,
+            began: now.timer,
         }
     }
 
@@ -208,6 +215,16 @@ impl DatabaseClock {
         let step_ms = self.awaited_target_ms().unwrap_or(0).saturating_sub(header.clock_ms);
         let is_expected = !header.clock_is_current || step_ms <= MAX_EXPECTED_STEP_MS;
         header.clock_step_ms = if is_expected { step_ms } else { 0 };
+        header.clock_is_current &= !self.may_lack_short_outage(now, header);
+    }
+
+    /// Whether a short outage may not have been made up, because this machine's wall clock is behind
+    /// and the join requests were old. The replicas then report at once, and slow ones wait for that.
+    fn may_lack_short_outage(&self, now: Readings, header: &TideHeader) -> bool {
+        let shown_ms = now.wall_ms.max(header.clock_ms + header.clock_step_ms);
+        now.timer - self.began < START_TIMEOUT
+            && now.store_ms.saturating_sub(shown_ms) > MAX_START_LAG_MS
+            && now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS
     }
 
     /// Has a step to `target_ms` wait for the replicas' reports.

@@ -235,6 +235,11 @@ impl State {
         self.clock.database_ms(clocks)
     }
 
+    /// See [`StampClock::awaits_reports`].
+    pub fn awaits_clock_reports(&self) -> bool {
+        self.clock.awaits_reports(&self.header)
+    }
+
     /// The time since the replica last had the newest tide, or `None` if it never has.
     pub fn pull_age(&self, now: Instant) -> Option<Duration> {
         self.health.age(now)

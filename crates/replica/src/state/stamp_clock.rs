@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{
-    HEARTBEAT_TIDE_INTERVAL, JOIN_RESEND_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP,
-    MAX_TIMER_DRIFT, surely_elapsed,
+    HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT,
+    surely_elapsed,
 };
 use tidemark_bucket::{Bucket, Env, allowed_step_ms};
-use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
+use tidemark_crdt::{HybridClock, LogId, Position, TideNo, Timestamp};
 use tokio::time::Instant;
 
 /// A wall clock that is further ahead of the store's gives way to the lower bound on that.
@@ -27,6 +27,8 @@ const MAX_LEAD: Duration = MAX_SMALL_CLOCK_STEP.saturating_mul(2);
 
 /// How often an idle replica reports its wall clock while the database's may have to step.
 const REPORT_INTERVAL: Duration = Duration::from_millis(1500);
+/// The longest wait for the first reports of new logs. Their replicas may have died.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The clocks at the moment of a stamp.
 /// The default shows no time, so that only the last tide counts.
@@ -66,6 +68,9 @@ pub(super) struct StampClock {
     tide_applied_at_wall_ms: u64,
     /// The step that this tide announces, as far as this machine's wall clock allows it.
     step_ms: u64,
+    /// A tide that admitted logs, and made or announced a step beyond this machine's wall clock, and
+    /// when it was applied. It is forgotten once the database's clock is current.
+    step_by_joins: Option<(TideNo, Instant)>,
     /// The clock of the tide that gives the latest time by this timer, and when it was applied. It
     /// bridges the time that the database's clock has lost in an outage.
     leading_tide: (u64, Instant),
@@ -85,6 +90,7 @@ impl StampClock {
             tide_applied_at: env.timer(),
             tide_applied_at_wall_ms: env.wall_clock_ms(),
             step_ms: 0,
+            step_by_joins: None,
             leading_tide: (header.clock_ms, env.timer()),
             leading_tide_wall_ms: env.wall_clock_ms(),
             tide_cut_after: env.timer(),
@@ -95,10 +101,18 @@ impl StampClock {
 
     /// Records the clock of a tide.
     pub fn observe(&mut self, header: &TideHeader) {
+        let last_end_ms = self.tide_clock_ms.saturating_add(self.step_ms);
         (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, self.env.timer());
         self.tide_applied_at_wall_ms = self.env.wall_clock_ms();
         self.step_ms =
             allowed_step_ms(header.clock_step_ms, header.clock_ms, self.tide_applied_at_wall_ms);
+        let admits = || header.owners.values().any(|owner| owner.floor == header.tide);
+        let known_ms = last_end_ms.max(self.tide_applied_at_wall_ms).saturating_add(MAX_SKEW_MS);
+        if header.clock_is_current {
+            self.step_by_joins = None;
+        } else if header.clock_ms.saturating_add(self.step_ms) > known_ms && admits() {
+            self.step_by_joins = Some((header.tide, self.tide_applied_at));
+        }
         let lead = Duration::from_millis(self.by_leading_tide_ms().saturating_sub(header.clock_ms));
         // A current clock is not that far behind, so such a lead comes from a wrong timer.
         if lead.is_zero() || header.clock_is_current && lead > MAX_LEAD {
@@ -181,21 +195,15 @@ impl StampClock {
             .saturating_sub(Duration::from_millis(self.tide_clock_ms))
     }
 
-    /// As [`Self::database_ms`], for a timestamp. The step after an outage may rest on the wall clock
-    /// in a join request that has waited for a gatherer. So a machine that is far behind that step
-    /// goes by the store, if such a request's age can explain the store's lead. A larger lead may be
-    /// the store's own error.
-    fn database_ms_for_stamp(&self, clocks: ClockReadings, header: &TideHeader) -> u64 {
-        let now_ms = self.database_ms(clocks);
-        let awaits_step =
-            !header.clock_is_current && self.step_ms > 0 && self.step_ms == header.clock_step_ms;
-        let lag = Duration::from_millis(now_ms.saturating_sub(clocks.wall_ms));
-        if !awaits_step || lag <= MAX_SMALL_CLOCK_STEP {
-            return now_ms;
-        }
-        let max_age_ms = JOIN_RESEND_INTERVAL.as_millis() as u64 + MAX_SKEW_MS;
-        let lead_ms = clocks.store_earliest_ms.saturating_sub(now_ms);
-        if lead_ms <= max_age_ms { now_ms + lead_ms } else { now_ms }
+    /// Whether timestamps would rest on the wall clocks in join requests. Those may have waited for
+    /// a gatherer for some seconds, so writes must wait until the same replicas have reported anew.
+    /// The store's clock cannot replace those reports, because it may be ahead.
+    pub fn awaits_reports(&self, header: &TideHeader) -> bool {
+        let Some((tide, applied_at)) = self.step_by_joins else { return false };
+        // A log's floor is the tide that admitted it, until its first segment.
+        let is_silent = |log| header.vector.logs.get(log) == Some(&0);
+        self.env.timer() - applied_at < REPORT_TIMEOUT
+            && header.owners.iter().any(|(log, owner)| owner.floor == tide && is_silent(log))
     }
 
     /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is
@@ -225,7 +233,7 @@ impl StampClock {
         // That lower bound runs on the timer too, so the wall clock or a date must confirm it.
         let by_wall_ms = self.leading_tide.0 + wall_ms.saturating_sub(self.leading_tide_wall_ms);
         let bridged_ms = bridged_ms.min(by_wall_ms.max(clocks.store_sure_ms));
-        let now_ms = trusted_ms.max(self.database_ms_for_stamp(clocks, header).max(bridged_ms));
+        let now_ms = trusted_ms.max(self.database_ms(clocks).max(bridged_ms));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }
 }

@@ -413,13 +413,55 @@ fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
 }
 
 #[test]
+fn a_slow_replica_writes_in_order_after_an_outage_although_the_store_is_ahead() {
+    writes_after_an_outage_are_in_order(200, secs(600), -TEN_YEARS_MS, 8_000);
+}
+
+#[test]
+fn a_replica_that_is_some_seconds_behind_writes_in_order_after_an_outage() {
+    writes_after_an_outage_are_in_order(200, secs(600), -8_000, 0);
+}
+
+#[test]
+fn a_slow_replica_writes_in_order_after_a_short_outage() {
+    writes_after_an_outage_are_in_order(200, secs(5), -TEN_YEARS_MS, 0);
+}
+
+/// A known issue: the replica's clock agrees with an old join request, so it does not wait.
+#[test]
+#[should_panic(expected = "earlier")]
+fn a_replica_that_is_as_far_behind_as_an_old_join_request_writes_in_order() {
+    writes_after_an_outage_are_in_order(2_000, secs(600), -2_500, 0);
+}
+
+fn writes_after_an_outage_are_in_order(
+    seeds: u64,
+    outage: Duration,
+    replica_skew_ms: i64,
+    store_skew_ms: i64,
+) {
+    let scenario = async |world: &World| {
+        let [us_east, london, _] = regions(world);
+        london.skew_clock(replica_skew_ms);
+        all_ready(world).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(outage).await;
+        world.heal();
+        world.skew_store_clock(store_skew_ms);
+        first_tide_after_outage(world).await?;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    };
+    crate::check_each(0..seeds, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
+}
+
+#[test]
 fn a_slow_replica_that_starts_after_an_outage_does_not_follow_a_store_that_is_ahead() {
     timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, TEN_YEARS_MS);
     timestamps_after_an_outage_do_not_lead(-800, 2_500);
 }
 
 #[test]
-#[should_panic(expected = "ms ahead")]
 fn a_very_slow_replica_does_not_follow_a_store_that_is_two_seconds_ahead() {
     timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, 2_500);
 }
