@@ -167,3 +167,17 @@ the tides' clock could step. And the reaper planned a retry by the due time, whi
 fall again. It now uses its own timer.
 
 Each of the ten recipes in `planted/clocks.bugs` is caught: nine by random runs, and `note_tide_clock` by a scenario.
+
+## Three limits that no rule removes
+
+Each is a pair of runs in which the gatherer sees the same up to some moment, but [the promises](../testing/promises/README.md) demand opposite things at that moment.
+Clocks can only be compared with each other, so a run looks the same if true time passes at another rate. In each second run, the store and all machines but replica R
+run 1.5 times as fast, timers included.
+
+| Known issue | First run | Second run | The demands | The choice |
+|---|---|---|---|---|
+| [A slow replica delays expiry](bugs/store_and_most_machines_run_fast.md) | R runs at two thirds of the true speed, and all else is right. | R is right. | When the others show two minutes past a deadline that R has not reached, the row must be gone in the first (E2), and must exist in the second (E4). | The row stays. |
+| [A silent replica loses its say](bugs/correct_replica_loses_its_say.md) | The same, and then R dies. | R is right, and is paused at that moment. | The same. Nothing tells a pause from a death until it ends, and a pause may have any length. | The row stays for 20 s of silence. Any other wait has such a pair too. |
+| [A dated key is rejected early](bugs/store_and_most_machines_run_fast.md) | All clocks are right, and R is idle. | The others begin to run fast just after R's last report. | 9 s later by the others, and before R's next report, a key that was due 8 s after the last one must be rejected in the first (K4). In the second only 6 s have passed, so it must work (E4). | It is rejected, and so never counts twice. More frequent reports would only shorten the error. |
+
+A fix for one run of a pair would thus break a promise in the other.

@@ -7,4 +7,7 @@ This bug is **still open**. No fix has been tried.
 **Cause,** from the record. The first takeover takes 4.5 s. The far successor begins on the backlog with a small window, and has read little when it loses its reads. Replacing it takes 4.7 s more.
 A compactor that has recovered meanwhile still stays out for 15 s.
 
+**Why it was left.** Most of the time is the two waits before a gatherer is replaced. Shorter ones would also replace gatherers that are only slow, as in
+[an earlier bug](one_slow_read_causes_a_takeover.md).
+
 **Found by** the check of the promises.
