@@ -227,7 +227,10 @@ async fn behind_every_session() -> Result<String> {
 #[tokio::test]
 async fn a_stale_read_is_repeated_at_a_replica_that_was_stale_before() -> Result<()> {
     let (near, far) = (Arc::new(AtomicU64::new(2000)), Arc::new(AtomicU64::new(9000)));
-    let mut db = Client::new([of_age(near).await?, of_age(far.clone()).await?])?;
+    let mut db = Client::with_options(
+        [of_age(near).await?, of_age(far.clone()).await?],
+        Options { http1: true, ..Options::default() },
+    )?;
     assert_eq!(db.get(&shipment("S1"), Pull::Recent).await?.age_ms, 2000);
     far.store(0, Ordering::Relaxed);
     sleep(Duration::from_millis(1100)).await;

@@ -91,9 +91,11 @@ impl<'a> Input<'a> {
 
     /// A header's value, unless it is missing or empty. `advice` is for one that does not parse.
     pub fn header<T: FromStr>(&self, name: HeaderName, advice: &str) -> Result<Option<T>, Problem> {
-        let Some(value) = self.head.headers.get(name).filter(|value| !value.is_empty()) else {
-            return Ok(None);
-        };
+        let mut values = self.head.headers.get_all(&name).into_iter().filter(|it| !it.is_empty());
+        let Some(value) = values.next() else { return Ok(None) };
+        if values.any(|other| other != value) {
+            return Err(Problem::invalid(format!("a request may have only one `{name}`")));
+        }
         let parsed = value.to_str().ok().and_then(|text| text.parse().ok());
         parsed.map(Some).ok_or_else(|| Problem::invalid(advice))
     }

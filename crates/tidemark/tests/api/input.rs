@@ -137,3 +137,11 @@ async fn a_request_that_is_no_api_call_gets_a_problem_response() {
     connection.answer().await.problem(400, "invalid");
     assert!(connection.is_closed().await);
 }
+
+#[tokio::test]
+async fn a_second_session_header_is_not_ignored() {
+    let (_cluster, client) = start(1, &[]).await;
+    let older = client.write(&[set("a", 1)]).await.ok();
+    let newer = client.write(&[set("b", 1)]).await.ok();
+    client.after(&older).after(&newer).write(&[set("c", 1)]).await.refused(400, "invalid");
+}

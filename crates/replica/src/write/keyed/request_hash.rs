@@ -85,10 +85,11 @@ fn token_length(text: &[u8]) -> usize {
 }
 
 fn scalar_hash(token: &str) -> u64 {
-    // Half of a surrogate pair cannot be decoded, and is hashed as it was written.
     let decoded = token.contains('\\').then(|| serde_json::from_str::<String>(token).ok());
-    match decoded.flatten() {
-        Some(text) => xxh3_64(format!("\"{text}\"").as_bytes()),
+    match decoded {
+        Some(Some(text)) => xxh3_64(format!("\"{text}\"").as_bytes()),
+        // Half of a surrogate pair cannot be decoded. The seed tells it from text that looks the same.
+        Some(None) => xxh3_64_with_seed(token.as_bytes(), 1),
         None => xxh3_64(token.as_bytes()),
     }
 }
@@ -117,7 +118,7 @@ mod tests {
     fn different_values_have_different_hashes() {
         let values = r#"1 "1" null "" [] {} [[]] [{}] [1,2] [2,1] [[1],2] [1,[2]] [12] ["a",1]
             {"a":1} {"a":1,"b":2} {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":{"b":1}} {"b":{"a":1}}
-            {"a":1,"a":2} {"a":2,"a":1} "\ud800" "\ud801" "\n" "\\n""#;
+            {"a":1,"a":2} {"a":2,"a":1} "\ud800" "\\ud800" "\ud801" "\n" "\\n""#;
         let hashes: BTreeSet<_> = values.split_whitespace().map(hash).collect();
         assert_eq!(hashes.len(), values.split_whitespace().count());
     }
