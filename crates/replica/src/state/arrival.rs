@@ -157,8 +157,8 @@ struct Rivals {
     register: (RowKey, Text),
     /// The highest that may count, except those in `proposed_later`.
     highest: Option<Timestamp>,
-    /// That of the value that wins, if the write did not have to see it.
-    unseen_winner: Option<Timestamp>,
+    /// That of the value that wins, and its log, if the write did not have to see it.
+    unseen_winner: Option<(Timestamp, LogId)>,
     /// Those of the undecided proposals that arrived after the write.
     proposed_later: Vec<Timestamp>,
 }
@@ -234,19 +234,22 @@ impl Check<'_> {
     /// A stored value loses its timestamp once it is stable, and then loses to any later write. So
     /// each register is either left out, or set with a timestamp above all that it has.
     fn rank_registers(&mut self) {
+        let log = self.state.own_log().map_or(self.past.log, |own| own.id());
         let mut timestamp = self.past.timestamp;
+        // A later value may have the timestamp of the arrival, and then wins whatever its log. Raised
+        // timestamps are often equal, so those are ranked as the join ranks them.
+        let rank = |timestamp| (timestamp, if timestamp == self.past.timestamp { 0 } else { log });
         let mut lost = std::mem::take(&mut self.rivals);
         lost.sort_by_key(|it| std::cmp::Reverse(it.unseen_winner));
-        let mut kept = Vec::new();
-        while let Some(it) = lost.pop_if(|it| it.unseen_winner < Some(timestamp)) {
-            timestamp = timestamp.max(it.highest.unwrap_or(0));
+        let (mut kept, mut proposed) = (Vec::new(), BTreeSet::<Timestamp>::new());
+        while let Some(it) = lost.pop_if(|it| it.unseen_winner < Some(rank(timestamp))) {
+            // Equal timestamps of one log are in order only if both writes have seen the same tide.
+            timestamp = timestamp.max(it.highest.map_or(0, |it| it.saturating_add(1)));
+            proposed.extend(&it.proposed_later);
+            while proposed.contains(&timestamp) && timestamp < Timestamp::MAX {
+                timestamp += 1;
+            }
             kept.push(it);
-        }
-        // Equal timestamps are in order only if both writes have seen the same tide.
-        let taken = kept.iter().flat_map(|it| it.proposed_later.iter().chain(&it.highest));
-        let taken = BTreeSet::from_iter(taken);
-        while taken.contains(&timestamp) && timestamp < Timestamp::MAX {
-            timestamp += 1;
         }
         self.found.overwritten.extend(lost.into_iter().map(|it| it.register));
         self.found.beats_proposal =
@@ -373,21 +376,25 @@ impl Check<'_> {
             |ops: Vec<&OwnOp>| Vec::from_iter(ops.iter().map(|op| op.write.value_timestamp()));
         Ok(Some(Rivals {
             register: (history.key.clone(), field.clone()),
-            highest: timestamps(earlier).into_iter().chain(winner.map(|it| it.0)).max(),
-            unseen_winner: winner.and_then(|(timestamp, is_newer)| is_newer.then_some(timestamp)),
+            highest: timestamps(earlier)
+                .into_iter()
+                .chain(winner.map(|(it, _)| it.timestamp))
+                .max(),
+            unseen_winner: winner
+                .and_then(|(it, is_newer)| is_newer.then_some((it.timestamp, it.log))),
             proposed_later: timestamps(later),
         }))
     }
 
-    /// The highest timestamp that may count in the register `field` since the arrival, and whether
-    /// that value certainly counts, is newer than the write, and unseen.
+    /// The highest value that may count in the register `field` since the arrival, and whether it
+    /// certainly counts, is newer than the write, and unseen.
     ///
     /// In doubt the write goes on. Refusing it would starve strong writes to a busy register.
     fn winner(
         &self,
         field: &Text,
         history: &mut History,
-    ) -> Result<Option<(Timestamp, bool)>, Error> {
+    ) -> Result<Option<(RegisterWrite, bool)>, Error> {
         let (past, key) = (self.past, history.key);
         let is_newer = |it: &RegisterWrite| {
             let is_later = self.arrived_later(key, OwnChange::Register(field, it.timestamp));
@@ -426,7 +433,7 @@ impl Check<'_> {
                         && delete.tide <= value.tide
             };
             if history.deltas.iter().filter_map(Row::tombstone).all(has_seen) {
-                return Ok(Some((value.timestamp, is_newer)));
+                return Ok(Some((value, is_newer)));
             }
         }
         Ok(None)

@@ -979,3 +979,35 @@ fn a_value_that_a_delete_overrules_does_not_raise_a_waiting_write() {
         Ok(())
     });
 }
+
+/// Two batches must beat values with one timestamp, and so share the next. A third must beat one of
+/// them, and so beats the other too.
+#[test]
+fn a_write_that_waits_beats_both_of_two_batches_that_were_raised_to_one_timestamp() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        world.skew_store_clock(900);
+        london.skew_clock(900);
+        sleep(secs(10)).await;
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(1000)).await;
+        let batch = async |node, covered, rows: &[&str]| {
+            let mut client = world.client();
+            client.timeout = secs(10);
+            client.write(london, set(covered, "covered")).await.unwrap();
+            let ops = rows.iter().chain([&covered]).flat_map(|row| set(row, "raised"));
+            client.write(node, ops.collect()).await.unwrap();
+        };
+        let third = async {
+            sleep(millis(600)).await;
+            world.compactors.iter().for_each(Node::resume);
+            fail_over(world, sydney, [set("P", "third"), set("Q", "third")].concat())
+                .await
+                .unwrap();
+        };
+        futures::join!(batch(sydney, "X", &["P"]), batch(us_east, "Y", &["P", "Q"]), third);
+        assert_eq!(status(world, "P").await, status(world, "Q").await);
+        Ok(())
+    });
+}
