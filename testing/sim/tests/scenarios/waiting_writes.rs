@@ -1011,3 +1011,34 @@ fn a_write_that_waits_beats_both_of_two_batches_that_were_raised_to_one_timestam
         Ok(())
     });
 }
+
+/// A known issue. The batch gives way to US-East's value, which loses to London's batch by its log.
+/// That batch is still on its way, and loses the other register by its log.
+#[test]
+#[should_panic(expected = "each batch has won a register")]
+fn three_writes_with_one_timestamp_are_in_one_order() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        put_timestamps_ahead(world).await;
+        london.skew_clock(0);
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        let mut client = world.client();
+        client.timeout = secs(10);
+        client.write(london, set("other", "booked")).await.unwrap();
+        london.lose_requests(is_segment_put);
+        let both = |value| [set("S1", value), set("S2", value)].concat();
+        let later = write_after(world, 100, london, both("newer"));
+        let recover = async {
+            write_after(world, 0, us_east, set("S1", "rival")).await;
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(1200)).await;
+            london.reconnect();
+        };
+        futures::join!(client.write(sydney, both("older")), later, recover).0.unwrap();
+        let won = (status(world, "S1").await, status(world, "S2").await);
+        assert_eq!(won.0, won.1, "each batch has won a register");
+        Ok(())
+    });
+}
