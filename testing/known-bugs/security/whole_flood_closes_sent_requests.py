@@ -1,9 +1,9 @@
-"""Connections that each send a whole first message, from a token holder's own address, close its new connections. Breaks S4.
+"""Connections that each send a whole first message, from a token holder's own address, close its new HTTP/2 connections. Breaks S4.
 
 One process opens connections as fast as it can, and sends the preface of HTTP/2 on each, or a request if FLOOD=request.
 Cause: the listener accepts faster than provisional connections get their first step, and until that step such a connection looks
 like the token holder's. One address's newest goes first, so most are never read, and are evicted (`http/provisional.rs`).
-CONTROL=1 floods from another address.
+CONTROL=1 floods from another address. With CLIENT=http1 the token holder uses HTTP/1.1, whose token the scheduler can see.
 """
 import collections, os, resource, socket, struct, time
 from rig import *
@@ -14,6 +14,25 @@ rig = Rig(17940, limit=100); rig.init(); rig.compactor("c")
 open(rig.dir + "/tokens", "w").write("write hands")
 node = rig.replica("r", "us-east", "--token-file", rig.dir + "/tokens").ready()
 message = b"GET /v1/status HTTP/1.1\r\nHost: db\r\n\r\n" if os.environ.get("FLOOD") == "request" else b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+def over_http1():
+    status, answer = node.api("GET", "/v1/status", headers={"Authorization": "Bearer hands"})
+    return status or answer["code"].partition("(")[0]
+
+def over_http2():
+    head = b"\x82\x86\x04\x0a/v1/status\x01\x02db\x0f\x08\x0cBearer hands"
+    frames = b"\0\0\0\x04\0\0\0\0\0" + len(head).to_bytes(3, "big") + b"\x01\x05\0\0\0\x01" + head
+    try:
+        with socket.create_connection(("127.0.0.1", node.port), 8) as client, client.makefile("rb") as answer:
+            client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frames)
+            while len(frame := answer.read(9)) == 9:
+                payload = answer.read(int.from_bytes(frame[:3], "big"))
+                if frame[3] == 1: return 200 if payload.startswith(b"\x88") else "another status"
+            return "closed"
+    except OSError as error: return type(error).__name__
+
+ask = over_http1 if os.environ.get("CLIENT") == "http1" else over_http2
+premise(ask() == 200, "the token holder is served before the flood")
 end = time.time() + 8
 if not (flood := os.fork()):
     held = collections.deque()
@@ -28,8 +47,7 @@ if not (flood := os.fork()):
 time.sleep(2)
 outcomes = collections.Counter()
 while time.time() < end:
-    status, answer = node.api("GET", "/v1/status", headers={"Authorization": "Bearer hands"})
-    outcomes[status or answer["code"].partition("(")[0]] += 1
+    outcomes[ask()] += 1
     time.sleep(0.05)
 os.waitpid(flood, 0)
 evicted = premise(node.metric("tidemark_http_evicted_connections_total"), "the flood causes evictions")

@@ -313,6 +313,10 @@ impl Handler for Api {
         route.endpoint == Endpoint::Write && self.check_access(route, request.headers()).is_ok()
     }
 
+    fn shows_token(&self, head: &[u8]) -> bool {
+        self.tokens.as_ref().is_some_and(|tokens| tokens.is_in_head(head))
+    }
+
     fn unsent(&self) -> &Unsent {
         &self.limits.unsent
     }

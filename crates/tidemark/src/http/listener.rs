@@ -62,7 +62,9 @@ impl Listener {
         backlog: &Backlog,
     ) {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
-        let schedulers: Vec<_> = (0..threads).map(|_| Scheduler::start()).collect();
+        let start =
+            |handler: Arc<_>| Scheduler::start(move |it| Handler::shows_token(&*handler, it));
+        let schedulers: Vec<_> = (0..threads).map(|_| start(handler.clone())).collect();
         let entries = streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES);
         let tables = [entries; 2].map(TableRoom::new);
         for scheduler in schedulers.iter().cycle() {

@@ -68,6 +68,9 @@ pub trait Handler: Send + Sync + 'static {
     /// Whether this is a write, with a token that allows it.
     fn is_allowed_write(&self, request: &Request) -> bool;
 
+    /// Whether `head`, the unparsed start of an HTTP/1.1 request, shows a valid token.
+    fn shows_token(&self, head: &[u8]) -> bool;
+
     /// How long a client may take to read an answer of `size` bytes, if memory is short.
     fn time_to_read(&self, size: Option<usize>) -> Option<Duration>;
 

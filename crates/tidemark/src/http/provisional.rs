@@ -13,6 +13,8 @@
 //!   handshakes that are under way, nor a health check on a connection that is open.
 //! - Connections can be opened faster than they get steps. So one that has sent nothing, or only part
 //!   of a first message, is in another stage than those that have sent all of one.
+//! - Whole messages can come too fast as well. Plain HTTP/1.1 shows its token without being parsed,
+//!   so a request with a valid one has a stage of its own. HTTP/2 and TLS do not show it.
 //! - Within a stage, the clients' addresses take turns.
 //! - Of one address's new connections, the last to become ready goes first. In order of arrival,
 //!   every one of them would time out behind a long enough queue.
@@ -53,6 +55,8 @@ enum Stage {
     Partial,
     /// Its first message is waiting. With TLS, its next step may need a signature.
     New,
+    /// Its first request is waiting, and shows a valid token.
+    WithToken,
     /// It has taken fewer than [`EARLY_STEPS`] since.
     Early,
     /// It has taken more, or [`Connection::is_deferred`].
@@ -61,12 +65,13 @@ enum Stage {
 
 impl Stage {
     /// The stage of a connection from which nothing has been read, if these bytes are `waiting`.
-    fn of_unread(waiting: &[u8]) -> Self {
+    fn of_unread(waiting: &[u8], shows_token: impl Fn(&[u8]) -> bool) -> Self {
         let is_whole = match *waiting {
             [] => return Self::Silent,
             [TLS_HANDSHAKE, _, _, high, low, ref hello @ ..] => {
                 hello.len() >= u16::from_be_bytes([high, low]).into()
             }
+            _ if shows_token(waiting) => return Self::WithToken,
             // An empty line ends a head, and is part of the preface of HTTP/2.
             _ => waiting.windows(4).any(|bytes| bytes == b"\r\n\r\n"),
         };
@@ -103,10 +108,11 @@ impl Wake for Wakeup {
 }
 
 impl Scheduler {
-    /// Starts the task. It ends when the scheduler and all its connections are gone.
-    pub fn start() -> Self {
+    /// Starts the task. It ends when the scheduler and all its connections are gone. `shows_token`
+    /// is as [`Handler::shows_token`](super::Handler::shows_token).
+    pub fn start(shows_token: impl Fn(&[u8]) -> bool + Send + 'static) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
-        tokio::spawn(State::default().run(events));
+        tokio::spawn(State::default().run(events, shows_token));
         Self(sender)
     }
 
@@ -137,17 +143,21 @@ pub fn network_of(address: IpAddr) -> IpAddr {
 struct State {
     entries: HashMap<u64, Box<Entry>>,
     /// One for each [`Stage`].
-    queues: [Queue; 5],
+    queues: [Queue; 6],
     next_ticket: u64,
 }
 
 impl State {
-    async fn run(mut self, mut events: UnboundedReceiver<Event>) {
+    async fn run(
+        mut self,
+        mut events: UnboundedReceiver<Event>,
+        shows_token: impl Fn(&[u8]) -> bool,
+    ) {
         // The time that steps have taken, and may take, since the scheduler was last idle.
         let (mut spent, mut allowed) = (Duration::ZERO, IDLE_SLICE);
         loop {
             while let Ok(event) = events.try_recv() {
-                self.handle(event);
+                self.handle(event, &shows_token);
             }
             if spent >= allowed {
                 let began = Instant::now();
@@ -165,14 +175,14 @@ impl State {
                 spent += took;
             } else {
                 let Some(event) = events.recv().await else { return };
-                self.handle(event);
+                self.handle(event, &shows_token);
                 (spent, allowed) = (Duration::ZERO, IDLE_SLICE);
             }
         }
     }
 
     /// Queues a connection for a step. One that has been evicted is closed at once.
-    fn handle(&mut self, event: Event) {
+    fn handle(&mut self, event: Event, shows_token: impl Fn(&[u8]) -> bool) {
         let id = match event {
             Event::Accepted(id, entry) => {
                 self.entries.insert(id, entry);
@@ -198,7 +208,7 @@ impl State {
                 0 => {
                     let buffer = &mut [0; BYTES_PER_STEP];
                     let waiting = entry.connection.socket.peek(context, buffer);
-                    (Stage::of_unread(waiting), u64::MAX - self.next_ticket)
+                    (Stage::of_unread(waiting, shows_token), u64::MAX - self.next_ticket)
                 }
                 1..EARLY_STEPS => (Stage::Early, u64::MAX - self.next_ticket),
                 _ => (Stage::Late, self.next_ticket),
@@ -210,7 +220,7 @@ impl State {
 
     /// The next connection of the stage that has had the least time, and that stage's index.
     fn next(&mut self) -> Option<(usize, u64)> {
-        let mut stages = [0, 1, 2, 3, 4];
+        let mut stages = [0, 1, 2, 3, 4, 5];
         stages.sort_by_key(|&stage| self.queues[stage].spent);
         let (stage, id) = stages.into_iter().find_map(|at| Some((at, self.queues[at].pop()?)))?;
         // A stage with nothing to do saves up no time.
@@ -282,16 +292,18 @@ mod tests {
     use crate::http::pauses::Backlog;
     use crate::http::socket::is_readable;
     use crate::http::stream_table::TableRoom;
-    use crate::http::{Budget, Slots};
+    use crate::http::{Budget, Slots, Tokens};
 
-    /// How many steps come before that of a connection that sends `first`, when 100 newer ones from
-    /// its address send `flood`. It sends only once all of them are queued.
-    async fn steps_ahead_of(first: &[u8], flood: &[u8]) -> usize {
+    /// How many steps come before that of a connection that sends one message, when 100 newer ones from
+    /// its address send `flood`. It sends `early` before they come, and `late` once all are queued.
+    async fn steps_ahead_of(early: &[u8], late: &[u8], flood: &[u8]) -> usize {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (sender, mut events) = mpsc::unbounded_channel();
         let (scheduler, slots, mut state) = (Scheduler(sender), Slots::new(1, 0), State::default());
+        let tokens = Tokens::parse("write hands").unwrap();
+        let shows_token = |head: &[u8]| tokens.is_in_head(head);
         let mut clients = Vec::new();
-        for bytes in [&[][..]].into_iter().chain([flood; 100]) {
+        for bytes in [early].into_iter().chain([flood; 100]) {
             let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             client.write_all(bytes).await.unwrap();
             let (stream, from) = listener.accept().await.unwrap();
@@ -302,10 +314,10 @@ mod tests {
             let tables = [0; 2].map(TableRoom::new);
             let connection = Connection::new(stream, slot, Backlog::none(), Budget::new(0), tables);
             scheduler.add(connection.into(), from.ip(), evicted, std::future::pending().boxed());
-            state.handle(events.recv().await.unwrap());
+            state.handle(events.recv().await.unwrap(), shows_token);
             clients.push(client);
         }
-        clients[0].write_all(first).await.unwrap();
+        clients[0].write_all(late).await.unwrap();
         let socket = state.entries[&0].connection.socket.clone();
         while socket.reads().is_some() {
             yield_now().await;
@@ -313,7 +325,7 @@ mod tests {
         // The runtime looks at the sockets while the task sleeps.
         tokio::time::sleep(Duration::from_millis(20)).await;
         while let Ok(event) = events.try_recv() {
-            state.handle(event);
+            state.handle(event, shows_token);
         }
         let next = || {
             let (stage, id) = state.next()?;
@@ -327,8 +339,26 @@ mod tests {
     async fn a_whole_first_message_does_not_wait_for_silent_or_slow_connections() {
         for whole in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\x16\x03\x01\x00\x05hello"] {
             for sent in [0, 1, whole.len() - 1] {
-                let ahead = steps_ahead_of(whole, &whole[..sent]).await;
+                let ahead = steps_ahead_of(&[], whole, &whole[..sent]).await;
                 assert!(ahead <= 2, "{ahead} steps come first if the others send {sent} bytes");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_with_a_token_does_not_wait_for_whole_messages_without_one() {
+        let request = |headers: &str| format!("GET / HTTP/1.1\r\n{headers}\r\n\r\n");
+        let floods = [
+            "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_owned(),
+            request("Host: db"),
+            request("Authorization: Bearer hand"),
+            // One connection gets one guess.
+            request("Authorization: Bearer hand\r\nAuthorization: Bearer hands"),
+        ];
+        for header in ["Host: db\r\nAuthorization: Bearer hands", "authorization:bearer hands "] {
+            for flood in &floods {
+                let ahead = steps_ahead_of(request(header).as_bytes(), &[], flood.as_bytes()).await;
+                assert!(ahead <= 2, "{ahead} steps come first if the others send {flood:?}");
             }
         }
     }

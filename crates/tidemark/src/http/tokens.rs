@@ -53,7 +53,7 @@ impl Tokens {
             .with_context(|| format!("cannot use the token file {}", file.display()))
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    pub(super) fn parse(text: &str) -> Result<Self> {
         let mut tokens = Vec::new();
         for (line, number) in text.lines().map(str::trim).zip(1..) {
             if line.is_empty() || line.starts_with('#') {
@@ -79,7 +79,7 @@ impl Tokens {
 
     /// The request's token. Fails unless its role includes the role `needed`.
     pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<Grant, Problem> {
-        let Some(token) = bearer(headers) else {
+        let Some(token) = headers.get(AUTHORIZATION).and_then(|it| bearer(it.as_bytes())) else {
             let detail = "send a token, as the header `Authorization: Bearer TOKEN`";
             return Err(Problem::new(Code::Unauthenticated, detail));
         };
@@ -97,6 +97,14 @@ impl Tokens {
         }
     }
 
+    /// Whether the first `Authorization` line in `head`, the unparsed start of an HTTP/1.1 request,
+    /// has a valid token. That grants nothing: the request is still checked once it is parsed.
+    pub fn is_in_head(&self, head: &[u8]) -> bool {
+        let mut lines = head.split(|&byte| byte == b'\n');
+        let value = lines.find_map(|line| strip_prefix_ignoring_case(line, b"authorization:"));
+        value.and_then(|it| bearer(it.trim_ascii())).is_some_and(|token| self.find(token).0 > 0)
+    }
+
     /// The number of the token's role or 0, and the token's index. Runs in constant time: every
     /// entry is compared.
     fn find(&self, token: &[u8]) -> (u8, u32) {
@@ -109,10 +117,13 @@ impl Tokens {
     }
 }
 
-fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
-    const SCHEME: &[u8] = b"bearer ";
-    let (scheme, token) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(SCHEME.len())?;
-    scheme.eq_ignore_ascii_case(SCHEME).then(|| token.trim_ascii())
+fn bearer(authorization: &[u8]) -> Option<&[u8]> {
+    strip_prefix_ignoring_case(authorization, b"bearer ").map(<[u8]>::trim_ascii)
+}
+
+fn strip_prefix_ignoring_case<'a>(text: &'a [u8], prefix: &[u8]) -> Option<&'a [u8]> {
+    let (start, rest) = text.split_at_checked(prefix.len())?;
+    start.eq_ignore_ascii_case(prefix).then_some(rest)
 }
 
 #[cfg(test)]
