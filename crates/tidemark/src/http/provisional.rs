@@ -294,16 +294,16 @@ mod tests {
     use crate::http::stream_table::TableRoom;
     use crate::http::{Budget, Slots, Tokens};
 
-    /// How many steps come before that of a connection that sends `first`, when 100 newer ones from
-    /// its address send `flood`. It sends only once all of them are queued.
-    async fn steps_ahead_of(first: &[u8], flood: &[u8]) -> usize {
+    /// How many steps come before that of a connection that sends one message, when 100 newer ones from
+    /// its address send `flood`. It sends `early` before they come, and `late` once all are queued.
+    async fn steps_ahead_of(early: &[u8], late: &[u8], flood: &[u8]) -> usize {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (sender, mut events) = mpsc::unbounded_channel();
         let (scheduler, slots, mut state) = (Scheduler(sender), Slots::new(1, 0), State::default());
         let tokens = Tokens::parse("write hands").unwrap();
         let shows_token = |head: &[u8]| tokens.is_in_head(head);
         let mut clients = Vec::new();
-        for bytes in [&[][..]].into_iter().chain([flood; 100]) {
+        for bytes in [early].into_iter().chain([flood; 100]) {
             let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             client.write_all(bytes).await.unwrap();
             let (stream, from) = listener.accept().await.unwrap();
@@ -317,7 +317,7 @@ mod tests {
             state.handle(events.recv().await.unwrap(), shows_token);
             clients.push(client);
         }
-        clients[0].write_all(first).await.unwrap();
+        clients[0].write_all(late).await.unwrap();
         let socket = state.entries[&0].connection.socket.clone();
         while socket.reads().is_some() {
             yield_now().await;
@@ -339,7 +339,7 @@ mod tests {
     async fn a_whole_first_message_does_not_wait_for_silent_or_slow_connections() {
         for whole in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\x16\x03\x01\x00\x05hello"] {
             for sent in [0, 1, whole.len() - 1] {
-                let ahead = steps_ahead_of(whole, &whole[..sent]).await;
+                let ahead = steps_ahead_of(&[], whole, &whole[..sent]).await;
                 assert!(ahead <= 2, "{ahead} steps come first if the others send {sent} bytes");
             }
         }
@@ -357,7 +357,7 @@ mod tests {
         ];
         for header in ["Host: db\r\nAuthorization: Bearer hands", "authorization:bearer hands "] {
             for flood in &floods {
-                let ahead = steps_ahead_of(request(header).as_bytes(), flood.as_bytes()).await;
+                let ahead = steps_ahead_of(request(header).as_bytes(), &[], flood.as_bytes()).await;
                 assert!(ahead <= 2, "{ahead} steps come first if the others send {flood:?}");
             }
         }
