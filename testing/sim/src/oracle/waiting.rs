@@ -108,14 +108,28 @@ impl Oracle {
             let winner =
                 rivals.max_by_key(|it| (it.write.value_timestamp(), it.dot.position.log, it.dot));
             // It must lose by the same timestamp that it has in its other registers.
-            let resolution_ms = CLOCK_RESOLUTION.as_millis() as u64;
-            let outranks =
-                |it: &&Event| it.write.value_timestamp() + resolution_ms >= write.value_timestamp();
+            let outranks = |it: &&Event| it.write.value_timestamp() >= write.value_timestamp();
             let is_overruled = op.change != Change::Delete && deletes.any(may_overrule)
                 || register_of(&op.change).and(winner).filter(outranks).is_some_and(may_overrule)
                 || self.is_added_again(op, past, may_overrule);
             let is_excused = is_overruled || self.has_forfeited_write_to(&op.row);
             ensure!(is_excused, Saved, "write {id} has lost {op:?}");
+        }
+
+        // A value that the write has seen may lose its timestamp at any time, and must lose either way.
+        for op in write.ops.iter().filter(|op| register_of(&op.change).is_some()) {
+            let is_register = |it: &&Event| register_of(it.change()) == register_of(&op.change);
+            for seen in self.counting_events(&op.row, past).into_iter().filter(is_register) {
+                let (theirs, ours) = (seen.write.value_timestamp(), write.value_timestamp());
+                let is_tied =
+                    theirs == ours && seen.dot.position.log == log && seen.write.seen == write.seen;
+                let other = seen.id;
+                ensure!(
+                    theirs < ours || is_tied,
+                    Stamp,
+                    "write {id} does not outrank {other} in {op:?}"
+                );
+            }
         }
 
         // Only the clocks tell a strong write what was saved before it began. And with wrong clocks,
