@@ -72,7 +72,8 @@ impl Compactor {
             TideReader::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
         let gatherer = GathererInfo::new(Role::Compactor, &name);
         let config = tidemark_gatherer::Config { gatherer, settings: manifest.settings, tide_gap };
-        let gathering = Gatherer::start(gather_bucket.clone(), tide_reader.progress(), config);
+        let progress = tide_reader.progress();
+        let gathering = Gatherer::start(gather_bucket.clone(), progress.clone(), config);
         let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
         let restoring_files =
@@ -90,6 +91,7 @@ impl Compactor {
             name,
             compaction,
             tide_buffer,
+            progress,
             status: status.clone(),
         };
         let folding = env.spawn(standby.run(stopping));

@@ -81,6 +81,34 @@ pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Resul
     restore_slot(bucket, slot, held_tide).await
 }
 
+/// Puts the copy into the first missing or damaged slot between the tide `last` and the next tide.
+///
+/// `newest` is a later tide, which the caller's process has already read. That shows that these slots
+/// were filled, and no tide reader may ever come to them again.
+pub async fn restore_next_tide(
+    bucket: &Bucket,
+    last: &TideHeader,
+    newest: &TideHeader,
+) -> Result<()> {
+    let mut slot = TideId { term: last.term, tide: last.tide + 1 };
+    let mut terms = Vec::new();
+    while !terms.contains(&slot.term) {
+        terms.push(slot.term);
+        match read_slot::<Tide>(bucket, slot.key()).await {
+            Ok(Some(Slot::Filled(_))) => break,
+            Ok(Some(Slot::Sealed(seal))) => {
+                slot.term = seal.successor;
+                continue;
+            }
+            Ok(None) => {}
+            Err(error @ Error::Corrupt { .. }) => error.raise_alarm(),
+            Err(error) => return Err(error),
+        }
+        return restore_slot(bucket, slot, newest.descends_from(slot)).await.map(drop);
+    }
+    Ok(())
+}
+
 /// Probes a few of the slots after `slot`, in the same term.
 pub(super) async fn later_slots(
     bucket: &Bucket,

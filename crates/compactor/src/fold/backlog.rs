@@ -10,9 +10,9 @@ use std::sync::Arc;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{SendTiming, Tide, TideHeader};
-use tidemark_bucket::log::tides_after_within;
+use tidemark_bucket::log::{restore_next_tide, tides_after_within};
 use tidemark_bucket::sst::TideInterval;
-use tidemark_bucket::{Bucket, Result};
+use tidemark_bucket::{Bucket, Error, Result};
 use tidemark_crdt::TideNo;
 
 const MAX_BUFFER_MEMORY: usize = 256 << 20;
@@ -109,15 +109,17 @@ impl TideBuffer {
     }
 
     /// The next tides after `header`, as many as suit one fold. The caller must hold the epoch,
-    /// because only then can the tides not have been swept.
+    /// because only then can the tides not have been swept. `newest` is the last tide that the tide
+    /// reader has read.
     pub(super) async fn batch_after(
         self,
         bucket: Bucket,
         header: Arc<TideHeader>,
+        newest: Arc<TideHeader>,
     ) -> Result<Batch> {
         let mut batch = Batch::after(header, self.1);
         if !self.fill(&mut batch) {
-            batch.read(&bucket).await?;
+            batch.read(&bucket, &newest).await?;
         }
         Ok(batch)
     }
@@ -177,17 +179,25 @@ impl Batch {
         self.header = tide.header.clone();
     }
 
-    async fn read(&mut self, bucket: &Bucket) -> Result<()> {
+    async fn read(&mut self, bucket: &Bucket, newest: &TideHeader) -> Result<()> {
         let mut tides = pin!(tides_after_within(bucket, &self.header, self.limits.memory as u64));
-        while !self.is_full() {
+        let mut ended = loop {
+            if self.is_full() {
+                return Ok(());
+            }
             match tides.next().await {
                 Some(Ok(tide)) => self.push(&tide),
-                Some(Err(error)) if self.memory == 0 => return Err(error),
-                // The tides before an unreadable one can be folded. The next batch tries it again.
-                Some(Err(_)) | None => break,
+                Some(Err(error)) => break Err(error),
+                None => break Ok(()),
             }
+        };
+        // A slot that the tide reader has passed is not the end of the tides.
+        let last = self.deduced.last().map_or(&self.header, |tide| &tide.header);
+        if last.tide < newest.tide && matches!(ended, Ok(()) | Err(Error::Corrupt { .. })) {
+            ended = ended.and(restore_next_tide(bucket, last, newest).await);
         }
-        Ok(())
+        // The tides before an unreadable one can be folded. The next batch tries it again.
+        if self.memory == 0 { ended } else { Ok(()) }
     }
 }
 

@@ -155,10 +155,9 @@ impl<'a> Epoch<'a> {
 
     fn fetch(&mut self) {
         if !self.is_busy() {
-            let FoldTask { background_bucket, tide_buffer, .. } = self.process;
-            let batch = tide_buffer
-                .clone()
-                .batch_after(background_bucket.clone(), self.tree.header().clone());
+            let FoldTask { background_bucket, tide_buffer, progress, .. } = self.process;
+            let (folded, newest) = (self.tree.header().clone(), progress.borrow().header.clone());
+            let batch = tide_buffer.clone().batch_after(background_bucket.clone(), folded, newest);
             self.fetching = Some(background_bucket.env().spawn_background(batch));
         }
     }

@@ -19,6 +19,7 @@ mod stand_in;
 
 use tidemark_bucket::Bucket;
 use tidemark_bucket::format::Manifest;
+use tidemark_bucket::log::Progress;
 use tidemark_lsm::CompactionOptions;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -40,6 +41,8 @@ pub(crate) struct FoldTask {
     pub name: String,
     pub compaction: CompactionOptions,
     pub tide_buffer: TideBuffer,
+    /// How far the process's tide reader has got.
+    pub progress: watch::Receiver<Progress>,
     pub status: StatusTracker,
 }
 

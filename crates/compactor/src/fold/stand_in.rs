@@ -62,6 +62,7 @@ impl StandIn {
                 name: String::new(),
                 compaction: self.compaction,
                 tide_buffer: TideBuffer::always_empty(self.memory),
+                progress: self.progress.clone(),
                 status: StatusTracker::new(String::new(), &claimed.value),
             };
             task.store_manifest_copy(&claimed.value).await;

@@ -2,7 +2,7 @@
 
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::Hold;
-use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World};
+use tidemark_sim::{Damage, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World};
 use tokio::time::sleep;
 
 use crate::{all_ready, expect, gatherer, run_scenario, secs, short_timers};
@@ -73,5 +73,53 @@ fn a_replica_whose_first_404_was_not_checked_gets_ready_although_every_get_finds
         sleep(secs(15)).await;
         world.heal();
         world.converge().await
+    });
+}
+
+/// Lets a replica stand in, after `strike` has hit an object that every tide reader has long passed.
+fn stand_in_passes(strike: fn(&World, ObjectKey, ObjectKey) -> ObjectKey) {
+    let plan = Plan { long_backlog: 600, ..without_compactor(&[Region::UsEast; 3]) };
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let clients = Workload::default().start(world);
+        let old_term = world.newest_tide().term;
+        gatherer(world).restart();
+        expect(world, secs(10), "a term begins", || world.newest_tide().term != old_term).await?;
+        let first = world.newest_tide().id().key();
+        let is_old = |key: &ObjectKey| matches!(key, ObjectKey::Tide(it, _) if *it == old_term);
+        let seal = world.objects().into_iter().filter(is_old).find(|&it| world.is_seal(it));
+        sleep(secs(10)).await;
+        assert_eq!(world.manifest().header.tide, 1, "a replica has folded too early");
+
+        let struck = strike(world, seal.unwrap(), first);
+        let is_folded = || world.manifest().header.tide >= 600;
+        expect(world, secs(90), "the backlog is folded", is_folded).await?;
+        assert!(world.has_alarm_about(struck));
+        drop(clients);
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_replica_that_stands_in_puts_back_a_lost_tide() {
+    stand_in_passes(|world, _, tide| {
+        world.lose(tide);
+        tide
+    });
+}
+
+#[test]
+fn a_replica_that_stands_in_puts_back_a_damaged_tide() {
+    stand_in_passes(|world, _, tide| {
+        world.damage_for_good(tide, Damage::FlippedBit);
+        tide
+    });
+}
+
+#[test]
+fn a_replica_that_stands_in_puts_back_a_lost_seal() {
+    stand_in_passes(|world, seal, _| {
+        world.lose(seal);
+        seal
     });
 }
