@@ -36,6 +36,7 @@ mod rollbacks;
 mod scans;
 mod scrubbing;
 mod sessions;
+mod short_memory;
 mod slowness;
 mod takeovers;
 mod takeovers_in_a_row;
