@@ -129,6 +129,22 @@ fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
     });
 }
 
+/// Still open, and no fix is possible: a replica that died before these two PUTs leaves the same
+/// bucket, and its log must be allowed to end.
+#[test]
+#[should_panic(expected = "a saved write is gone")]
+fn a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, london, _] = regions(world);
+        let lost = lose_first_of(world, &["lost"]).await?;
+        us_east.kill();
+        let is_retired = || world.manifest().header.vector.is_retired(lost.log);
+        expect(world, secs(20), "its log is retired", is_retired).await?;
+        assert!(shows(world, london, "lost").await, "a saved write is gone");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_write_that_met_a_seal_is_not_refused_since_the_seal_may_be_lost() {
     run_scenario(short_timers(), async |world| {
