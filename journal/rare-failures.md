@@ -266,3 +266,5 @@ Of the first 5,000 runs from seed 1600000000, two failed. In `keyed-mixed` 16000
 |---|---|
 | `restore` 1500000250, `faults` 1700000226 | **Open.** A lone replica in Sydney starts with no compactor, and with tides 300 ms apart. It takes over after 8.3 s behind half a seal, or after 6.6 s behind three terms, and the drain after its admission uses up the rest of the 10 s. `late_recovery.rs` has a scenario that is expected to fail. To wait less before a takeover would make needless takeovers more likely, and was not tried. |
 | `restore` 1710000641 | **Open.** An old manifest was put back 0.9 s after a newer one. A replica had read the manifest within `keep`, and never saw the newer one, so it did not look for the copy (X5). It took over and published, and the others went on from there. Nothing that the old manifest needs can have been swept in that time. With the oracle's two demands for a stop and a repair taken out, the run keeps every other promise. A look before each swap would cure it, but adds a round trip to every takeover, and was not tried. `histories.rs` has a scenario that is expected to fail. |
+| `slow` 1720000216 | **Open.** A replica in Sydney took writes 10.1 s after the throttling had ended. It must first check a 404 (R2). For 9 s after its last 503, a tide that arrives replaces that check with a shorter one, which fails if the snapshot already covers the tide. With a snapshot every 300 ms and an idle tide each second, that happened to every check. With a snapshot every 200 ms, 6 of 400 runs of the scenario in `late_recovery.rs` were late, by at most 1.7 s. With the default of 10 s, none of 100 was, on a still smaller store. To let the long check finish would slow recovery on a store that still throttles, and was not tried. |
+| `partial` 1720000028 | A digest in Sydney passed the simulator's limit of 120 s. It was not stuck: the snapshot had 255 tiny files in 81 runs, and the replica had 2,000 bytes of memory, so each file took about two round trips. Given more time in a trial, it ended after 140 s, and the run kept every promise. The limit is unchanged, so this seed still fails. |

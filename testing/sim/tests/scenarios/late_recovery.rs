@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    Effect, Failure, Level, Node, PartialFault, Plan, Promise, Region, ReplicaPlan, RequestKind,
-    Violation, Workload, World, simulate,
+    Effect, Failure, Level, Node, PartialFault, Partition, Plan, Promise, Region, ReplicaPlan,
+    RequestKind, Violation, Workload, World, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -126,6 +126,25 @@ fn strong_reads_with_a_far_gatherer_are_in_time_while_list_fails() {
 fn strong_reads_with_a_far_gatherer_and_a_long_tide_gap_are_in_time() {
     let plan = Plan { tide_gap: Some(millis(300)), push_gap: Some(millis(20)), ..far_replicas(6) };
     strong_reads_with_a_far_gatherer(plan, Failure::Hang, secs(60));
+}
+
+/// Still open. For 9 s after the last 503, each tide cuts the check of a 404 short, and the snapshot
+/// covers that tide before the shorter check has read the manifest.
+#[test]
+#[should_panic(expected = "replica-2 takes no writes")]
+fn a_far_replica_takes_writes_in_time_after_throttling_although_snapshots_are_very_frequent() {
+    let mut plan = Plan { tide_gap: Some(millis(100)), ..Plan::default() };
+    (plan.settings.snapshot_every, plan.settings.keep) = (millis(200), secs(0));
+    let scenario = async |world: &World| {
+        world.throttle(Partition { writes: 50, reads: 30 });
+        sleep(world.rng().millis(8_000..=12_000)).await;
+        world.heal();
+        sleep(secs(10)).await;
+        let sydney = &world.replicas[2];
+        let detail = format!("{} takes no writes", sydney.name());
+        sydney.is_ready().then_some(()).ok_or(Violation { promise: Promise::Convergence, detail })
+    };
+    check_each(0..400, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
 
 /// Still open. The gatherer stops only when chance holds up a tide for long enough.
