@@ -48,11 +48,6 @@ pub struct Readahead {
     pub depth: usize,
 }
 
-impl Readahead {
-    /// For reading everything, with up to about 32 MiB of memory for each layer.
-    pub const BULK: Self = Self { first: 256, max: 256, depth: 3 };
-}
-
 /// A range of blocks in one SST: the SST's number in the layer, its index, and the block numbers.
 type BlockRange = (usize, Arc<Index>, Range<usize>);
 

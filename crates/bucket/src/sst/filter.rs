@@ -117,9 +117,4 @@ impl Filter {
     pub fn may_contain(&self, key: KeyHash) -> bool {
         self.0.contains(&key.0)
     }
-
-    /// The filter's memory, in bytes.
-    pub fn memory(&self) -> usize {
-        size_of::<Self>() + self.0.len()
-    }
 }

@@ -107,7 +107,8 @@ impl Rig {
     /// Every row that exists in `runs`, read as a replica would.
     pub async fn read(&self, runs: &[Run]) -> BTreeMap<RowKey, RowValue> {
         let layers = runs.iter().map(|run| Layer::of_run(&self.bucket, run));
-        let merge = Merge::open(self.bucket.env(), layers, &KeyRange::ALL, Readahead::BULK).await;
+        let readahead = Readahead { first: 256, max: 256, depth: 3 };
+        let merge = Merge::open(self.bucket.env(), layers, &KeyRange::ALL, readahead).await;
         let (mut merge, mut rows) = (merge.unwrap(), BTreeMap::new());
         while let Some(versions) = merge.next().await.unwrap() {
             let key = versions.row_key().unwrap();
