@@ -200,6 +200,22 @@ fn one_correct_machine_keeps_the_store_and_all_other_machines_from_deleting_rows
     }
 }
 
+/// The clock runs 1% slow between its steps, so it must go on stepping to the correct machine.
+#[test]
+fn the_clock_keeps_time_by_one_correct_machine_while_all_else_is_years_ahead() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        let wrong = world.nodes().filter(|it| it.name() != sydney.name());
+        wrong.for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(600)).await;
+        let lag_ms = world.true_time_ms().abs_diff(world.newest_tide().clock_ms);
+        assert!(lag_ms < 4_000, "the clock is off by {lag_ms} ms");
+        Ok(())
+    });
+}
+
 /// Sets the store and all machines ten years ahead. Nothing can notice that.
 fn set_every_clock_ahead(world: &World) {
     world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));

@@ -128,6 +128,29 @@ fn a_strong_read_waits_for_a_log_of_which_the_gatherer_has_only_stale_reads() {
     });
 }
 
+/// The drain's look at the next slot usually makes up for a stale 404. Here that slot is free too,
+/// and the HEAD that finds it so is answered before a newer GET of the write's own slot.
+#[test]
+fn a_strong_read_does_not_trust_a_stale_404_although_the_carrier_is_lost() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        let slow = london.replica_status().unwrap().log.unwrap();
+        gatherer(world).delay_answers(secs(1), move |request| {
+            matches!(request, Request::Get { key: ObjectKey::Segment(at), head: false, .. } if at.log == slow)
+        });
+        for round in 0..8 {
+            sleep(world.rng().millis(5_000..=6_000)).await;
+            let name = format!("S{round}");
+            let saved = world.client().write(london, set(&name, "booked")).await.unwrap();
+            world.lose(ObjectKey::Segment(saved.position.next()));
+            let answer = world.client().read(us_east, vec![key(&name)], Pull::Strong).await;
+            assert!(answer.unwrap().value[0].is_some());
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_write_beats_one_from_a_clock_a_year_ahead_although_the_gatherer_has_changed() {
     a_write_beats_an_earlier_one_after_a_takeover(|london| london.skew_clock(365 * 86_400_000));

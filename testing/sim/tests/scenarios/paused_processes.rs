@@ -65,6 +65,26 @@ fn an_owner_that_resumes_with_an_unsent_segment_is_stopped_by_the_true_seal() {
     }
 }
 
+/// Some of the writes still wait for their segment when the owner meets the seal.
+#[test]
+fn a_write_that_is_unsent_when_its_log_ends_is_not_moved_to_the_next_log() {
+    run_scenario(short_timers(), async |world| {
+        let sydney = busy_sydney(world, 0.0).await?;
+        let log = sydney.replica_status().unwrap().log.unwrap();
+        let names = Vec::from_iter((0..200).map(|number| format!("S{number}")));
+        let writes = (0..).zip(&names).map(|(number, name)| {
+            write_with_long_timeout(world, sydney, millis(10) * number, name)
+        });
+        let seal = async {
+            sleep(millis(500)).await;
+            world.seal(log);
+        };
+        let ((), outcomes) = futures::join!(seal, join_all(writes));
+        assert!(outcomes.contains(&Some(Outcome::Refused)), "{outcomes:?}");
+        world.quiesce().await
+    });
+}
+
 /// Two segments are stored, but their owner is paused and misses the answers. When it tries them
 /// again, both slots have been absorbed, swept and falsely sealed.
 async fn false_seals_over_stored_segments(world: &World) -> Result<(), Violation> {

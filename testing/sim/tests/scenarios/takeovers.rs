@@ -229,6 +229,20 @@ fn a_gatherer_that_sends_heartbeats_but_never_stores_its_tide_is_replaced() {
     });
 }
 
+/// Its bytes keep moving, so only the limit on the whole upload ends its heartbeats.
+#[test]
+fn a_gatherer_whose_upload_moves_but_is_too_slow_is_replaced() {
+    run_large(1, async |world| {
+        let slow = gatherer(world);
+        slow.set_bandwidth(Some(200_000));
+        slow.set_download_bandwidth(100_000_000);
+        save(world, &world.replicas[0], 3_000_000).await;
+        world.catches_up_within(secs(10)).await?;
+        assert_ne!(gatherer(world).name(), slow.name());
+        Ok(())
+    });
+}
+
 #[test]
 fn false_takeovers_do_not_delay_a_takeover_once_the_backlog_is_gathered() {
     run_large(2, async |world| {
