@@ -5,8 +5,8 @@
 100,000 random runs had passed. That says either that the code is right, or that the checks cannot see
 what is wrong with it. The protocol and the data types were modelled before they were written, each
 rule with a switch that breaks it. So we put 49 such bugs into the real code, one at a time, and ran
-the laws, random runs and scenarios of the test command. `testing/sim/planted/run` repeats it in about six
-minutes on six busy cores, and its recipes say what each bug is.
+the laws, random runs and scenarios of the test command. `testing/sim/planted/run` repeats it,
+and its recipes say what each bug is. [The latest run](#the-latest-run) had 185.
 
 **Seven of the 49 escaped every one of those checks.** With seven new scenarios, all 49 are caught. No
 real bug came to light: the new scenarios passed at once with no bug on.
@@ -118,8 +118,227 @@ keep, such as an old log beside the new one, a count of attempts, or the wall ti
 
 The bugs were tried on the simulator and the laws only, and not on the tests with real processes.
 
-## The latest run
+## Earlier runs
 
 A run on the tree with 117 recipes was stopped by a time limit after 116. Each of those was caught by a random run, a law or a scenario.
 
 At `3b70dde`, after [the redesign](redesign.md), all 142 were caught, and no check failed with no bug switched on.
+
+## What the fixes had hidden
+
+At `05f765e`, after [the fixes](bugs/README.md), seven of the 185 passed 150 random runs and the scenarios that aim at them. The other scenarios
+were not tried on those seven. Four now have a new scenario, and three a wider recipe. The new scenarios pass with no bug on, so no real bug came to light.
+
+| Bug | Why it passed | What changed |
+|---|---|---|
+| `restamp` | A write that was sent is no longer refused when its log ends, so the bug touches only unsent writes. | A scenario seals a log in a stream of writes. |
+| `drain_trusts_old_probe` | The drain also looks at the next slot, and finds the write in its carrier. | A scenario loses that carrier. |
+| `endless_signs_of_life` | Heartbeats also end when no byte moves, and the old scenario moves none. | A scenario has an upload that moves, but too slowly. |
+| `no_objection` | The clock also stays within 12 s of the confirmed time, so it does not step ahead. It only stops stepping, and loses 1%. | A scenario checks the clock after ten minutes. |
+| `overlay_overlaps` | The replica also forgets its own writes as soon as a tide covers them. | The recipe removes both. |
+| `overdue_404_counts` | The age of an answer has its own test of whether a 404 is overdue. | The recipe changes the function that both tests call. |
+| `miss_behind_seal` | The age of an answer no longer rests on the estimate that the bug spoils. | The recipe also takes the age from that estimate. That part alone fails neither the scenario nor a random run. |
+
+For the last three, no test is known to notice if only the older defence is removed.
+
+## The latest run
+
+At `a9de706`, **all 185 were caught**: 127 by a scenario, 46 by a random run and 12 by a law. That took 26 CPU minutes, with the build.
+With no bug on, each scenario in the table passed, at that commit or just before it.
+
+`run` reads the table below, and first tries the scenario that it names. Then come the laws, the random runs and all scenarios, until one
+check fails. So other checks may catch a bug too. The scenarios were chosen by their subject, and are not the first by the alphabet.
+
+- **Weak catches.** `claim_by_compare`, `cache_survives_gap`, `home_for_ever`, `if_exists_then_stamp` and
+  `clock_by_store` pass at least 38 seeds before one fails, so a change that shifts the random runs may let them escape.
+  No scenario is known to catch them. The one that caught `claim_by_compare` at `c0229b1` no longer does.
+- **Caught by the product.** `skip_gaps`, `new_log_no_floor`, `clock_goes_back`, `horizon_falls` and `no_clock_in_manifest` stop at the product's own assertion of the
+  rule that they break, before the oracle sees a wrong answer.
+
+| Bug | Caught by |
+|---|---|
+| `ack_any_order` | `overlap::a_write_is_not_saved_unless_the_next_segment_is_stored` |
+| `exists_is_saved` | faults seed 6, Saved |
+| `seal_is_refused` | `paused_processes::a_false_seal_in_a_retired_log_refuses_no_write` |
+| `restamp` | `paused_processes::a_write_that_is_unsent_when_its_log_ends_is_not_moved_to_the_next_log` |
+| `early_release` | faults seed 0, Manifest |
+| `join_once` | `paused_processes::a_joining_replica_that_is_paused_for_the_whole_life_of_its_log_asks_again` |
+| `skip_gaps` | faults seed 1, NoCrash |
+| `retire_unsealed` | faults seed 0, Saved |
+| `new_log_no_floor` | faults seed 0, NoCrash |
+| `no_takeover_check` | `paused_processes::a_standby_that_resumes_and_seals_a_swept_slot_does_not_gather` |
+| `manifest_before_slot` | `lost_tides::a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_the_slot` |
+| `copy_decides` | `lost_tides::a_standby_that_wins_the_lost_copy_of_another_seal_begins_no_term` |
+| `term_is_counter` | faults seed 14, Tides |
+| `strong_no_drain` | `gathering::a_strong_read_waits_for_a_log_of_which_the_gatherer_has_only_stale_reads` |
+| `starts_at_newest_tide` | `restarts::a_replica_that_is_admitted_before_the_gatherer_has_read_a_saved_write_waits_for_it` |
+| `starts_when_admitted` | `restarts::a_replica_that_is_admitted_before_the_gatherer_has_read_a_saved_write_waits_for_it` |
+| `drain_trusts_old_probe` | `gathering::a_strong_read_does_not_trust_a_stale_404_although_the_carrier_is_lost` |
+| `reader_trusts_404` | faults seed 0, Convergence |
+| `adopt_any_manifest` | faults seed 19, Age |
+| `no_cas` | faults seed 1, Manifest |
+| `claim_by_compare` | faults seed 116, Manifest |
+| `sweep_before_publish` | faults seed 0, Manifest |
+| `sweep_seals` | `paused_processes::a_false_seal_in_a_retired_log_refuses_no_write` |
+| `keep_first_seal` | `overlap::an_owner_that_resumes_saves_nothing_whichever_of_its_two_seals_is_lost` |
+| `sweep_tide_seals` | faults seed 0, Manifest |
+| `sweep_any_epoch` | `compactors::three_compactors_race` |
+| `joins_never_swept` | faults seed 4, Bounded |
+| `merge_snapshot` | `damage::a_damaged_tide_is_written_again_or_else_passed_by_way_of_the_snapshot` |
+| `ignore_token` | faults seed 1, Session |
+| `token_tide_only` | faults seed 1, Session |
+| `miss_behind_seal` | `takeovers::a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_current` |
+| `no_own_log` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `no_hlc` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `no_clock_in_manifest` | `gathering::a_write_beats_one_from_a_clock_50_s_ahead_although_the_gatherer_has_changed` |
+| `mark_of_now` | `compactors::a_compactor_is_killed_at_every_one_of_its_requests` |
+| `tomb_at_once` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `tomb_in_upper` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `tomb_newest_only` | the law `reads_do_not_depend_on_the_order_in_which_logs_are_gathered` |
+| `stop_at_tomb` | faults seed 6, Answer |
+| `dots_at_once` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `dotless_under_mark` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `removes_go` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `unset_at_once` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `unset_in_upper` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `winner_only` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `sum_under_mark` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `cache_values_only` | faults seed 2, Answer |
+| `cache_survives_gap` | faults seed 98, Answer |
+| `cached_while_staging` | `large_tides::a_row_that_is_first_read_while_a_large_tide_is_applied_does_not_miss_that_tide` |
+| `overlay_overlaps` | faults seed 1, Answer |
+| `if_exists_saved_only` | faults seed 5, IfExists |
+| `if_exists_then_stamp` | faults seed 45, IfExists |
+| `key_list_ends_early` | `scans::pages_of_queues_are_right_while_tides_pile_up_and_are_folded` |
+| `layer_opened_late` | `scans::pages_of_queues_are_right_while_tides_pile_up_and_are_folded` |
+| `summary_misses_block` | faults seed 0, Answer |
+| `older_deletes_skipped` | faults seed 6, Answer |
+| `written_after_delete_skipped` | faults seed 2, Answer |
+| `prefix_not_in_filter` | `scans::pages_of_queues_are_right_while_tides_pile_up_and_are_folded` |
+| `seal_holes` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
+| `seal_refilled` | `lost_segments::a_slot_that_is_filled_again_during_the_gatherers_check_is_not_sealed` |
+| `saved_without_carrier` | `overlap::a_write_is_not_saved_unless_the_next_segment_is_stored` |
+| `nothing_carried` | `overlap::a_busy_log_goes_on_behind_a_lost_segment` |
+| `carried_floor` | `overlap::a_segment_is_read_with_its_own_floor_from_a_carrier_that_has_seen_later_tides` |
+| `one_seal_ends_log` | `overlap::a_busy_log_goes_on_behind_a_lost_segment` |
+| `pair_after_vector` | `overlap::a_false_seal_and_a_seal_on_a_lost_segment_are_no_pair` |
+| `owner_stops_first` | `overlap::an_owner_keeps_its_seals_while_its_last_puts_can_still_save_a_write` |
+| `sweep_one_seal` | `overlap::an_owner_that_resumes_saves_nothing_whichever_of_its_two_seals_is_lost` |
+| `drain_reads_one_slot` | `overlap::a_replica_that_starts_has_a_saved_write_whose_segment_is_lost` |
+| `quiet_log_unchecked` | `overlap::a_saved_write_whose_segment_is_lost_appears_without_a_drain` |
+| `sealing_stops` | `overlap::a_seal_that_lands_on_a_lost_segment_does_not_end_the_log` |
+| `stalled_until_saved` | `overlap::a_quiet_log_takes_writes_while_no_tide_includes_its_last_segment` |
+| `drain_ends_at_hole` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
+| `takeover_forgets_strong_read` | `holes::a_strong_read_does_not_pass_over_a_hole_after_a_takeover` |
+| `drain_never_lists` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
+| `any_seal_ends_log` | `holes::a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark` |
+| `sealed_without_listing` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
+| `mark_needs_failed_list` | `holes::a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark` |
+| `few_probes_without_list` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
+| `seal_stays_in_hole` | `holes::the_owner_replaces_a_seal_that_has_landed_in_a_hole` |
+| `verify_trusts_any_seal` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
+| `loss_not_stored` | `holes::an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed` |
+| `segments_attest_nothing` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
+| `owner_ignores_loss` | `lost_segments::a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log` |
+| `silent_early_end` | `lost_segments::an_owner_who_saved_behind_two_lost_seals_raises_an_alarm_although_its_log_is_sealed_again` |
+| `ignore_later_tides` | `lost_tides::a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair` |
+| `seal_not_restored` | `lost_tides::a_lost_seal_between_two_terms_is_put_back` |
+| `slot_first` | `lost_tides::no_tide_counts_before_it_has_a_copy` |
+| `seal_over_copy` | `lost_tides::a_standby_that_dies_between_its_seals_two_puts_causes_no_alarm` |
+| `sweep_seal_copies` | `scrubbing::the_seal_of_an_old_term_and_its_copy_are_put_back` |
+| `passed_tide_stays_lost` | `lost_tides::a_replica_that_gives_up_its_local_snapshot_puts_back_a_lost_tide_that_all_have_passed` |
+| `damage_stays` | `lost_tides::a_damaged_last_tide_of_a_dead_gatherer_is_replaced_by_its_copy` |
+| `joins_need_list` | `partial_outages::a_far_replica_checks_its_local_snapshot_in_time_without_list` |
+| `tides_not_pinned` | `cold_reads::a_busy_row_can_be_read_although_the_tides_of_one_fetch_exceed_the_memory` |
+| `any_local_copy` | `histories::replicas_that_keep_their_disks_follow_a_restored_bucket` |
+| `never_halt` | `rollbacks::a_replica_that_was_paused_during_a_rollback_stops_and_names_what_it_saved` |
+| `joins_stay` | `expiry::rows_expire_in_time_while_no_join_request_can_be_deleted` |
+| `no_sign_of_life` | `takeovers::a_gatherer_that_sends_heartbeats_but_never_stores_its_tide_is_replaced` |
+| `endless_signs_of_life` | `takeovers::a_gatherer_whose_upload_moves_but_is_too_slow_is_replaced` |
+| `waits_never_grow` | `takeovers::small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones` |
+| `damage_is_backlog` | `restarts::a_damaged_segment_that_waits_for_repair_does_not_keep_a_replica_from_starting` |
+| `waits_never_shrink` | `takeovers::a_log_that_waits_for_repair_does_not_make_takeovers_slower` |
+| `publish_rolled_back_tides` | `histories::a_compactor_checks_for_a_rollback_however_slow_its_reads_and_listings_are` |
+| `short_rollback_is_a_loss` | `rollbacks::running_processes_stop_after_a_short_rollback` |
+| `few_tides_rechecked` | `rollbacks::running_processes_stop_after_a_rollback_of_one_write_in_a_quiet_database` |
+| `unlisted_rollback_unchecked` | `histories::a_compactor_checks_for_a_rollback_however_slow_its_reads_and_listings_are` |
+| `retire_with_segments` | `lost_segments::verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed` |
+| `log_end_ignored` | `lost_segments::an_owner_who_saved_behind_two_lost_seals_raises_an_alarm_although_its_log_is_sealed_again` |
+| `follow_replaced_seal` | `histories::a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops` |
+| `ended_log_not_mended` | `lost_segments::a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log` |
+| `takeover_keeps_manifest` | `histories::a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover` |
+| `swap_again_unchecked` | `histories::a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover` |
+| `overdue_404_counts` | `lost_tides::a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh` |
+| `no_twin` | `twins::a_twin_that_is_restored_after_its_file_was_swept_is_swept_too` |
+| `twin_not_read` | `twins::only_a_few_of_many_replicas_upload_a_file_that_all_find_lost` |
+| `twin_not_restored` | `twins::only_a_few_of_many_replicas_upload_a_file_that_all_find_lost` |
+| `twins_not_listed` | `twins::the_sweeper_restores_a_file_or_a_twin_that_nobody_reads` |
+| `twin_not_swept` | `twins::a_twin_that_is_restored_after_its_file_was_swept_is_swept_too` |
+| `old_manifest_believed` | `histories::a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it` |
+| `newest_copy_needs_list` | `histories::processes_that_start_on_an_old_manifest_stop_and_destroy_nothing` |
+| `generation_marks_ignored` | `rollbacks::processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_history` |
+| `absent_process_believes_manifest` | `histories::a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it` |
+| `all_restore_together` | `twins::only_a_few_of_many_replicas_upload_a_file_that_all_find_lost` |
+| `no_ruling` | keyed seed 0, Once |
+| `same_tide` | keyed seed 0, Once |
+| `trust_new_term` | keyed seed 0, Once |
+| `older_generation_ignored` | keyed seed 0, Once |
+| `show_proposals` | keyed seed 0, Answer |
+| `only_adds_move` | `proposals::a_write_has_not_seen_an_undecided_proposal_of_its_own_replica` |
+| `only_deletes_move` | `proposals::a_write_has_not_seen_an_undecided_proposal_of_its_own_replica` |
+| `sees_only_tides` | `proposals::a_proposal_has_seen_its_own_operations_and_the_ordinary_writes_before_it` |
+| `keeps_removed_add` | `proposals::a_proposal_has_seen_its_own_operations_and_the_ordinary_writes_before_it` |
+| `proposal_always_first` | keyed seed 0, Once |
+| `receipt_names_log` | `keyed::two_attempts_whose_tide_is_swept_unread_are_not_both_told_that_they_were_first` |
+| `home_repeats_first` | keyed seed 1, Once |
+| `miss_unconfirmed` | `proposals::a_keyed_if_exists_finds_a_row_that_was_just_saved_elsewhere` |
+| `strong_key_ignored` | `proposals::a_strong_write_has_seen_a_delete_that_was_just_saved_elsewhere` |
+| `strong_write_ignored` | `proposals::a_strong_write_has_seen_a_delete_that_was_just_saved_elsewhere` |
+| `answer_when_saved` | keyed seed 0, Saved |
+| `no_receipt_check` | keyed seed 0, Once |
+| `look_then_stamp` | keyed seed 3, Once |
+| `no_refusal_receipt` | keyed seed 0, Once |
+| `no_age_limit` | `keyed::a_key_is_rejected_once_its_receipt_may_be_gone` |
+| `age_by_wall` | `keyed::one_clock_that_is_ahead_admits_no_key_whose_receipt_would_never_expire` |
+| `plain_by_clock` | `plain_keys::a_key_counts_again_after_its_receipt_has_expired_and_then_has_a_new_one` |
+| `outage_counts` | `plain_keys::an_outage_of_the_whole_database_does_not_use_up_a_key` |
+| `until_from_seen` | `plain_keys::a_key_keeps_the_remember_under_which_it_counted` |
+| `no_margin` | `plain_keys::a_key_counts_again_after_its_receipt_has_expired_and_then_has_a_new_one` |
+| `waits_for_ever` | `plain_keys::an_attempt_that_arrives_in_time_does_not_count_however_long_it_looks_for_its_receipt` |
+| `answers_for_ever` | `plain_keys::an_attempt_that_counts_while_its_replica_is_paused_for_long_is_not_refused` |
+| `expired_answers` | keyed seed 1, Once |
+| `old_receipt_wins` | `plain_keys::a_key_counts_again_after_its_receipt_has_expired_and_then_has_a_new_one` |
+| `plain_drop_by_now` | `plain_keys::a_key_counts_again_after_its_receipt_has_expired_and_then_has_a_new_one` |
+| `plain_never_dropped` | `plain_keys::a_key_keeps_the_remember_under_which_it_counted` |
+| `horizon_falls` | `plain_keys::a_key_keeps_the_remember_under_which_it_counted` |
+| `remember_ignored` | `plain_keys::a_key_keeps_the_remember_under_which_it_counted` |
+| `home_forgets` | keyed seed 1, Once |
+| `home_for_ever` | keyed seed 62, Once |
+| `no_fence` | keyed seed 6, Once |
+| `fence_by_clock` | keyed seed 22, Once |
+| `fence_at_once` | keyed seed 21, Once |
+| `clock_goes_back` | keyed seed 0, NoCrash |
+| `first_gathered_wins` | keyed seed 0, Answer |
+| `slow_retry` | keyed seed 1, Answer |
+| `reap_at_once` | `expiry::an_extension_holds_although_it_reaches_the_bucket_long_after_the_deadline` |
+| `reap_by_new_clock` | `expiry::an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead` |
+| `reap_then_stamp` | `expiry::a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_lag` |
+| `reap_plain_delete` | `expiry::a_row_that_is_written_again_survives_a_reaper_that_resumes_with_its_delete` |
+| `latest_from_answer` | `clocks::a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order` |
+| `bounds_never_replaced` | `expiry::rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corrected` |
+| `one_date_is_believed` | `clocks::a_wrong_date_and_a_jump_of_the_wall_clock_do_not_let_a_fast_timer_raise_the_clock` |
+| `clock_by_store` | clocks seed 38, Tides |
+| `clock_by_machines` | `clocks::writes_stay_in_order_while_every_machine_is_years_ahead` |
+| `clock_by_upper_bound` | `clocks::a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others` |
+| `clock_by_timer` | `clocks::a_fast_timer_does_not_carry_the_clock_ahead_whatever_the_store_shows` |
+| `own_wall_only` | `clocks::a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |
+| `no_objection` | `expiry::the_clock_keeps_time_by_one_correct_machine_while_all_else_is_years_ahead` |
+| `slow_machine_objects` | `clocks::the_clock_makes_up_a_long_outage_although_machines_are_far_behind` |
+| `slow_machine_forgets` | `clocks::the_clock_keeps_time_through_many_takeovers_although_a_machine_is_behind` |
+| `trust_wall_clock` | clocks seed 8, Order |
+| `trust_small_skew` | `clocks::a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others` |
+| `trust_wall_with_store` | `clocks::a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_order_of_writes` |
+| `no_stamp_floor` | `clocks::a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once` |
+| `stamp_by_tides` | `clocks::a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order` |
+| `stamp_by_timer` | `clocks::a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock` |
+| `note_tide_clock` | `expiry::an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead` |
