@@ -95,8 +95,3 @@ def premise(holds, what):
     """Exits with 2 if the script could not set up its case: that is neither a pass nor the defect."""
     if not holds: print("could not set up:", what, flush=True); sys.exit(2)
     return holds
-
-def key_prefix(node):
-    """What a dated idempotency key begins with: nothing in format 2, and `tidemark:` where plain keys exist."""
-    probe = {"Idempotency-Key": "a plain key"}
-    return "" if node.api("POST", "/v1/write", {"ops": [op("incr", "probe", "n", by=0)]}, 8, probe)[0] == 400 else "tidemark:"
