@@ -6,7 +6,7 @@
 //!
 //! If the header survives, it lists them. If not, the tides on either side bound the answer, and
 //! the rows of the later one show where each log was cut between the two. Which proposals a tide
-//! dropped is recorded beside its own header, and beside the next one's.
+//! dropped is recorded beside its own header, and beside the next one's, if a gatherer made them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +24,8 @@ use crate::walk::Walk;
 
 /// Bounds the search for the cuts, which takes one try unless a log only repeats itself.
 const MAX_CUT_ATTEMPTS: usize = 256;
+/// The name of the gatherer in the terms that `repair` begins.
+pub(super) const REPAIR_GATHERER: &str = "repair";
 
 /// The tide that belongs where `walk` ended, given its `damaged` bytes, if it can be rebuilt
 /// exactly.
@@ -31,12 +33,44 @@ pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Res
     let key = walk.end();
     if let Ok((header, announcements)) = Tide::decode_header(key, damaged) {
         let logs = read_between(bucket, &walk.head, &header, &announcements.dropped).await?;
-        return Ok(logs.and_then(|logs| from_header(&header, &announcements, damaged, &logs)));
+        let Some(logs) = logs else { return Ok(None) };
+        let mut writes = logs.iter().flat_map(|it| &it.segments).flat_map(|it| &it.writes);
+        if lists_dropped(&header, &announcements) || !writes.any(|write| write.is_proposal()) {
+            return Ok(from_header(&header, &announcements, damaged, &logs));
+        }
     }
     let Some(next) = next_tide(bucket, walk).await? else { return Ok(None) };
     let rows = decode_rows(&next)?;
-    let logs = read_between(bucket, &walk.head, &next.header, &next.announcements.dropped).await?;
-    Ok(logs.and_then(|logs| from_neighbours(walk, &next.header, &rows, &logs)))
+    let mut dropped = dropped_before(bucket, walk).await?;
+    dropped.extend(&next.announcements.dropped);
+    let logs = read_between(bucket, &walk.head, &next.header, &dropped).await?;
+    Ok(logs.and_then(|logs| from_neighbours(walk, &next, &rows, &logs)))
+}
+
+/// Whether a tide's list of dropped proposals is complete. It is not if `repair` made the tide.
+fn lists_dropped(header: &TideHeader, announcements: &Announcements) -> bool {
+    !announcements.is_deduced && &*header.gatherer.name != REPAIR_GATHERER
+}
+
+/// Whether `next` shows which proposals the lost tide before it accepted. If not, none may be taken.
+pub(super) fn shows_accepted(walk: &Walk, next: &Tide) -> bool {
+    lists_dropped(&next.header, &next.announcements)
+        && next.header.term == walk.term()
+        // The lost tide's receipts get the expiry of the next tide's, which must not be earlier.
+        && next.header.keys.remember >= walk.head.keys.remember
+}
+
+/// The dropped proposals that the last tide of `walk` lists. If that tide is deduced, it may have
+/// left some of their segments to the next one.
+async fn dropped_before(bucket: &Bucket, walk: &Walk) -> Result<Vec<Dot>> {
+    // No snapshot ends at a deduced tide.
+    if walk.head.tide == walk.manifest.header.tide {
+        return Ok(Vec::new());
+    }
+    Ok(match read_slot::<Tide>(bucket, walk.head.id().key()).await? {
+        Some(Slot::Filled(tide)) => tide.announcements.dropped,
+        _ => Vec::new(),
+    })
 }
 
 /// The segments of one log between two tides, without the proposals that are known to be dropped.
@@ -151,17 +185,16 @@ pub(super) fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>, BucketEr
 /// Deduces the lost tide from `logs`, the segments in it and in `next`, which holds `rows`.
 fn from_neighbours(
     walk: &Walk,
-    next: &TideHeader,
+    next: &Tide,
     rows: &BTreeMap<RowKey, Row>,
     logs: &[LogSegments],
 ) -> Option<Bytes> {
-    let (header, writes) = deduce(&walk.head, walk.term(), next, rows, logs)?;
-    // The lost tide's receipts get the expiry of the next tide's, which must not be earlier.
-    let is_continuous = next.term == walk.term() && next.keys.remember >= walk.head.keys.remember;
-    if !is_continuous && writes.iter().any(|(_, write)| write.is_proposal()) {
+    let (header, writes) = deduce(&walk.head, walk.term(), &next.header, rows, logs)?;
+    if !shows_accepted(walk, next) && writes.iter().any(|(_, write)| write.is_proposal()) {
         return None;
     }
-    let announcements = Announcements { is_deduced: true, ..SendTiming::default().into() };
+    let dropped = next.announcements.dropped.clone();
+    let announcements = Announcements { is_deduced: true, dropped, ..SendTiming::default().into() };
     Some(Tide::encode(&header, announcements, gather(header.tide, writes)))
 }
 
@@ -198,8 +231,9 @@ pub(super) fn deduce<'a>(
     // A strong read waits for this drain once a tide has its request. The request is an empty
     // segment, which may really have been in the next tide.
     header.drain_asked = next.drain_asked;
-    header.max_timestamp =
-        writes.iter().map(|(_, write)| write.timestamp).fold(header.max_timestamp, u64::max);
+    // If `next` is deduced too, its highest timestamp leaves out the proposals that it dropped.
+    let timestamps = writes.iter().map(|(_, write)| write.timestamp.min(next.max_timestamp));
+    header.max_timestamp = timestamps.fold(header.max_timestamp, u64::max);
     for (&log, owner) in next.owners.range(header.vector.next_log..) {
         // A new log's floor is the tide that admitted it.
         if owner.floor <= tide {

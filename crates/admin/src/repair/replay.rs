@@ -20,7 +20,7 @@ use tidemark_bucket::log::slots_from;
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::{RowKey, TideNo, gather};
 
-use super::rebuild::{decode_rows, deduce, read_between};
+use super::rebuild::{decode_rows, deduce, read_between, shows_accepted};
 use crate::Result;
 use crate::verify::{Content, History};
 
@@ -91,8 +91,8 @@ impl Replay {
         let rows =
             writes.iter().flat_map(|(_, write)| &write.ops).map(|op| op.row.clone()).collect();
         // Nothing says any more which proposals were accepted, except in the last lost tide.
-        let is_continuous = header.term == term && header.keys.remember >= walk.head.keys.remember;
-        writes.retain(|(_, it)| !it.is_proposal() || (is_continuous && it.seen + 1 == merged.tide));
+        let is_shown = shows_accepted(walk, after_lost);
+        writes.retain(|(_, it)| !it.is_proposal() || (is_shown && it.seen + 1 == merged.tide));
         let header = in_term_of(first, &merged);
         Ok(Some(Self {
             lost: first.tide..=merged.tide,

@@ -23,6 +23,7 @@ use tidemark_bucket::log::{read_slot, read_tide_copy};
 use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey, Prefix, Versioned};
 use tidemark_crdt::{Position, VersionVector};
 
+use super::rebuild::REPAIR_GATHERER;
 use super::replay::{Replay, store_tide};
 use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
@@ -40,7 +41,7 @@ impl Round<'_> {
         let later = history.tides_end().later_headers().map(|header| header.tide);
         let last =
             later.fold(history.tides_end().last_stored_tide().max(walk.head.tide + 1), u64::max);
-        let gatherer = GathererInfo::new(Role::Compactor, "repair");
+        let gatherer = GathererInfo::new(Role::Compactor, REPAIR_GATHERER);
         let first = walk.head.succeeded_by(Nonce(bucket.env().random()), gatherer);
         let replay = Replay::plan(bucket, history, &first).await?;
         let kept = replay.as_ref().map_or(&*walk.head, |replay| &replay.last);

@@ -12,6 +12,7 @@ mod live;
 mod lost;
 mod overlap;
 mod repair;
+mod repaired_twice;
 mod restored;
 mod status;
 mod store;
