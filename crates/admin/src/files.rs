@@ -78,19 +78,28 @@ impl<T: Send + 'static> FileProgress<T> {
     }
 }
 
+/// What the bucket has of a snapshot file.
+pub(crate) enum Download {
+    /// The file or its twin.
+    Intact(Bytes),
+    /// What is wrong with the first of the two that exists, and the bytes of each that exists.
+    Damaged(BucketError, Vec<Bytes>),
+}
+
 /// Fetches `file` or its twin, whichever is intact, unless they are known to be `missing`.
-pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Result<FileBytes> {
+pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Result<Download> {
     if missing {
         let why = "it is missing, though the manifest names it";
-        let checked = Err(BucketError::corrupt(file.key(), why));
-        return Ok(FileBytes { bytes: Bytes::new(), checked });
+        return Ok(Download::Damaged(BucketError::corrupt(file.key(), why), Vec::new()));
     }
-    let mut damaged = None;
+    let (mut first_error, mut copies) = (None, Vec::new());
     for key in file.name.keys() {
-        match bucket.get_file(file, key).await? {
-            Some(intact @ FileBytes { checked: Ok(()), .. }) => return Ok(intact),
-            other => damaged = damaged.or(other),
-        }
+        let Some(FileBytes { bytes, checked }) = bucket.get_file(file, key).await? else {
+            continue;
+        };
+        let Err(error) = checked else { return Ok(Download::Intact(bytes)) };
+        first_error.get_or_insert(error);
+        copies.push(bytes);
     }
-    Ok(damaged.ok_or(BucketError::Gone(file.key()))?)
+    Ok(Download::Damaged(first_error.ok_or(BucketError::Gone(file.key()))?, copies))
 }

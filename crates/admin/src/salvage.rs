@@ -1,11 +1,13 @@
 //! Reading the intact rows of a damaged snapshot file.
 //!
 //! Each block has a checksum of its own, so while the index can be read, damage costs only the keys
-//! of the blocks that it hit. A damaged part of a large row costs that row.
+//! of the blocks that it hit. A damaged part of a large row costs that row. The index, each block
+//! and each large row are taken from the file or its twin, whichever has them intact.
 
 use std::fmt;
 use std::ops::Range;
 
+use bytes::Bytes;
 use tidemark_bucket::format::File;
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{ElementRange, Row, RowKey};
@@ -31,20 +33,22 @@ impl fmt::Display for LostRange {
     }
 }
 
-/// Passes the good rows in the damaged `bytes` of `file` to `keep`, each with its stored value.
+/// Passes the good rows in the damaged `copies` of `file` to `keep`, each with its stored value.
 /// Returns the other keys.
 pub(crate) fn salvage(
     file: &File,
-    bytes: &[u8],
+    copies: &[Bytes],
     mut keep: impl FnMut(&[u8], &[u8], Row),
 ) -> Vec<KeyRange> {
     if file.meta.continuation.is_some() {
         return vec![KeyRange::of_key(&file.meta.first)];
     }
     let sst = file.sst();
-    let part = |at: Range<u64>| bytes.get(at.start as usize..at.end as usize);
+    let parts = |at: Range<u64>| {
+        copies.iter().filter_map(move |bytes| bytes.get(at.start as usize..at.end as usize))
+    };
     let end = [&file.meta.last[..], &[0]].concat();
-    let Some(Ok(index)) = part(sst.index_range()).map(|part| sst.decode_index(part)) else {
+    let Some(index) = parts(sst.index_range()).find_map(|part| sst.decode_index(part).ok()) else {
         return vec![KeyRange { from: file.meta.first.clone(), until: Some(end) }];
     };
     let mut lost: Vec<KeyRange> = Vec::new();
@@ -54,16 +58,16 @@ pub(crate) fn salvage(
     };
     for block in 0..index.blocks() {
         let (from, next) = (index.separator(block), block + 1);
-        let stored = part(sst.blocks_range(&index, block..next)).unwrap_or_default();
-        let Ok(good) = sst.decode_blocks(&index, block..next, stored) else {
+        let decode = |stored| sst.decode_blocks(&index, block..next, stored).ok();
+        let Some(good) = parts(sst.blocks_range(&index, block..next)).find_map(decode) else {
             let until = if next < index.blocks() { index.separator(next) } else { end.clone() };
             lose(KeyRange { from, until: Some(until) });
             continue;
         };
         for (key, value) in good[0].entries() {
-            match sst.row_in(bytes, &value, &ElementRange::ALL) {
-                Ok(row) => keep(key, &value, row),
-                Err(_) => lose(KeyRange::of_key(key)),
+            match copies.iter().find_map(|it| sst.row_in(it, &value, &ElementRange::ALL).ok()) {
+                Some(row) => keep(key, &value, row),
+                None => lose(KeyRange::of_key(key)),
             }
         }
     }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
-use tidemark_bucket::{Bucket, Error as BucketError, FileBytes, Nonce, ObjectKey};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
@@ -12,7 +13,7 @@ use super::captured_sst::{CapturedLayer, CapturedSst};
 use super::fold::TideFolder;
 use super::later::LaterObjects;
 use super::ungathered::{Listing, Ungathered};
-use crate::files::{FileProgress, download};
+use crate::files::{Download, FileProgress, download};
 use crate::salvage::{lost_within, salvage};
 use crate::scratch::Scratch;
 use crate::walk::Walk;
@@ -131,18 +132,20 @@ async fn fetch(
     if options.direct && !options.skip_corrupt && !missing {
         return CapturedSst::in_bucket(&file, bucket).await.map(Fetched::from);
     }
-    let FileBytes { bytes, checked } = download(&bucket, &file, missing).await?;
-    crate::run_blocking(move || match checked {
-        Ok(()) => CapturedSst::copy(&file, &bytes, scratch).map(Fetched::from),
-        Err(_) if options.skip_corrupt => copy_good_blocks(&file, &bytes, scratch),
-        Err(error) => Err(error.into()),
+    let found = download(&bucket, &file, missing).await?;
+    crate::run_blocking(move || match found {
+        Download::Intact(bytes) => CapturedSst::copy(&file, &bytes, scratch).map(Fetched::from),
+        Download::Damaged(_, copies) if options.skip_corrupt => {
+            copy_good_blocks(&file, &copies, scratch)
+        }
+        Download::Damaged(error, _) => Err(error.into()),
     })
     .await
 }
 
-fn copy_good_blocks(file: &File, bytes: &[u8], scratch: Arc<Scratch>) -> Result<Fetched> {
+fn copy_good_blocks(file: &File, copies: &[Bytes], scratch: Arc<Scratch>) -> Result<Fetched> {
     let mut writer = SstWriter::new(file.key(), SstOptions::BOTTOM);
-    let lost = salvage(file, bytes, |key, value, row| {
+    let lost = salvage(file, copies, |key, value, row| {
         // A row stays split however little of it is here, since later files may continue it.
         if Value::is_split(value) { writer.push_split(key, row) } else { writer.push(key, &row) }
     });

@@ -59,7 +59,7 @@ impl Snapshot {
 
 /// What is wrong with `file` and with its twin.
 async fn check_file(bucket: Bucket, file: File) -> Result<FileDamage> {
-    let (mut problems, mut best) = (Vec::new(), None::<FileBytes>);
+    let (mut problems, mut copies, mut best) = (Vec::new(), Vec::new(), None::<FileBytes>);
     for key in file.name.keys() {
         let Some(found) = bucket.get_file(&file, key).await? else {
             if !bucket.manifest().await?.value.names(key) {
@@ -71,6 +71,7 @@ async fn check_file(bucket: Bucket, file: File) -> Result<FileDamage> {
         if let Err(error) = &found.checked {
             problems.push(Problem { key, ..Problem::of(error.clone())? });
         }
+        copies.push(found.bytes.clone());
         if best.as_ref().is_none_or(|best| best.checked.is_err() && found.checked.is_ok()) {
             best = Some(found);
         }
@@ -80,14 +81,14 @@ async fn check_file(bucket: Bucket, file: File) -> Result<FileDamage> {
             bytes: Bytes::new(),
             checked: Err(BucketError::lost(file.key())),
         });
-        let table = checked.and_then(|()| InMemorySst::new(file.sst(), bytes.clone()));
+        let table = checked.and_then(|()| InMemorySst::new(file.sst(), bytes));
         let Err(error) = table.and_then(|table| rules::check_sst(&table)) else {
             return Ok(FileDamage { problems, lost: None });
         };
         if problems.is_empty() {
             problems.push(Problem::of(error)?);
         }
-        Ok(FileDamage { problems, lost: Some(salvage(&file, &bytes, |_, _, _| {})) })
+        Ok(FileDamage { problems, lost: Some(salvage(&file, &copies, |_, _, _| {})) })
     };
     bucket.env().spawn_background(check_rows).await
 }

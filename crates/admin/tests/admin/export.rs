@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_admin::Error;
 use tidemark_admin::export::Options;
+use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::Error as BucketError;
 
 use crate::test_db::{StageHook, TestDb, delete, export_with, incr, row};
@@ -101,4 +102,19 @@ async fn a_missing_file_or_a_bad_tide_is_never_skipped_silently() {
     db.compact().await;
     db.bucket.delete(&db.files().await[0].name.keys()).await.unwrap();
     assert!(db.export().await.unwrap_err().to_string().contains("missing"));
+}
+
+#[tokio::test]
+async fn each_block_is_taken_from_the_file_or_the_twin_that_has_it() {
+    for (cut, flipped) in [(0, 1), (1, 0)] {
+        let db = TestDb::in_use().await;
+        let keys = db.files().await[0].name.keys();
+        db.truncate(keys[cut], db.bytes(keys[cut]).await.len() / 2).await;
+        db.flip(keys[flipped], |_| 20).await;
+        let options = Options { skip_corrupt: true, ..Options::default() };
+        let (text, done) = export_with(&db.bucket, &options, Arc::new(())).await.unwrap();
+        assert!(done.skipped.is_empty() && text == db.expected(), "{:?}", done.skipped);
+        let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap();
+        assert_eq!(plan[0].remedy, Remedy::Salvage(Vec::new()));
+    }
 }
