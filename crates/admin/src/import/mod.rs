@@ -73,6 +73,8 @@ pub struct Imported {
     pub remember: Option<Duration>,
     /// Whether the backup is from an export that left out what was damaged.
     pub incomplete: bool,
+    /// Whether the manifest's copy could not be stored. The rows are imported all the same.
+    pub lacks_manifest_copy: bool,
 }
 
 /// Rows with an `_expires` that a write may not have. They are stored unchanged, and never expire.
@@ -126,6 +128,7 @@ pub async fn import(
             invalid_deadlines: deadlines.total(),
             remember: keys.remember(),
             incomplete: keys.incomplete,
+            lacks_manifest_copy: false,
         };
         horizon::wait_for(bucket, keys.horizon()).await;
         claim.publish(files, keys).await.map(|()| imported)
@@ -137,9 +140,8 @@ pub async fn import(
             Err(error)
         }
         Ok(imported) => {
-            // The first replica or compactor stores a copy too, so a failure here costs little.
-            claim.store_manifest_copy().await.ok();
-            Ok(imported)
+            let lacks_manifest_copy = claim.store_manifest_copy().await.is_err();
+            Ok(Imported { lacks_manifest_copy, ..imported })
         }
         unknown => unknown,
     }

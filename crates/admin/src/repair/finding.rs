@@ -56,6 +56,8 @@ pub enum Remedy {
         /// False if there is a newer copy, which is damaged or lacks a file.
         is_newest: bool,
     },
+    /// Store the manifest's copy again.
+    CopyManifest,
     /// Put the tide's copy back.
     RestoreTide,
     /// Store a segment again from the next one, which carries it.
@@ -221,6 +223,9 @@ impl Finding {
                     f,
                     "  Lost: {lost}.\n{action}put back the manifest's copy, of generation {generation}."
                 )
+            }
+            Remedy::CopyManifest => {
+                write!(f, "  Lost: nothing.\n{action}store it again from the manifest.")
             }
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
             Remedy::RestoreSegment => {

@@ -1,14 +1,13 @@
-//! Putting a copy of the manifest back.
+//! Putting a copy of the manifest back, and storing that copy again.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Manifest, invariants};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix, Versioned};
 
 use super::{Finding, Outcome, Remedy, announce, replace};
-use crate::verify::{Content, History, Problem};
+use crate::verify::{Content, History, Problem, check_manifest_copy, has_all_files};
 use crate::{Progress, Result};
 
 /// Added to the generation and the epoch of the copy, because later ones may have been published
@@ -16,7 +15,6 @@ use crate::{Progress, Result};
 /// files of the second. If a generation were used twice, a delayed copy could be mistaken for the
 /// newest.
 const COUNTER_MARGIN: u64 = 1000;
-const MAX_CONCURRENT_READS: usize = 64;
 const NO_COPY: &str = "it has no copy, and nothing else says which files make up the snapshot";
 
 /// Replaces a manifest that is missing or corrupt. Also returns the new one, if there can be one.
@@ -85,6 +83,19 @@ pub(super) async fn restore_later(
     Ok(Some(finding))
 }
 
+/// Stores the manifest's copy again, if no copy can be used.
+pub(super) async fn restore_copy(
+    bucket: &Bucket,
+    history: &History,
+    act: bool,
+) -> Result<Option<Finding>> {
+    let Some(problem) = check_manifest_copy(bucket, history).await? else { return Ok(None) };
+    if act {
+        bucket.store_manifest_copy(&bucket.manifest().await?.value).await?;
+    }
+    Ok(Some(Finding { problem, remedy: Remedy::CopyManifest, applied: act }))
+}
+
 /// The copy for [`restore_later`], and the generation of the newest copy, usable or not.
 async fn later_copy<'a>(
     bucket: &Bucket,
@@ -129,11 +140,4 @@ async fn newest_copy(bucket: &Bucket) -> Result<Option<Arc<Manifest>>> {
         Err(BucketError::Corrupt { .. }) => Ok(None),
         copy => Ok(copy?.map(Arc::new)),
     }
-}
-
-async fn has_all_files(bucket: &Bucket, manifest: &Manifest) -> Result<bool> {
-    let keys: Vec<_> = manifest.files().flat_map(|file| file.name.keys()).collect();
-    let sizes = futures::stream::iter(keys).map(|key| bucket.head(key));
-    let sizes: Vec<_> = sizes.buffered(MAX_CONCURRENT_READS).try_collect().await?;
-    Ok(sizes.chunks(2).all(|twins| twins.iter().any(Option::is_some)))
 }

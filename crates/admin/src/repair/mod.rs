@@ -3,6 +3,7 @@
 //! | Object | Remedy | Cost |
 //! |---|---|---|
 //! | The manifest | `manifest`: put its newest copy back | Nothing |
+//! | That copy | `manifest`: store it again | Nothing |
 //! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
 //! | Lost tides before intact ones | `replay` them as one tide, in a new term | Their own causal order |
@@ -104,6 +105,10 @@ pub async fn repair(
         round.retain(|finding| finding.applied || !unblocked);
         findings.extend(round);
         if !unblocked {
+            if let Some(finding) = manifest::restore_copy(bucket, &history, accept_loss).await? {
+                findings.retain(|it| it.problem.key != finding.problem.key || it.applied);
+                findings.push(finding);
+            }
             break;
         }
     }

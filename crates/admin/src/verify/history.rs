@@ -227,6 +227,13 @@ impl History {
         }
         let covered = &self.walk.manifest.header;
         let may_fence = match *key {
+            // Only its carrier has this segment, and `repair` stores it again unless a seal may
+            // have won the slot.
+            ObjectKey::Segment(slot) if self.is_needed(*key) => {
+                return Ok(
+                    self.may_be_bypassed(slot) && bucket.head(*key).await?.is_none_or(may_be_seal)
+                );
+            }
             _ if *damage == Damage::Missing => false,
             ObjectKey::Segment(slot) => covered.vector.is_retired(slot.log),
             ObjectKey::Tide(_, tide) => tide <= covered.tide,

@@ -4,12 +4,14 @@
 //! - `contents` reads each object of the logs and the tides, and `history` checks that they are
 //!   continuous with the snapshot. `evidence` says which other objects they show to have been
 //!   stored.
+//! - `manifest_copy` checks that the manifest could be put back.
 //! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names.
 //! - `problem` describes what these checks find.
 
 mod contents;
 mod evidence;
 mod history;
+mod manifest_copy;
 mod problem;
 mod rules;
 mod snapshot;
@@ -23,6 +25,7 @@ use tidemark_crdt::TideNo;
 pub(crate) use self::contents::{Content, read_all, read_marks};
 pub(crate) use self::evidence::TidesEnd;
 pub(crate) use self::history::{History, MAX_MISSING};
+pub(crate) use self::manifest_copy::{check_manifest_copy, has_all_files};
 pub use self::problem::{Damage, Problem};
 pub(crate) use self::snapshot::Snapshot;
 use crate::{Progress, Result};
@@ -76,7 +79,13 @@ pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Repo
     for problem in &history.problems {
         is_harmless = is_harmless && history.is_harmless(bucket, problem).await?;
     }
+    let bad_copy = check_manifest_copy(bucket, &history).await?;
     let History { walk, tides, segments, mut problems, .. } = history;
+    if let Some(bad_copy) = bad_copy {
+        problems.retain(|problem| problem.key != bad_copy.key);
+        problems.push(bad_copy);
+        is_harmless = false;
+    }
     let Snapshot { files, rows, receipts, bytes, damage } =
         Snapshot::check(bucket, &*progress).await?;
     is_harmless &= damage.is_empty();

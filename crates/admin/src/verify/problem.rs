@@ -55,7 +55,11 @@ impl Problem {
 
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let aside = if self.needed { "" } else { " (the database no longer depends on it)" };
+        let aside = match self.key {
+            _ if self.needed => "",
+            ObjectKey::ManifestCopy(_) => " (it is only a copy)",
+            _ => " (the database no longer depends on it)",
+        };
         write!(f, "{} {}{aside}", self.name(), self.damage)
     }
 }

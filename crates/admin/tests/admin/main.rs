@@ -10,6 +10,7 @@ mod keyed;
 mod large_rows;
 mod live;
 mod lost;
+mod manifest_copy;
 mod overlap;
 mod repair;
 mod repaired_twice;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use object_store::memory::InMemory;
 use tidemark_admin::repair::{Remedy, repair};
+use tidemark_admin::verify::verify;
 use tidemark_bucket::format::{Entry, Seal, Segment};
 use tidemark_bucket::{Bucket, Env, ObjectKey};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
@@ -332,4 +333,20 @@ async fn a_repair_that_cannot_seal_beyond_a_lost_last_slot_does_not_seal_that_sl
     repair(&operator, true, Arc::new(())).await.unwrap_err();
     assert_eq!(db.bucket.get(carrier).await.unwrap(), None);
     assert!(matches!(db.repaired().await[..], [Remedy::Retire(_)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_fails_while_only_its_carrier_has_a_segment() {
+    for is_lost in [true, false] {
+        let mut db = TestDb::in_use().await;
+        db.pipelined = !is_lost;
+        let bad = push_overlapping(&mut db, &["a", "b"]).await[0];
+        match is_lost {
+            true => db.lose(&[bad]).await,
+            false => db.flip(bad, |size| size / 2).await,
+        }
+        assert!(!verify(&db.bucket, Arc::new(())).await.unwrap().is_harmless);
+        db.tide().await;
+        assert!(verify(&db.bucket, Arc::new(())).await.unwrap().is_harmless);
+    }
 }

@@ -61,6 +61,12 @@ impl Args {
             if let Some(remember) = done.remember.map(humantime::format_duration) {
                 say!("The setting `remember` is {remember}, as in the backup.");
             }
+            if done.lacks_manifest_copy {
+                note!(
+                    "The manifest's second copy could not be stored. Store it with `tidemark repair \
+                     --accept-loss`, or start a compactor."
+                );
+            }
             if done.incomplete {
                 note!(
                     "This backup is incomplete: its export left out what was damaged. Rows may be \
