@@ -17,6 +17,8 @@ const MAX_ATTEMPTS: usize = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// With no tide for this long, no gatherer is running. A takeover, even by a replica, is quicker.
 const NO_TIDE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A healthy process reads the manifest again within this time.
+const SETTLE_DELAY: Duration = Duration::from_secs(8);
 /// Every process reads the manifest several times within this time.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -35,6 +37,12 @@ pub async fn set_remember(bucket: &Bucket, remember: Duration) -> Result<Configu
     store(bucket, remember).await?;
     let deadline = Instant::now() + ADOPTION_TIMEOUT;
     let mut walk = Walk::to_end(bucket, &mut ()).await?;
+    // If the tides have the value already, the gatherer has not yet put the manifest's earlier value
+    // in one. It may have read that value, and would then use it until its next read.
+    if before != remember && walk.head.keys.remember == remember {
+        sleep(SETTLE_DELAY).await;
+        walk.resume(bucket, &mut ()).await?;
+    }
     let mut last_tide_at = Instant::now();
     while walk.head.keys.remember != remember && last_tide_at.elapsed() < NO_TIDE_TIMEOUT {
         if Instant::now() > deadline {

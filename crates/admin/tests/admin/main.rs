@@ -4,6 +4,7 @@
 //! object. Those in `live` run beside real replicas and a real compactor.
 
 mod backup;
+mod configure;
 mod export;
 mod import;
 mod keyed;
