@@ -7,7 +7,7 @@ It said "Lost: nothing" both times, and the counter was 2. If the later tide had
 The same happened if the rows of such a tide were damaged, if the tide that stood for several lost ones was lost, and in the tide after a deduced one that had ended too early.
 
 **The fix.** Only the list of a tide that a gatherer has made counts as complete. Without one, `repair` takes no proposal, and names the rows. A deduced tide keeps the list from which it was made,
-for the segments that it leaves to the next tide. Its highest timestamp is never above the next tide's.
+so that its own dropped proposals go into neither neighbour.
 
 **The tests** are the admin's in `repaired_twice.rs`.
 

@@ -231,9 +231,8 @@ pub(super) fn deduce<'a>(
     // A strong read waits for this drain once a tide has its request. The request is an empty
     // segment, which may really have been in the next tide.
     header.drain_asked = next.drain_asked;
-    // If `next` is deduced too, its highest timestamp leaves out the proposals that it dropped.
-    let timestamps = writes.iter().map(|(_, write)| write.timestamp.min(next.max_timestamp));
-    header.max_timestamp = timestamps.fold(header.max_timestamp, u64::max);
+    header.max_timestamp =
+        writes.iter().map(|(_, write)| write.timestamp).fold(header.max_timestamp, u64::max);
     for (&log, owner) in next.owners.range(header.vector.next_log..) {
         // A new log's floor is the tide that admitted it.
         if owner.floor <= tide {
