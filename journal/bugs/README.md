@@ -25,7 +25,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [compactor_that_cannot_put_stops_replica](compactor_that_cannot_put_stops_replica.md) | A compactor that could not store tides kept asking a healthy replica to stop |
 | [compactor_with_late_snapshot_puts_stays](compactor_with_late_snapshot_puts_stays.md) | A compactor whose files were stored late kept its epoch |
 | [compactor_without_manifest_displaces_gatherer](compactor_without_manifest_displaces_gatherer.md) | A compactor that could not store the manifest kept others from gathering |
+| [configure_back_returns_early](configure_back_returns_early.md) | `configure` could return before the gatherer had settled on the value |
 | [console_hides_large_row](console_hides_large_row.md) | The console left out a row of more than 64 MiB |
+| [console_stops_following_rows](console_stops_following_rows.md) | The console showed old rows for ever, and said that it was live |
 | [correct_replica_counts_itself_behind](correct_replica_counts_itself_behind.md) | The only correct replica took itself for behind, and rows were deleted early |
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
@@ -60,6 +62,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
+| [forked_client_hangs_for_ever](forked_client_hangs_for_ever.md) | The Python client hung for ever in a forked child |
 | [free_slot_beyond_seal_lowers_age](free_slot_beyond_seal_lowers_age.md) | A replica that caught up across a takeover called old answers fresh |
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
@@ -69,6 +72,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [google_keeps_old_generation](google_keeps_old_generation.md) | On Google's store, a process could become unable to swap the manifest |
 | [half_a_seal_costs_two_timeouts](half_a_seal_costs_two_timeouts.md) | Half a seal costs a far replica two timeouts |
 | [half_blind_gatherer_stays](half_blind_gatherer_stays.md) | A gatherer that could not read the logs stayed in office, and no write spread |
+| [half_surrogate_hashes_like_its_text](half_surrogate_hashes_like_its_text.md) | Two different keyed writes could pass for one |
 | [handover_waits_out_long_gaps](handover_waits_out_long_gaps.md) | A handover just after throttling stopped the tides for 1.5 s |
 | [healed_copy_replaces_a_seal](healed_copy_replaces_a_seal.md) | A damaged copy became readable again before the winner of its slot had replaced it |
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
@@ -88,6 +92,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [interrupted_repair_shows_refused_write](interrupted_repair_shows_refused_write.md) | A refused write appeared when `repair` was interrupted and run again |
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
+| [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [lone_fast_timer_stamps_ahead](lone_fast_timer_stamps_ahead.md) | A replica whose wall clock stood still stamped over a second ahead |
 | [long_cut_without_compactor_converges_late](long_cut_without_compactor_converges_late.md) | With no compactor, a replica needed a twelfth of its absence to catch up |
@@ -103,6 +108,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
 | [lost_old_seal_is_never_put_back](lost_old_seal_is_never_put_back.md) | The lost seal of an old term was never put back |
+| [lost_segments_come_back_one_at_a_time](lost_segments_come_back_one_at_a_time.md) | A replica stored a row of lost segments again only one at a time |
 | [lost_snapshot_file_loses_rows](lost_snapshot_file_loses_rows.md) | One lost snapshot file lost its rows for good |
 | [lost_upload_blocks_replica](lost_upload_blocks_replica.md) | After an outage that caught a large write, its replica refused writes for 30 s more |
 | [lost_upload_outlasts_ten_seconds](lost_upload_outlasts_ten_seconds.md) | One unanswered PUT of a large tide stopped all writes for 12 s |
@@ -135,6 +141,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [past_throttling_doubles_the_wait](past_throttling_doubles_the_wait.md) | After throttling had ended, half a seal still doubled the wait for a gatherer |
 | [paused_replica_counts_plain_key_twice](paused_replica_counts_plain_key_twice.md) | An attempt with a plain key counted again after its replica had been paused |
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
+| [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
 | [reads_fetch_from_every_tide](reads_fetch_from_every_tide.md) | With little memory and no compactor, a read fetched from every tide |
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
@@ -142,33 +149,40 @@ script that first showed them on real processes. Such a script gives way to a re
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
+| [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
-| [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` does not name a lost segment whose carrier is damaged |
+| [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` did not name a lost segment whose carrier was damaged |
 | [repair_plan_hides_its_deletes](repair_plan_hides_its_deletes.md) | A repair failed halfway on deletes that its plan had not named |
 | [repair_plan_omits_carried_rows](repair_plan_omits_carried_rows.md) | The plan of `repair` left out a segment that only its carrier had |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_behind_live_replica](repair_seals_behind_live_replica.md) | After `repair`, a returning replica saved new writes behind the seals |
-| [repair_seals_below_a_returning_replica](repair_seals_below_a_returning_replica.md) | `repair` can seal a log beneath writes that a returning replica has just saved |
+| [repair_seals_below_a_returning_replica](repair_seals_below_a_returning_replica.md) | `repair` could seal a log beneath writes that a returning replica had just saved |
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
+| [rescue_by_scan_fails_at_large_row](rescue_by_scan_fails_at_large_row.md) | The runbook's rescue from a replica failed at a large row |
 | [resent_key_is_called_misdated](resent_key_is_called_misdated.md) | A resent write was refused as misdated after an outage |
 | [restart_forgets_own_writes](restart_forgets_own_writes.md) | A restarted replica answered without a write that it had saved and shown |
 | [restarts_keep_dead_values](restarts_keep_dead_values.md) | Unset values stayed in the snapshot while the compactor was restarted now and then |
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
+| [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | Open: after a lost tide, a healthy replica refuses a write that was waiting |
 | [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
 | [rollback_under_running_processes_is_silent](rollback_under_running_processes_is_silent.md) | After a rollback, processes went on saving, or stopped without saying what was lost |
 | [row_read_again_is_older_than_event](row_read_again_is_older_than_event.md) | A client's watch missed a change, because it had read the row again |
 | [rust_client_panics_on_stored_value](rust_client_panics_on_stored_value.md) | The Rust client panicked on a value that it had read |
+| [rust_client_reads_other_floats](rust_client_reads_other_floats.md) | The Rust client read back another float than was saved |
 | [rust_client_retries_431](rust_client_retries_431.md) | The Rust client retried a request that was too long, and moved other sessions |
+| [salvage_ignores_better_twin](salvage_ignores_better_twin.md) | `export --skip-corrupt` gave up rows that the twin still had |
 | [seal_in_copy_doubles_the_wait](seal_in_copy_doubles_the_wait.md) | A standby that died between its seal's two PUTs doubled the wait for a gatherer |
 | [sealed_replica_forgets_own_writes](sealed_replica_forgets_own_writes.md) | A replica stopped showing writes that it had saved and shown |
 | [seaweedfs_ports_are_taken](seaweedfs_ports_are_taken.md) | SeaweedFS sometimes could not start in the tests |
 | [second_cut_finds_no_copy](second_cut_finds_no_copy.md) | A replica that held every row lost that when its link returned briefly |
+| [second_rebuild_counts_key_twice](second_rebuild_counts_key_twice.md) | A second repair of the tides counted a keyed write twice |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
+| [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
 | [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
 | [shell_names_wrong_home](shell_names_wrong_home.md) | Behind a load balancer, most writes of the shell waited 3 s |
 | [shell_saves_json_as_string](shell_saves_json_as_string.md) | `tidemark set` saved one kind of JSON object as a string |
@@ -187,13 +201,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
 | [slow_reads_delay_writes](slow_reads_delay_writes.md) | While every read took 2.5 s, the connection pool collapsed |
 | [slow_reads_end_gathering](slow_reads_end_gathering.md) | While the bucket took 2.5 s for each read, nobody gathered |
+| [slow_replica_follows_the_store_after_outage](slow_replica_follows_the_store_after_outage.md) | After an outage, a slow replica stamped by a store that was ahead |
 | [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
 | [small_batch_is_called_too_large](small_batch_is_called_too_large.md) | A batch read of 3.6 MB was called too large |
 | [small_scans_exhaust_memory](small_scans_exhaust_memory.md) | Small scans over many tides exhausted the memory |
 | [small_scans_get_429_over_many_tides](small_scans_get_429_over_many_tides.md) | Small scans over many tides got 429 |
 | [small_skew_misorders_other_replicas](small_skew_misorders_other_replicas.md) | One machine was 0.9 s ahead, and two correct replicas ordered their writes by chance |
+| [stale_answer_despite_healthy_replica](stale_answer_despite_healthy_replica.md) | A client gave a stale answer although another of its replicas was healthy |
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
+| [stand_in_stops_at_lost_tide](stand_in_stops_at_lost_tide.md) | With no compactor, one lost tide stopped the folding for good |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
@@ -230,6 +247,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [throttled_reader_trusts_restored_tide](throttled_reader_trusts_restored_tide.md) | A throttled replica took a tide that was put back for the newest |
 | [throttled_restart_collapses](throttled_restart_collapses.md) | Replicas that restarted together on a throttling bucket took half a minute to answer |
 | [throttled_restarts_never_settle](throttled_restarts_never_settle.md) | After restarts on a throttled store, replicas took 28 s to agree |
+| [throttled_return_is_late](throttled_return_is_late.md) | Open: a replica that returns to a throttled store can take no writes for over 10 s |
 | [throttled_start_replays_too_many_tides](throttled_start_replays_too_many_tides.md) | Replicas that started together on a throttled store needed over 20 s |
 | [throttled_start_waits_for_a_tide](throttled_start_waits_for_a_tide.md) | A replica on a throttled store knew of a newer snapshot, and went on replaying |
 | [throttled_sweeper_falls_behind](throttled_sweeper_falls_behind.md) | While the store throttled, the bucket grew without bound |
@@ -241,11 +259,14 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |
 | [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` went on failing after `repair` had succeeded |
+| [verify_passes_without_manifest_copy](verify_passes_without_manifest_copy.md) | `verify` passed a database whose manifest had no copy |
+| [waiting_batch_has_two_timestamps](waiting_batch_has_two_timestamps.md) | A batch that waited won one register and lost another against the same write |
 | [waiting_extension_loses_to_reaper](waiting_extension_loses_to_reaper.md) | An extension that arrived in time lost to the reaper while it waited |
 | [waiting_keyed_write_revives_row](waiting_keyed_write_revives_row.md) | A resent write that waited for its key brought a deleted row back |
 | [waiting_plain_write_revives_row](waiting_plain_write_revives_row.md) | A write that waited brought a deleted row back |
 | [waiting_proposal_beats_later_proposal](waiting_proposal_beats_later_proposal.md) | A keyed write that waited beat a later keyed write that no tide had decided |
 | [waiting_remove_takes_out_later_keyed_add](waiting_remove_takes_out_later_keyed_add.md) | A remove that waited took out a later add with a plain key |
+| [waiting_write_gets_429_for_old_tides](waiting_write_gets_429_for_old_tides.md) | Open: a replica with little memory refuses a small write that waits |
 | [waiting_write_overwrites_later_value](waiting_write_overwrites_later_value.md) | A write that waited overwrote a later value that its replica already showed |
 | [waiting_write_revives_row_at_equal_timestamp](waiting_write_revives_row_at_equal_timestamp.md) | A write that waited brought back a row whose later delete had the same timestamp |
 | [waiting_write_undoes_later_changes](waiting_write_undoes_later_changes.md) | A write that waited for its session undid later changes |
@@ -253,7 +274,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [watch_is_ahead_of_its_session](watch_is_ahead_of_its_session.md) | A watch showed a change that the same client's next read lacked |
 | [watch_never_passes_slow_row](watch_never_passes_slow_row.md) | A watch never got past a row that took over 5 s to read |
 | [watches_deadlock_on_memory](watches_deadlock_on_memory.md) | Watches took the memory that they were waiting for |
+| [whole_flood_closes_sent_requests](whole_flood_closes_sent_requests.md) | A flood of whole first messages closed a token holder's new connections |
 | [wiped_disk_is_never_refilled](wiped_disk_is_never_refilled.md) | A wiped disk was never refilled |
+| [write_is_told_saved_after_repair_before_a_gap](write_is_told_saved_after_repair_before_a_gap.md) | A write was called saved after `repair` had emptied its segment, if later writes were kept |
 | [write_is_told_saved_after_repair_emptied_it](write_is_told_saved_after_repair_emptied_it.md) | A write was called saved after `repair` had emptied its segment |
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |

@@ -4,14 +4,17 @@
 //! object. Those in `live` run beside real replicas and a real compactor.
 
 mod backup;
+mod configure;
 mod export;
 mod import;
 mod keyed;
 mod large_rows;
 mod live;
 mod lost;
+mod manifest_copy;
 mod overlap;
 mod repair;
+mod repaired_twice;
 mod restored;
 mod returning;
 mod status;
