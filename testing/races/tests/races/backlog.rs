@@ -34,11 +34,13 @@ fn a_batch_holds_no_tide_that_is_in_the_snapshot() {
                 });
             }
         });
-        let first = block_on(recent.clone().batch_after(unused.clone(), header(3), header(1))).unwrap();
+        let first =
+            block_on(recent.clone().batch_after(unused.clone(), header(3), header(1))).unwrap();
         assert_eq!(first.tides.span(), Span { after: 3, upto: first.header.tide });
 
         tide_reader.join().unwrap();
-        let second = block_on(recent.batch_after(unused.clone(), first.header.clone(), header(5))).unwrap();
+        let second =
+            block_on(recent.batch_after(unused.clone(), first.header.clone(), header(5))).unwrap();
         assert_eq!(second.tides.span(), Span { after: first.header.tide, upto: 5 });
     };
     check_dfs(interleaving, None);
