@@ -5,12 +5,15 @@ Meanwhile another client deletes the second write's row. The second write then b
 
 **Cause.** A write arrives when its handler starts, and `hyper` starts that only after the answer before it.
 
-**Fix.** The connection adds up the time that it has spent on answers while another request was waiting (`http/pipeline.rs`). Beyond 2 s a write is refused with `not_ready`.
+**Fix.** The connection notes when its socket was last empty before each read (`http/pipeline.rs`). A write that may have come over 2 s ago is refused with `not_ready`.
 That is the limit for a request that waits in a socket during a pause.
 
-**Test.** `a_write_that_waits_long_behind_another_request_on_its_connection_is_refused`.
+The first version added up the time spent on answers instead. A tester of the fix showed that it missed the time to send one (`pipelined_write_behind_large_answer`),
+and refused 9% of the writes in a healthy pipeline (`steady_pipeline_is_refused`).
 
-**Cost.** A client that keeps a pipeline full for over 2 s has its writes refused until that is empty. Each HTTP/1.1 request costs one more system call. No speed was measured.
+**Tests.** `a_write_that_waits_long_behind_another_request_on_its_connection_is_refused`, `a_write_that_waits_long_behind_an_unread_answer_is_refused` and `a_steady_pipeline_of_quick_requests_never_waits_long`.
+
+**Cost.** The time is a bound, so in a deep pipeline a write that has waited about half as long can be refused too. A read that did not have to wait costs one more system call. No speed was measured.
 
 **Not changed.** A shorter wait counts as [a delay on the way](../../docs/promises.md#a-write-that-was-delayed). The server does not know when a buffered request came, and an earlier guess would drop saved writes.
 To close that too, it would have to refuse every pipelined write.

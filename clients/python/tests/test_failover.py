@@ -13,6 +13,7 @@ import pytest
 from cluster import Cluster
 
 from tidemark import Client, RowId, WriteRefused, WriteUnknown
+from tidemark._health import Condition, Health
 
 S1 = RowId("shipments", "S1")
 
@@ -207,3 +208,10 @@ def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: ty
         ages[far] = 0
         time.sleep(1.1)
         assert not db.get(S1).stale
+
+
+def test_concurrent_stale_reads_all_ask_a_replica_that_was_stale_before() -> None:
+    health = Health(2)
+    health.set(1, Condition.DEGRADED)
+    time.sleep(1.1)
+    assert [health.take_alternative({0}) for _ in range(3)] == [1, 1, 1]

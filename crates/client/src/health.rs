@@ -79,7 +79,10 @@ impl Health {
             replica.tried_at.is_none_or(|at| at.elapsed() >= wait)
         };
         let found = order.into_iter().find(|it| !asked.contains(it) && is_due(&replicas[*it]))?;
-        replicas[found].tried_at = Some(Instant::now());
+        // Only one call waits for a replica that probably does not answer.
+        if replicas[found].condition == Condition::Unresponsive {
+            replicas[found].tried_at = Some(Instant::now());
+        }
         Some(found)
     }
 

@@ -17,13 +17,33 @@ export class Problem extends Error {
 /** The session tokens of the last page and of the last watch. Requests may reach any replica. */
 let seen = {};
 
+/** Fails if the connection seems dead. A replica answers, or sends more of a watch, within 5 s. */
+function unlessSilent(promise) {
+  const SILENCE_MS = 12_000;
+  let timer;
+  const silence = new Promise((_, reject) => {
+    timer = setTimeout(reject, SILENCE_MS, new Error("the replica is silent"));
+  });
+  return Promise.race([promise, silence]).finally(() => clearTimeout(timer));
+}
+
+/** The text of an answer, piece by piece. */
+async function* piecesOf(answer) {
+  const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (;;) {
+    const { done, value } = await unlessSilent(reader.read());
+    if (done) return;
+    yield value;
+  }
+}
+
 async function request(path, query, signal) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
   headers["Tidemark-Session"] = Object.values(seen).join(".");
   const url = `v1/${path}?${new URLSearchParams({ ...query, vector: "short" })}`;
-  const answer = await fetch(url, { headers, signal });
+  const answer = await unlessSilent(fetch(url, { headers, signal }));
   if (answer.ok) return answer;
-  const problem = new Problem(await answer.json());
+  const problem = new Problem(await unlessSilent(answer.json()));
   if (problem.code !== "invalid" || !headers["Tidemark-Session"]) throw problem;
   // The tokens may be from before a restore.
   seen = {};
@@ -44,7 +64,9 @@ export async function status() {
 
 export async function scan(table, query, signal) {
   const answer = await request(`tables/${encodeURIComponent(table)}/rows`, query, signal);
-  const page = parseExactly(await answer.text());
+  let text = "";
+  for await (const piece of piecesOf(answer)) text += piece;
+  const page = parseExactly(text);
   seen.page = page.session;
   return page;
 }
@@ -56,26 +78,16 @@ export async function scan(table, query, signal) {
  */
 export async function watch(table, prefix, signal) {
   const answer = await request(`tables/${encodeURIComponent(table)}/watch`, { prefix }, signal);
-  const stream = events(answer.body.pipeThrough(new TextDecoderStream()).getReader());
+  const stream = events(piecesOf(answer));
   await stream.next();
   return stream;
 }
 
-/** The next piece of a watch. A replica sends one at least every 5 s, so a silent watch is dead. */
-async function readWatch(reader) {
-  const SILENCE_MS = 12_000;
-  let timer;
-  const silence = new Promise((_, reject) => {
-    timer = setTimeout(reject, SILENCE_MS, new Error("the watch is silent"));
-  });
-  return Promise.race([reader.read(), silence]).finally(() => clearTimeout(timer));
-}
-
 /** Yields once with no event, when the first `id` has said where the stream begins. */
-async function* events(reader) {
+async function* events(pieces) {
   let [unfinished, hasBegun] = ["", false];
-  for (let read = await readWatch(reader); !read.done; read = await readWatch(reader)) {
-    const blocks = (unfinished + read.value).split("\n\n");
+  for await (const piece of pieces) {
+    const blocks = (unfinished + piece).split("\n\n");
     unfinished = blocks.pop();
     for (const block of blocks) {
       const lines = block.split("\n");

@@ -67,7 +67,9 @@ class Health:
         for index in self.order():
             replica = self._replicas[index]
             if index not in asked and now >= replica.tried_at + ASK_AGAIN_AFTER[replica.condition]:
-                replica.tried_at = now
+                # Only one call waits for a replica that probably does not answer.
+                if replica.condition == Condition.UNRESPONSIVE:
+                    replica.tried_at = now
                 return index
         return None
 

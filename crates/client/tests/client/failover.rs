@@ -234,7 +234,9 @@ async fn a_stale_read_is_repeated_at_a_replica_that_was_stale_before() -> Result
     assert_eq!(db.get(&shipment("S1"), Pull::Recent).await?.age_ms, 2000);
     far.store(0, Ordering::Relaxed);
     sleep(Duration::from_millis(1100)).await;
-    assert!(!db.get(&shipment("S1"), Pull::Recent).await?.stale);
+    let read = async || db.clone().get(&shipment("S1"), Pull::Recent).await;
+    let (first, second) = tokio::try_join!(read(), read())?;
+    assert!(!first.stale && !second.stale);
     Ok(())
 }
 

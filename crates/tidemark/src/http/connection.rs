@@ -313,8 +313,8 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
     let phase = ConnectionPhase::new();
     let service = service_fn(|request: http::Request<_>| {
         let request = request.map(RequestBody::Http1);
-        connection.pipeline.begin(!phase.is_mid_head());
-        let (request_guard, began) = (phase.begin_request(), Instant::now());
+        connection.pipeline.begin();
+        let request_guard = phase.begin_request();
         async move {
             // Boxed, so that an idle connection does not carry room for the state of a request.
             let mut response = Box::pin(handler.answer(request, peer)).await;
@@ -327,15 +327,17 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
                 Box::pin(handler.admit_anonymous()).await;
                 connection.settle_turn();
             }
-            connection.pipeline.end(began.elapsed(), connection.socket.reads().is_none());
+            connection.pipeline.end(&connection.socket);
             request_guard.set_answer_size(response.body().size());
             response.body_mut().request_guard = Some(request_guard);
             Ok::<_, Infallible>(response)
         }
     });
     let time_to_read = |size| handler.time_to_read(size);
-    let timeout_stream =
-        TokioIo::new(TimeoutStream::new(&mut stream, phase.clone(), &time_to_read));
+    let record_read = |has_bytes| connection.pipeline.record_read(has_bytes, &connection.socket);
+    let mut timeout_stream = TimeoutStream::new(&mut stream, phase.clone(), &time_to_read);
+    timeout_stream.on_read = Some(&record_read);
+    let timeout_stream = TokioIo::new(timeout_stream);
     let mut serving =
         http1::Builder::new().max_buf_size(BUFFER_SIZE).serve_connection(timeout_stream, service);
 
@@ -346,8 +348,9 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
         Ok(Err(error)) if error.is_parse_version_h2() => {
             // From here on the `TimeoutStream` only limits how long a write may be blocked.
             let _request_guard = phase.begin_request();
-            let serving =
-                Box::pin(http2::serve(timeout_stream.into_inner(), unread, connection, handler));
+            let mut timeout_stream = timeout_stream.into_inner();
+            timeout_stream.on_read = None;
+            let serving = Box::pin(http2::serve(timeout_stream, unread, connection, handler));
             let is_idle = || !connection.has_waiting_frames.load(Ordering::Relaxed);
             let serving = connection.clearing_backlog(is_idle, while_clock_is_valid(serving));
             if let Ok(Err(error)) = serving.await {

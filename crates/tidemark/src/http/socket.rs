@@ -96,6 +96,11 @@ impl Socket {
         (!is_readable(&state.stream)).then_some(state.reads)
     }
 
+    /// Whether no bytes are waiting in the socket.
+    pub fn is_empty(&self) -> bool {
+        self.reads().is_some()
+    }
+
     /// How often the socket was found so full that the client may have had to wait.
     pub fn times_full(&self) -> u64 {
         self.0.lock().times_full

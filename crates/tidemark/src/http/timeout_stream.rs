@@ -130,6 +130,8 @@ pub struct TimeoutStream<'a, S> {
     read_timer: Pin<Box<Sleep>>,
     time_to_read: TimeToRead<'a>,
     backlog: Option<Backlog>,
+    /// Is told of each read, and whether that has returned or must wait.
+    pub on_read: Option<&'a (dyn Fn(bool) + Sync)>,
 }
 
 /// Exists from the first write that blocks until everything buffered has been written.
@@ -142,7 +144,7 @@ struct Backlog {
 impl<'a, S> TimeoutStream<'a, S> {
     pub fn new(stream: &'a mut S, phase: ConnectionPhase, time_to_read: TimeToRead<'a>) -> Self {
         let read_timer = Box::pin(sleep(IDLE_TIMEOUT));
-        Self { stream, phase, read_timer, time_to_read, backlog: None }
+        Self { stream, phase, read_timer, time_to_read, backlog: None, on_read: None }
     }
 
     /// Ready once the idle timeout or the header timeout has passed.
@@ -190,6 +192,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for TimeoutStream<'_, S> {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         let read = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if let Some(on_read) = self.on_read {
+            on_read(read.is_ready());
+        }
         if read.is_pending() {
             return self.poll_read_timeout(context).map(|()| Err(io::ErrorKind::TimedOut.into()));
         }

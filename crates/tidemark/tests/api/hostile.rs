@@ -97,6 +97,25 @@ async fn a_write_that_waits_long_behind_another_request_on_its_connection_is_ref
 }
 
 #[tokio::test]
+async fn a_write_that_waits_long_behind_an_unread_answer_is_refused() {
+    let (_cluster, client) = start(1, &[]).await;
+    for batch in 0..4 {
+        let rows = (0..60).map(|row| set(&format!("large-{batch}-{row}"), "v".repeat(60_000)));
+        let body = json!({"ops": Vec::from_iter(rows)}).to_string();
+        client.post("/v1/write?timeout_ms=60000", body).await.ok();
+    }
+    let scan = client.request("GET", "/v1/tables/t/rows?limit=1000&timeout_ms=60000", "");
+    let mut connection = client.connect().await;
+    // The answers together are larger than the buffers of the sockets.
+    connection.send([scan.repeat(4), write(&client, "behind", "")].concat()).await;
+    tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
+    for _ in 0..4 {
+        connection.answer().await;
+    }
+    connection.answer().await.refused(503, "not_ready");
+}
+
+#[tokio::test]
 async fn slow_headers_and_bodies_run_out_of_time() {
     let (_cluster, client) = start(1, &[]).await;
     let mut idle = client.connect().await;

@@ -131,6 +131,19 @@ def test_a_watch_that_goes_silent_is_replaced(page, members):
     expect(page.locator("#rows th")).to_have_text(["S1"])
 
 
+def test_a_read_that_is_never_answered_is_sent_again(page, members):
+    page.add_init_script("""
+        const original = fetch;
+        let reads = 0;
+        const isLost = (url) => url.includes("unanswered/rows") && reads++ === 0;
+        window.fetch = (url, options) => isLost(url) ? new Promise(() => {}) : original(url, options);
+    """)
+    replica = members["replica-0"]
+    write(replica, op("set", "S1", "port", value="Botany", table="unanswered"))
+    page.goto(replica.url + "/#table=unanswered")
+    expect(page.locator("#rows th")).to_have_text(["S1"])
+
+
 def test_a_compactor_has_a_console_too(page, members):
     page.goto(members["compactor-0"].url)
     expect(page.locator("#health")).to_have_text(re.compile("At work|Standing by"))

@@ -1012,31 +1012,30 @@ fn a_write_that_waits_beats_both_of_two_batches_that_were_raised_to_one_timestam
     });
 }
 
-/// A known issue. The batch gives way to US-East's value, which loses to London's batch by its log.
-/// That batch is still on its way, and loses the other register by its log.
+/// A known issue. The batch gives way to the value of the lowest log, which loses to the middle log's
+/// batch. That is still on its way, and loses the other register to the highest log.
 #[test]
 #[should_panic(expected = "each batch has won a register")]
 fn three_writes_with_one_timestamp_are_in_one_order() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
-        let [us_east, london, sydney] = regions(world);
         put_timestamps_ahead(world).await;
-        london.skew_clock(0);
-        world.compactors.iter().for_each(Node::pause);
-        sleep(millis(300)).await;
-        let mut client = world.client();
-        client.timeout = secs(10);
-        client.write(london, set("other", "booked")).await.unwrap();
-        london.lose_requests(is_segment_put);
+        world.replicas[1].skew_clock(0);
+        let mut nodes = regions(world).each_ref();
+        nodes.sort_by_key(|it| it.home());
+        let [lowest, middle, highest] = nodes;
+        middle.lose_requests(is_segment_put);
         let both = |value| [set("S1", value), set("S2", value)].concat();
-        let later = write_after(world, 100, london, both("newer"));
-        let recover = async {
-            write_after(world, 0, us_east, set("S1", "rival")).await;
-            world.compactors.iter().for_each(Node::resume);
-            sleep(millis(1200)).await;
-            london.reconnect();
+        let (mut first, mut second) = (world.client(), world.client());
+        (first.timeout, second.timeout) = (secs(20), secs(20));
+        let older =
+            world.keyed_write(&first, world.new_key(0, lowest.home()), both("older"), false);
+        let waiting = async {
+            first.send(highest, &older).await.result.unwrap();
+            middle.reconnect();
         };
-        futures::join!(client.write(sydney, both("older")), later, recover).0.unwrap();
+        let rival = write_after(world, 0, lowest, set("S1", "rival"));
+        futures::join!(second.write(middle, both("newer")), waiting, rival).0.unwrap();
         let won = (status(world, "S1").await, status(world, "S2").await);
         assert_eq!(won.0, won.1, "each batch has won a register");
         Ok(())
