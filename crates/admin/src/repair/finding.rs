@@ -136,6 +136,8 @@ pub struct LostWrites {
     pub writes: usize,
     /// The rows that those writes change.
     pub rows: BTreeSet<RowKey>,
+    /// Whether the log may have ended later than `first`, so that some or all of this is kept.
+    pub may_be_kept: bool,
 }
 
 impl Remedy {
@@ -189,6 +191,11 @@ impl Finding {
     fn describe(&self, remedy: &Remedy, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let action = if self.applied { "  Done: " } else { "  Plan: " };
         match remedy {
+            Remedy::Retire(lost) if lost.may_be_kept => write!(
+                f,
+                "{lost}  The log has ended meanwhile, and no tide says where. These writes may \
+                 have been kept, so read the rows before you make any of them again."
+            ),
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
@@ -312,9 +319,10 @@ impl Finding {
 
 impl fmt::Display for LostWrites {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { log, owner, first, last, unreadable, writes, rows } = self;
+        let Self { log, owner, first, last, unreadable, writes, rows, may_be_kept } = self;
         let JoinRequest { name, region, .. } = owner;
-        writeln!(f, "  Lost: slots {first} to {last} of log {log}, from {name} in {region}.")?;
+        let slots = if *may_be_kept { "perhaps slots" } else { "slots" };
+        writeln!(f, "  Lost: {slots} {first} to {last} of log {log}, from {name} in {region}.")?;
         let unreadable: Vec<_> = unreadable.iter().map(|run| Slots(run).to_string()).collect();
         if !unreadable.is_empty() {
             writeln!(f, "        Unreadable, with unknown writes: {}.", unreadable.join(", "))?;

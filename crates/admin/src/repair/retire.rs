@@ -26,7 +26,7 @@ use tidemark_bucket::log::{
     FreeSlot, claim_copy, examine_free_slot, read_carried, read_slot, store_from_copies,
 };
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
-use tidemark_crdt::{Position, Seq};
+use tidemark_crdt::{LogId, Position, Seq};
 
 use super::segment::{is_intact, is_mended};
 use super::{LostWrites, Outcome, Remedy, Round, replace};
@@ -92,11 +92,17 @@ impl Round<'_> {
             }
         }
         if !is_carried().await? && replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await? {
-            return Ok((Remedy::Retire(lost), true));
+            return match self.last_gathered(slot.log).await? {
+                Some(gathered) if gathered < slot.seq => Ok((Remedy::Retire(lost), true)),
+                _ => self.report_behind_seal(slot, lost.last).await,
+            };
         }
         match self.report_behind_seal(slot, lost.last).await? {
             // Whatever has changed the slot may not have repaired it.
-            (Remedy::AlreadyRepaired, _) if !self.is_readable(slot).await? => {
+            (Remedy::AlreadyRepaired, _)
+                if !self.is_readable(slot).await?
+                    && self.last_gathered(slot.log).await?.is_none_or(|last| last < slot.seq) =>
+            {
                 Ok((Remedy::Retire(lost), false))
             }
             outcome => Ok(outcome),
@@ -104,20 +110,34 @@ impl Round<'_> {
     }
 
     /// The outcome if someone else has repaired `slot` after the log was sealed. The first seal by
-    /// a repair still ends the log, which is known to reach the slot `last`.
+    /// a repair that the tides have not passed still ends the log, which is known to reach the slot
+    /// `last`.
     async fn report_behind_seal(&self, slot: Position, last: Seq) -> Result<Outcome> {
-        let (LostWrites { last, .. }, seal) = self.read_from(slot, last).await?;
-        let Some(seq) = seal.filter(|&seal| seal <= last) else {
+        let (LostWrites { last, .. }, seals) = self.read_from(slot, last).await?;
+        let gathered = self.last_gathered(slot.log).await?;
+        let ends_log = |seal: &Seq| (gathered.unwrap_or(0) + 1..=last).contains(seal);
+        let Some(seq) = seals.into_iter().find(ends_log) else {
             return Ok((Remedy::AlreadyRepaired, false));
         };
-        let remedy = Remedy::Retire(self.read_from(Position { seq, ..slot }, last).await?.0);
+        let (lost, _) = self.read_from(Position { seq, ..slot }, last).await?;
+        let remedy = Remedy::Retire(LostWrites { may_be_kept: gathered.is_none(), ..lost });
         self.announce(ObjectKey::Segment(slot), &remedy).await?;
         Ok((remedy, true))
     }
 
+    /// The last slot of `log` that the tides are known to include. A seal that was stored before this
+    /// call, and lies beyond that slot, did not land in a swept one. Returns `None` if the snapshot has
+    /// retired the log, since any slot may then have been swept.
+    async fn last_gathered(&self, log: LogId) -> Result<Option<Seq>> {
+        let walk = Walk::to_end(self.bucket, &mut ()).await?;
+        let covered = &walk.manifest.header.vector;
+        let last = walk.head.vector.logs.get(&log).or(covered.logs.get(&log));
+        Ok((!covered.is_retired(log)).then(|| last.copied().unwrap_or(0)))
+    }
+
     /// All that a log holds from the slot `first` on, whatever gaps and seals lie between. The log is
-    /// known to reach the slot `last`. Also returns the first slot that has a seal by a repair.
-    async fn read_from(&self, first: Position, last: Seq) -> Result<(LostWrites, Option<Seq>)> {
+    /// known to reach the slot `last`. Also returns the slots that have a seal by a repair.
+    async fn read_from(&self, first: Position, last: Seq) -> Result<(LostWrites, Vec<Seq>)> {
         let (bucket, log) = (self.bucket, first.log);
         let owner = self.history.walk.head.owners.get(&log);
         let mut lost = LostWrites {
@@ -128,18 +148,19 @@ impl Round<'_> {
             unreadable: Vec::new(),
             writes: 0,
             rows: Default::default(),
+            may_be_kept: false,
         };
         let read = |seq| async move {
             (seq, read_slot::<Segment>(bucket, ObjectKey::Segment(Position { log, seq })).await)
         };
         let listed = self.list_from(first).await?;
         let mut slots = futures::stream::iter(listed).map(read).buffered(MAX_CONCURRENT_READS);
-        let (mut unread, mut seal) = (first.seq, None);
+        let (mut unread, mut seals) = (first.seq, Vec::new());
         while let Some((seq, held)) = slots.next().await {
             let segment = match held {
                 Ok(Some(Slot::Filled(segment))) => segment,
                 Ok(Some(Slot::Sealed(Seal::BY_REPAIR))) => {
-                    seal.get_or_insert(seq);
+                    seals.push(seq);
                     continue;
                 }
                 Ok(_) => continue,
@@ -160,7 +181,7 @@ impl Round<'_> {
             (unread, lost.last) = (seq + 1, lost.last.max(seq));
         }
         lost.unreadable.extend((lost.last >= unread).then_some(unread..=lost.last));
-        Ok((lost, seal))
+        Ok((lost, seals))
     }
 
     /// The slots of a log that hold an object now, from `first` on.

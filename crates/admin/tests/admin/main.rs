@@ -13,6 +13,7 @@ mod live;
 mod lost;
 mod manifest_copy;
 mod overlap;
+mod overtaken;
 mod repair;
 mod repaired_twice;
 mod restored;

@@ -1,0 +1,100 @@
+//! A log can go on, be swept or be retired while a repair waits or is paused. The repair must then go
+//! by what has become of the log, and not by what it saw before.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use tidemark_admin::repair::repair;
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_crdt::Position;
+
+use crate::store::{Action, Intercepted, Request};
+use crate::test_db::{TestDb, incr};
+
+fn key(seq: u64) -> ObjectKey {
+    ObjectKey::Segment(Position { log: 1, seq })
+}
+
+/// A database whose log 1 has a write in slot 2, which no tide includes.
+async fn with_ungathered_write(store: &InMemory) -> TestDb {
+    let mut db = TestDb::on(Arc::new(store.clone())).await.filled().await;
+    assert_eq!(db.push(1, vec![incr("kept", 1)]).await, key(2));
+    db
+}
+
+/// The first finding of a repair, in which `meanwhile` runs just before the PUT of `seal`.
+async fn repair_paused_at(
+    store: &InMemory,
+    seal: Bytes,
+    meanwhile: impl Future<Output = ()> + Send + 'static,
+) -> String {
+    let meanwhile = Arc::new(Mutex::new(Some(Box::pin(meanwhile))));
+    let waiting = meanwhile.clone();
+    let hooked = Intercepted::new(move |request| {
+        let is_seal = matches!(request, Request::Put(body) if body == seal);
+        let meanwhile = waiting.lock().take_if(|_| is_seal);
+        async move {
+            if let Some(meanwhile) = meanwhile {
+                meanwhile.await;
+            }
+            Action::Pass
+        }
+    });
+    let operator = Bucket::new(Arc::new(hooked.over(store)), Env::system(2));
+    let findings = repair(&operator, true, Arc::new(())).await.unwrap();
+    assert!(meanwhile.lock().is_none(), "the seal was not sent: {findings:?}");
+    findings[0].to_string()
+}
+
+/// Slot 2 is damaged. Before the repair's first seal, its writes and six more are gathered and swept.
+async fn repair_behind_sweep(is_retired: bool) -> String {
+    let store = InMemory::new();
+    let mut db = with_ungathered_write(&store).await;
+    db.flip(key(2), |size| size / 2).await;
+    repair_paused_at(&store, Seal::FINAL.encode(key(4)), async move {
+        for _ in 3..=8 {
+            db.push(1, vec![incr("kept", 1)]).await;
+        }
+        let last = db.bytes(key(8)).await;
+        db.tide().await;
+        if is_retired {
+            db.seal(1).await;
+            db.retire(1);
+            db.tide().await;
+        }
+        db.compact().await;
+        // The sweeper has not got this far.
+        db.bucket.put(key(8), last).await.unwrap();
+    })
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_in_a_swept_slot_is_not_reported_as_the_end_of_its_log() {
+    let text = repair_behind_sweep(false).await;
+    assert!(text.contains("Lost: nothing"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_is_only_possible_if_the_snapshot_no_longer_shows_where_the_log_ended() {
+    let text = repair_behind_sweep(true).await;
+    assert!(text.contains("Lost: perhaps slots 3 to 8") && !text.contains("Done"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_segment_that_is_swept_before_the_last_seal_lands_is_not_reported_as_lost() {
+    let store = InMemory::new();
+    let mut db = with_ungathered_write(&store).await;
+    let carrier = db.bytes(key(2)).await;
+    db.bucket.put(key(3), carrier.slice(..carrier.len() - 1)).await.unwrap();
+    db.lose(&[key(2)]).await;
+    let text = repair_paused_at(&store, Seal::BY_REPAIR.encode(key(2)), async move {
+        db.tide().await;
+        db.compact().await;
+    })
+    .await;
+    assert!(text.contains("Lost: slots 3 to 3") && text.contains("after slot 2"), "{text}");
+}
