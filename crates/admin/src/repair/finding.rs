@@ -98,6 +98,8 @@ pub enum Remedy {
         rows: BTreeSet<RowKey>,
         /// Whether a manifest's copy or mark is among them. The rows of its snapshot are not named.
         has_snapshot: bool,
+        /// The logs whose marks are among them, each with its last saved slot if the mark is intact.
+        marks: Vec<(LogId, Option<Seq>)>,
     },
     /// Make the tide again from the segments.
     Rebuild,
@@ -263,12 +265,23 @@ impl Finding {
                 lost.end(),
                 Rows(rows)
             ),
-            Remedy::Discard { objects, writes, rows, has_snapshot } => {
+            Remedy::Discard { objects, writes, rows, has_snapshot, marks } => {
                 if *has_snapshot {
                     f.write_str(SNAPSHOT_IS_GIVEN_UP)?;
                 }
+                for (log, saved) in marks {
+                    let slots = match *saved {
+                        Some(saved) => Slots(&(1..=saved)).to_string(),
+                        None => "an unknown number of slots".to_owned(),
+                    };
+                    writeln!(
+                        f,
+                        "  Lost: {slots} of log {log}, saved only in that history. The writes of any \
+                         that are gone cannot be named."
+                    )?;
+                }
                 match (writes, rows.len()) {
-                    (0, 0) if *has_snapshot => {}
+                    (0, 0) if *has_snapshot || !marks.is_empty() => {}
                     (0, 0) => writeln!(f, "  Lost: nothing.")?,
                     _ => write!(
                         f,

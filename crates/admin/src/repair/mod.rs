@@ -296,7 +296,13 @@ impl<'a> Round<'a> {
         let has_snapshot = keys
             .iter()
             .any(|key| matches!(key, ObjectKey::ManifestCopy(_) | ObjectKey::GenerationMark(_)));
-        let remedy = Remedy::Discard { objects: keys.len(), writes, rows, has_snapshot };
+        let marks = Vec::from_iter(keys.iter().filter_map(|key| match key {
+            ObjectKey::SavedMark(log) => {
+                Some((*log, self.history.marks.get(log).map(|it| it.saved)))
+            }
+            _ => None,
+        }));
+        let remedy = Remedy::Discard { objects: keys.len(), writes, rows, has_snapshot, marks };
         let act = self.may_give_up(first);
         if act {
             self.announce(first, &remedy).await?;

@@ -258,6 +258,21 @@ async fn the_mark_of_a_log_that_lost_tides_had_admitted_still_shows_its_lost_seg
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mark_that_is_all_that_is_left_of_a_log_is_not_deleted_without_naming_the_loss() {
+    for (is_damaged, named) in [(false, "slots 1 to 3"), (true, "an unknown number of slots")] {
+        let db = TestDb::in_use().await;
+        store_saved_mark(&db.bucket, Position { log: 3, seq: 3 }, Nonce(3)).await.unwrap();
+        if is_damaged {
+            db.flip(ObjectKey::SavedMark(3), |size| size / 2).await;
+        }
+        let text = repair(&db.bucket, true, Arc::new(())).await.unwrap()[0].to_string();
+        assert!(text.contains(&format!("Lost: {named} of log 3")), "{text}");
+        assert!(!text.contains("Lost: nothing"), "{text}");
+        assert_eq!(db.problems().await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes() {
     for has_takeover in [false, true] {
         let mut db = TestDb::in_use().await;
@@ -431,7 +446,7 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     let rows = [row("a")].into();
     assert_eq!(
         db.repaired().await,
-        [Remedy::Discard { objects: 3, writes: 1, rows, has_snapshot: false }]
+        [Remedy::Discard { objects: 3, writes: 1, rows, has_snapshot: false, marks: vec![] }]
     );
 }
 
