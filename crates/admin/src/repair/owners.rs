@@ -12,7 +12,7 @@ use tidemark_crdt::{LogId, Position, Seq, VersionVector};
 use tokio::time::{Instant, sleep};
 
 use super::segment::is_mended;
-use super::{Remedy, Round};
+use super::{Outcome, Remedy, Round};
 use crate::Result;
 use crate::verify::Damage;
 use crate::walk::Walk;
@@ -30,20 +30,29 @@ pub(super) struct Waited {
 }
 
 impl Round<'_> {
-    /// Waits for the owner of the missing or corrupt `slots`, which are in one log. Returns why
-    /// they must not be given up, if there is a reason.
-    pub(super) async fn wait_for_owner(&self, slots: &[Position]) -> Result<Option<Remedy>> {
+    /// Waits for the owner of the missing or corrupt `slots`, which are in one log. Returns the
+    /// outcome, unless they are still to be given up.
+    pub(super) async fn wait_for_owner(&self, slots: &[Position]) -> Result<Option<Outcome>> {
         let waited = self.waited.get_or_try_init(|| self.wait_for_all_owners()).await?;
         let is_back = |slot| is_back(self.bucket, &waited.gathered, slot);
         let (first, last) = (slots[0], slots[slots.len() - 1]);
+        // A vector includes every slot of a retired log, also those behind its end.
+        if waited.gathered.is_retired(first.log) {
+            for &slot in slots {
+                if !self.is_readable(slot).await? {
+                    return self.report_retired(slot, last.seq).await.map(Some);
+                }
+            }
+        }
         if is_back(first).await? {
-            return Ok(Some(match is_back(last).await? {
+            let remedy = match is_back(last).await? {
                 true => Remedy::AlreadyRepaired,
                 false => Remedy::Blocked("its replica has stored only some of the segments again"),
-            }));
+            };
+            return Ok(Some((remedy, false)));
         }
         let why = "its replica is running, and may yet store it again. If it does not, stop it";
-        Ok(waited.moving.contains(&first.log).then_some(Remedy::Blocked(why)))
+        Ok(waited.moving.contains(&first.log).then_some((Remedy::Blocked(why), false)))
     }
 
     async fn wait_for_all_owners(&self) -> Result<Waited> {

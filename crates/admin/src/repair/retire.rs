@@ -51,8 +51,8 @@ impl Round<'_> {
         if !self.may_give_up(key) {
             return Ok((Remedy::Retire(planned), false));
         }
-        if !is_foreign && let Some(reason) = self.wait_for_owner(&[slot]).await? {
-            return Ok((reason, false));
+        if !is_foreign && let Some(outcome) = self.wait_for_owner(&[slot]).await? {
+            return Ok(outcome);
         }
         let is_carried = async || -> Result<bool> {
             match read_carried(bucket, slot).await {
@@ -121,6 +121,15 @@ impl Round<'_> {
         };
         let (lost, _) = self.read_from(Position { seq, ..slot }, last).await?;
         let remedy = Remedy::Retire(LostWrites { may_be_kept: gathered.is_none(), ..lost });
+        self.announce(ObjectKey::Segment(slot), &remedy).await?;
+        Ok((remedy, true))
+    }
+
+    /// The outcome if a gatherer has retired the log, and `slot` has no segment. The log has ended
+    /// before that slot, unless the segment came back and has been swept. It reached the slot `last`.
+    pub(super) async fn report_retired(&self, slot: Position, last: Seq) -> Result<Outcome> {
+        let (lost, _) = self.read_from(slot, last).await?;
+        let remedy = Remedy::Retire(LostWrites { may_be_kept: true, ..lost });
         self.announce(ObjectKey::Segment(slot), &remedy).await?;
         Ok((remedy, true))
     }

@@ -141,8 +141,8 @@ impl Round<'_> {
         if !self.may_give_up(ObjectKey::Segment(first)) {
             return Ok((remedy, false));
         }
-        if let Some(reason) = self.wait_for_owner(slots).await? {
-            return Ok((reason, false));
+        if let Some(outcome) = self.wait_for_owner(slots).await? {
+            return Ok(outcome);
         }
         self.announce(ObjectKey::Segment(first), &remedy).await?;
         // Each passes on the evidence for the slots before it, so that none of them is sealed.

@@ -98,3 +98,31 @@ async fn a_lost_segment_that_is_swept_before_the_last_seal_lands_is_not_reported
     .await;
     assert!(text.contains("Lost: slots 3 to 3") && text.contains("after slot 2"), "{text}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired() {
+    for is_mended in [false, true] {
+        let mut db = with_ungathered_write(&InMemory::new()).await;
+        let mut originals = Vec::new();
+        for seq in 2..=4 {
+            originals.push((key(seq), db.bytes(key(seq)).await));
+            db.push(1, vec![]).await;
+        }
+        db.lose(&[key(2), key(3), key(5)]).await;
+        db.flip(key(4), |size| size / 2).await;
+        let bucket = db.bucket.clone();
+        let gatherer = async {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            let seals = [2, 3].map(|seq| (key(seq), Seal::FINAL.encode(key(seq))));
+            for (key, bytes) in if is_mended { originals } else { seals.into() } {
+                db.bucket.put(key, bytes).await.unwrap();
+            }
+            db.retire(1);
+            db.tide().await;
+        };
+        let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), gatherer);
+        let text = String::from_iter(findings.unwrap().iter().map(ToString::to_string));
+        assert_eq!(text.contains("Lost: perhaps slots 2 to 4"), !is_mended, "{text}");
+        assert_eq!(text.contains("has repaired it"), is_mended, "{text}");
+    }
+}
