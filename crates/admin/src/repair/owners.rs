@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector};
 use tokio::time::{Instant, sleep};
 
+use super::retire::HAS_NEW_WRITES;
 use super::segment::is_mended;
 use super::{Outcome, Remedy, Round};
 use crate::Result;
@@ -52,7 +54,23 @@ impl Round<'_> {
             return Ok(Some((remedy, false)));
         }
         let why = "its replica is running, and may yet store it again. If it does not, stop it";
-        Ok(waited.moving.contains(&first.log).then_some((Remedy::Blocked(why), false)))
+        if waited.moving.contains(&first.log) {
+            return Ok(Some((Remedy::Blocked(why), false)));
+        }
+        // The wait is made once for all slots, and the owner may have returned since.
+        if !self.has_new_segment(first.log).await? {
+            return Ok(None);
+        }
+        let is_carried = first == last && self.is_readable(first).await?;
+        Ok(Some((if is_carried { Remedy::AlreadyRepaired } else { HAS_NEW_WRITES }, false)))
+    }
+
+    /// Whether `log` has a segment beyond all those on which this round's plan rests.
+    async fn has_new_segment(&self, log: LogId) -> Result<bool> {
+        let known = self.history.slots_after(log, 0).filter(|(_, content)| !content.is_seal());
+        let last = Position { log, seq: known.last().map_or(0, |(seq, _)| seq) };
+        let listed = self.bucket.list(Prefix::Log(log), usize::MAX).await?;
+        Ok(listed.iter().any(|it| it.key > ObjectKey::Segment(last) && !may_be_seal(it.size)))
     }
 
     async fn wait_for_all_owners(&self) -> Result<Waited> {

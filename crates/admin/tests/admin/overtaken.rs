@@ -126,3 +126,24 @@ async fn a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired()
         assert_eq!(text.contains("has repaired it"), is_mended, "{text}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_are_saved_while_one_slot_is_repaired_are_not_given_up_with_the_next() {
+    let store = InMemory::new();
+    let mut db = with_ungathered_write(&store).await;
+    let original = db.bytes(key(2)).await;
+    db.push(1, vec![]).await;
+    for seq in [2, 3] {
+        db.truncate(key(seq), 0).await;
+    }
+    let mut owner = db.clone();
+    repair_paused_at(&store, Seal::FINAL.encode(key(5)), async move {
+        owner.bucket.put(key(2), original).await.unwrap();
+        for _ in 4..=5 {
+            owner.push(1, vec![incr("saved-since", 1)]).await;
+        }
+    })
+    .await;
+    let rows = db.export().await.unwrap();
+    assert!(rows.contains("kept") && rows.contains("saved-since"));
+}
