@@ -98,6 +98,8 @@ pub enum Remedy {
         rows: BTreeSet<RowKey>,
         /// Whether a manifest's copy or mark is among them. The rows of its snapshot are not named.
         has_snapshot: bool,
+        /// The logs whose marks are among them, each with its last saved slot if the mark is intact.
+        marks: Vec<(LogId, Option<Seq>)>,
     },
     /// Make the tide again from the segments.
     Rebuild,
@@ -136,6 +138,8 @@ pub struct LostWrites {
     pub writes: usize,
     /// The rows that those writes change.
     pub rows: BTreeSet<RowKey>,
+    /// Whether the log may have ended later than `first`, so that some or all of this is kept.
+    pub may_be_kept: bool,
 }
 
 impl Remedy {
@@ -189,6 +193,11 @@ impl Finding {
     fn describe(&self, remedy: &Remedy, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let action = if self.applied { "  Done: " } else { "  Plan: " };
         match remedy {
+            Remedy::Retire(lost) if lost.may_be_kept => write!(
+                f,
+                "{lost}  The log has ended meanwhile, and no tide says where. These writes may \
+                 have been kept, so read the rows before you make any of them again."
+            ),
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
@@ -256,12 +265,23 @@ impl Finding {
                 lost.end(),
                 Rows(rows)
             ),
-            Remedy::Discard { objects, writes, rows, has_snapshot } => {
+            Remedy::Discard { objects, writes, rows, has_snapshot, marks } => {
                 if *has_snapshot {
                     f.write_str(SNAPSHOT_IS_GIVEN_UP)?;
                 }
+                for (log, saved) in marks {
+                    let slots = match *saved {
+                        Some(saved) => Slots(&(1..=saved)).to_string(),
+                        None => "an unknown number of slots".to_owned(),
+                    };
+                    writeln!(
+                        f,
+                        "  Lost: {slots} of log {log}, saved only in that history. The writes of any \
+                         that are gone cannot be named."
+                    )?;
+                }
                 match (writes, rows.len()) {
-                    (0, 0) if *has_snapshot => {}
+                    (0, 0) if *has_snapshot || !marks.is_empty() => {}
                     (0, 0) => writeln!(f, "  Lost: nothing.")?,
                     _ => write!(
                         f,
@@ -312,9 +332,10 @@ impl Finding {
 
 impl fmt::Display for LostWrites {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { log, owner, first, last, unreadable, writes, rows } = self;
+        let Self { log, owner, first, last, unreadable, writes, rows, may_be_kept } = self;
         let JoinRequest { name, region, .. } = owner;
-        writeln!(f, "  Lost: slots {first} to {last} of log {log}, from {name} in {region}.")?;
+        let slots = if *may_be_kept { "perhaps slots" } else { "slots" };
+        writeln!(f, "  Lost: {slots} {first} to {last} of log {log}, from {name} in {region}.")?;
         let unreadable: Vec<_> = unreadable.iter().map(|run| Slots(run).to_string()).collect();
         if !unreadable.is_empty() {
             writeln!(f, "        Unreadable, with unknown writes: {}.", unreadable.join(", "))?;

@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector};
 use tokio::time::{Instant, sleep};
 
+use super::retire::HAS_NEW_WRITES;
 use super::segment::is_mended;
-use super::{Remedy, Round};
+use super::{Outcome, Remedy, Round};
 use crate::Result;
 use crate::verify::Damage;
 use crate::walk::Walk;
@@ -30,20 +32,45 @@ pub(super) struct Waited {
 }
 
 impl Round<'_> {
-    /// Waits for the owner of the missing or corrupt `slots`, which are in one log. Returns why
-    /// they must not be given up, if there is a reason.
-    pub(super) async fn wait_for_owner(&self, slots: &[Position]) -> Result<Option<Remedy>> {
+    /// Waits for the owner of the missing or corrupt `slots`, which are in one log. Returns the
+    /// outcome, unless they are still to be given up.
+    pub(super) async fn wait_for_owner(&self, slots: &[Position]) -> Result<Option<Outcome>> {
         let waited = self.waited.get_or_try_init(|| self.wait_for_all_owners()).await?;
         let is_back = |slot| is_back(self.bucket, &waited.gathered, slot);
         let (first, last) = (slots[0], slots[slots.len() - 1]);
+        // A vector includes every slot of a retired log, also those behind its end.
+        if waited.gathered.is_retired(first.log) {
+            for &slot in slots {
+                if !self.is_readable(slot).await? {
+                    return self.report_retired(slot, last.seq).await.map(Some);
+                }
+            }
+        }
         if is_back(first).await? {
-            return Ok(Some(match is_back(last).await? {
+            let remedy = match is_back(last).await? {
                 true => Remedy::AlreadyRepaired,
                 false => Remedy::Blocked("its replica has stored only some of the segments again"),
-            }));
+            };
+            return Ok(Some((remedy, false)));
         }
         let why = "its replica is running, and may yet store it again. If it does not, stop it";
-        Ok(waited.moving.contains(&first.log).then_some(Remedy::Blocked(why)))
+        if waited.moving.contains(&first.log) {
+            return Ok(Some((Remedy::Blocked(why), false)));
+        }
+        // The wait is made once for all slots, and the owner may have returned since.
+        if !self.has_new_segment(first.log).await? {
+            return Ok(None);
+        }
+        let is_carried = first == last && self.is_readable(first).await?;
+        Ok(Some((if is_carried { Remedy::AlreadyRepaired } else { HAS_NEW_WRITES }, false)))
+    }
+
+    /// Whether `log` has a segment beyond all those on which this round's plan rests.
+    async fn has_new_segment(&self, log: LogId) -> Result<bool> {
+        let known = self.history.slots_after(log, 0).filter(|(_, content)| !content.is_seal());
+        let last = Position { log, seq: known.last().map_or(0, |(seq, _)| seq) };
+        let listed = self.bucket.list(Prefix::Log(log), usize::MAX).await?;
+        Ok(listed.iter().any(|it| it.key > ObjectKey::Segment(last) && !may_be_seal(it.size)))
     }
 
     async fn wait_for_all_owners(&self) -> Result<Waited> {
