@@ -6,7 +6,7 @@
 what is wrong with it. The protocol and the data types were modelled before they were written, each
 rule with a switch that breaks it. So we put 49 such bugs into the real code, one at a time, and ran
 the laws, random runs and scenarios of the test command. `testing/sim/planted/run` repeats it,
-and its recipes say what each bug is. [The latest run](#the-latest-run) had 185.
+and its recipes say what each bug is. [The latest run](#the-latest-run) had 186.
 
 **Seven of the 49 escaped every one of those checks.** With seven new scenarios, all 49 are caught. No
 real bug came to light: the new scenarios passed at once with no bug on.
@@ -143,8 +143,10 @@ For the last three, no test is known to notice if only the older defence is remo
 
 ## The latest run
 
-At `a9de706`, **all 185 were caught**: 127 by a scenario, 46 by a random run and 12 by a law. That took 26 CPU minutes, with the build.
-With no bug on, each scenario in the table passed, at that commit or just before it.
+At `a9de706`, all 185 were caught, in 26 CPU minutes with the build. With no bug on, no law, random run or scenario failed there.
+
+At `5ab5c7f`, 185 of 186 were caught. `loss_not_stored` passed its scenario, because `repair` now stores a second copy of its report.
+Its recipe now leaves out both, so **all 186 are caught**: 128 by a scenario, 46 by a random run and 12 by a law. The run with no bug on was not repeated.
 
 `run` reads the table below, and first tries the scenario that it names. Then come the laws, the random runs and all scenarios, until one
 check fails. So other checks may catch a bug too. The scenarios were chosen by their subject, and are not the first by the alphabet.
@@ -238,6 +240,7 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `seal_stays_in_hole` | `holes::the_owner_replaces_a_seal_that_has_landed_in_a_hole` |
 | `verify_trusts_any_seal` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
 | `loss_not_stored` | `holes::an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed` |
+| `given_up_is_saved` | `log_ends::a_write_that_repair_has_given_up_before_a_gap_is_not_called_saved_later` |
 | `segments_attest_nothing` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
 | `owner_ignores_loss` | `lost_segments::a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log` |
 | `silent_early_end` | `lost_segments::an_owner_who_saved_behind_two_lost_seals_raises_an_alarm_although_its_log_is_sealed_again` |
@@ -314,7 +317,7 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `remember_ignored` | `plain_keys::a_key_keeps_the_remember_under_which_it_counted` |
 | `home_forgets` | keyed seed 1, Once |
 | `home_for_ever` | keyed seed 62, Once |
-| `no_fence` | keyed seed 6, Once |
+| `no_fence` | keyed seed 3, Once |
 | `fence_by_clock` | keyed seed 22, Once |
 | `fence_at_once` | keyed seed 21, Once |
 | `clock_goes_back` | keyed seed 0, NoCrash |
