@@ -5,7 +5,7 @@
 //! problem only if the newest copy cannot be used.
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, TideId};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 
 use super::{Content, Damage, History, Problem, read_all};
@@ -30,7 +30,12 @@ pub(crate) async fn check_manifest_copy(
         Some(newest) => match read(bucket, newest).await? {
             Some(Content::Manifest(copy)) => {
                 let misses_import = !copy.opened && !copy.files().eq(manifest.files());
-                !misses_import && has_all_files(bucket, &copy).await?
+                let next = TideId { term: copy.header.term, tide: copy.header.tide + 1 };
+                !misses_import
+                    && copy.settings == manifest.settings
+                    && (next.tide > manifest.header.tide
+                        || bucket.head(next.key()).await?.is_some())
+                    && has_all_files(bucket, &copy).await?
             }
             _ => false,
         },

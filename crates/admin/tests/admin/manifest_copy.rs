@@ -7,8 +7,10 @@ use object_store::memory::InMemory;
 use tidemark_admin::import::import;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::verify;
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, Run, Settings, TideId};
+use tidemark_bucket::sst::KeyRange;
 use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_crdt::Span;
 
 use crate::store::{Action, Intercepted, Request};
 use crate::test_db::{TestDb, incr};
@@ -90,4 +92,28 @@ async fn the_lost_copy_of_a_tide_is_named() {
     let copy = db.copy(tide).await;
     db.lose(&[copy]).await;
     assert!(db.named().await.contains(&copy), "the copy is not named");
+}
+
+#[tokio::test]
+async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_next_tide() {
+    for has_other_settings in [true, false] {
+        let mut db = TestDb::in_use().await;
+        store_copy(&db).await;
+        let old = db.bucket.manifest().await.unwrap().value;
+        if has_other_settings {
+            let settings = Settings { remember: old.settings.remember * 2, ..old.settings };
+            db.publish(|same| Manifest { settings, ..same }).await;
+        } else {
+            let header = Arc::new(db.header.clone());
+            let span = Span { after: old.header.tide, upto: header.tide };
+            let run = Run { span, tidemark: 1, keys: KeyRange::ALL, files: Vec::new() };
+            let runs = [old.runs.clone(), vec![run]].concat();
+            db.publish(|same| Manifest { header, runs, ..same }).await;
+            let next = TideId { term: old.header.term, tide: old.header.tide + 1 };
+            db.lose(&[next.key()]).await;
+        }
+        let generation = db.bucket.manifest().await.unwrap().value.generation;
+        assert!(db.named().await.contains(&ObjectKey::ManifestCopy(generation)));
+        assert!(db.repaired().await.contains(&Remedy::CopyManifest));
+    }
 }

@@ -294,7 +294,8 @@ impl Handler for Api {
         let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
         let is_mid_body = !body_read && head.version != Version::HTTP_2;
         // The client's next connection has no backlog, so its writes are taken again.
-        let has_backlog = peer.may_predate(self.resumed_at());
+        let has_backlog = peer.may_predate(self.resumed_at())
+            || route.endpoint == Endpoint::Write && peer.has_waited_in_pipeline();
         if is_mid_body || has_backlog || peer.is_over_limit() || self.is_closing() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

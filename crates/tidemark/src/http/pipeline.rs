@@ -44,10 +44,11 @@ impl Pipeline {
         reads.empty_at = Some(if since == now || socket.is_empty() { now } else { since });
     }
 
-    /// Records that a request starts.
+    /// Records that a request starts. If it has waited long, those behind it may have too: their
+    /// bytes may be in a buffer of TLS, or still in the client's socket.
     pub fn begin(&self) {
         let reads = &mut *self.0.lock();
-        reads.has_waited_long = reads.last_since.is_some_and(|at| at.elapsed() > MAX_WAIT);
+        reads.has_waited_long |= reads.last_since.is_some_and(|at| at.elapsed() > MAX_WAIT);
     }
 
     /// Records that an answer is ready. A client that waits for each answer has sent nothing more.
@@ -87,6 +88,11 @@ mod tests {
             advance(Duration::from_millis(took_ms)).await;
             pipeline.end(&socket);
         }
+        pipeline.begin();
+        assert!(pipeline.has_waited_long());
+
+        pipeline.record_read(false, &socket);
+        pipeline.record_read(true, &socket);
         pipeline.begin();
         assert!(pipeline.has_waited_long());
     }

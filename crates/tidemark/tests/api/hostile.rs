@@ -86,7 +86,10 @@ async fn a_write_that_waits_long_behind_another_request_on_its_connection_is_ref
     apart.send(write(&client, "apart", "")).await;
     for mut connection in [together, apart] {
         connection.answer().await.ok();
-        connection.answer().await.refused(503, "not_ready");
+        let refusal = connection.answer().await;
+        refusal.refused(503, "not_ready");
+        // So no write behind it can pass for a new one.
+        assert_eq!(refusal.headers["connection"], "close");
     }
 
     // A write that is sent after a slow answer has not waited.

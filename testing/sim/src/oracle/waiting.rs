@@ -116,6 +116,8 @@ impl Oracle {
             ensure!(is_excused, Saved, "write {id} has lost {op:?}");
         }
 
+        let at_arrival = self.tide(first.tide).map_or(0, |it| it.header.max_timestamp);
+        ensure!(write.value_timestamp() > at_arrival, Stamp, "write {id} ranks below its arrival");
         // A value that the write has seen may lose its timestamp at any time, and must lose either way.
         for op in write.ops.iter().filter(|op| register_of(&op.change).is_some()) {
             let is_register = |it: &&Event| register_of(it.change()) == register_of(&op.change);
