@@ -455,6 +455,31 @@ fn writes_after_an_outage_are_in_order(
     crate::check_each(0..seeds, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
 
+/// A known issue: the replica takes the age of that tide for an error of its timer.
+#[test]
+#[should_panic(expected = "earlier")]
+fn a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage_after_it() {
+    for (outage, skew_ms) in [(secs(28), -8_000), (secs(600), -TEN_YEARS_MS)] {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            let [us_east, london, _] = regions(world);
+            london.skew_clock(skew_ms);
+            all_ready(world).await?;
+            sleep(secs(3)).await;
+            london.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+            world.client().write(us_east, set("other", "booked")).await.unwrap();
+            sleep(millis(800)).await;
+            world.nodes().for_each(|node| node.cut_off(Cut { silent: false, ..Cut::BLACK_HOLE }));
+            sleep(outage).await;
+            // The gatherer stays away, so London's newest tide is the one that it had missed.
+            world.replicas.iter().for_each(Node::reconnect);
+            let are_ready = || us_east.is_ready() && london.is_ready();
+            expect(world, secs(10), "both are ready", are_ready).await?;
+            assert_in_order(world, us_east, london).await;
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_slow_replica_that_starts_after_an_outage_does_not_follow_a_store_that_is_ahead() {
     timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, TEN_YEARS_MS);
