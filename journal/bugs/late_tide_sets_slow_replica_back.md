@@ -1,11 +1,22 @@
-# Open: after an outage, a late tide sets a slow replica's timestamps back
+# After an outage, a late tide set a slow replica's timestamps back
 
 **Found by** a tester of the clients, with the script `late_tide_sets_slow_replica_back.py`.
 
-**How it shows.** After an outage of 28 s, a `set` at a replica that is 8 s behind loses to one that was saved 1.5 s before it was sent (D9). The replica had read
-the last tide from before the outage only after it. The error is the lesser of the replica's lag and the outage, and lasts until the next tide.
+**How it showed.** After an outage of 28 s, a `set` at a replica that is 8 s behind lost to one that was saved 1.5 s before it was sent (D9). The replica had read
+the last tide from before the outage only after it. The error was the lesser of the replica's lag and the outage, and lasted until the next tide.
 
-**Cause.** A replica bridges an outage by adding its timer to the clock of an earlier tide (`leading_tide` in `replica/src/state/stamp_clock.rs`). If a tide calls its clock current,
-and is over 24 s behind that sum, the replica blames its timer and starts again from that tide. But a tide that is read late was current only when it was cut.
+**Cause.** A replica bridges an outage by adding its timer to the clock of an earlier tide (`leading_tide` in `replica/src/state/stamp_clock.rs`). If a tide called its clock current,
+and was over 24 s behind that sum, the replica blamed its timer and started again from that tide. But a tide that is read late was current only when it was cut.
 
-**Test.** `a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage_after_it` in `testing/sim/tests/scenarios/clocks.rs` is expected to fail.
+**Fix.** The replica keeps the earlier tide if its wall clock has counted the same time as its timer, and the new tide may be old enough to explain the lead (`keeps_leading_tide`).
+
+That alone cured an outage of 28 s, but not one of 10 minutes: 1% was taken off the timer for drift, which lost 6 s. Now the time that both the timer and the wall clock have counted
+counts in full (`by_timer_and_wall_ms`). The result still never passes the store's clock.
+
+**Tests.** `a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage_after_it` in `testing/sim/tests/scenarios/clocks.rs` failed without the fix, and with its first half alone.
+`a_jump_of_the_timer_is_not_taken_for_an_outage_although_the_store_is_ahead` checks that a wrong timer is still caught.
+
+**Cost.** No request, wait or stored field. If a replica's timer and wall clock jump forward together while the store is ahead, that looks like an outage. Its timestamps can then lead by up to
+the jump until a tide includes a new segment of its log, and not only until the next tide.
+
+**What is left.** By the code, a wall clock that stands still, or is set back during the outage, confirms nothing, so such a replica behaves as before. No test shows that yet.

@@ -113,12 +113,28 @@ impl StampClock {
         } else if header.clock_ms.saturating_add(self.step_ms) > known_ms && admits() {
             self.step_by_joins = Some((header.tide, self.tide_applied_at));
         }
-        let lead = Duration::from_millis(self.by_leading_tide_ms().saturating_sub(header.clock_ms));
-        // A current clock is not that far behind, so such a lead comes from a wrong timer.
-        if lead.is_zero() || header.clock_is_current && lead > MAX_LEAD {
+        self.note_included_segment(header);
+        if !self.keeps_leading_tide(header) {
             self.leading_tide = (header.clock_ms, self.tide_applied_at);
             self.leading_tide_wall_ms = self.tide_applied_at_wall_ms;
         }
+    }
+
+    /// Whether the leading tide gives a later time than the one just applied, and may be right.
+    fn keeps_leading_tide(&self, header: &TideHeader) -> bool {
+        let by_timer_ms = self.by_leading_tide_ms();
+        let lead = Duration::from_millis(by_timer_ms.saturating_sub(header.clock_ms));
+        // A current clock is not that far behind. So the timer is wrong, or the tide was read late.
+        if header.clock_is_current && lead > MAX_LEAD {
+            let by_both_ms = self.by_timer_and_wall_ms(self.tide_applied_at_wall_ms);
+            return by_timer_ms.saturating_sub(by_both_ms) <= MAX_SKEW_MS
+                && !self.is_far_ahead_of_database(by_timer_ms, header);
+        }
+        !lead.is_zero()
+    }
+
+    /// Updates `tide_cut_after`, if the tide with `header` includes the awaited segment.
+    fn note_included_segment(&mut self, header: &TideHeader) {
         if let Some((Position { log, seq }, made_at)) = self.awaited_segment {
             match header.vector.logs.get(&log) {
                 Some(&included) if included < seq => return,
@@ -158,6 +174,14 @@ impl StampClock {
         let (clock_ms, applied_at) = self.leading_tide;
         let elapsed = (self.env.timer() - applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
         clock_ms.saturating_add(elapsed.as_millis() as u64)
+    }
+
+    /// The leading tide's clock, plus the time that both the timer and the wall clock have counted
+    /// since. Nothing is taken off for drift, which would lose seconds in a long outage.
+    fn by_timer_and_wall_ms(&self, wall_ms: u64) -> u64 {
+        let (clock_ms, applied_at) = self.leading_tide;
+        let by_timer_ms = (self.env.timer() - applied_at).as_millis() as u64;
+        clock_ms.saturating_add(by_timer_ms.min(wall_ms.saturating_sub(self.leading_tide_wall_ms)))
     }
 
     /// The database's clock: the last tide's, plus the time since that tide was applied. The timer
@@ -229,10 +253,9 @@ impl StampClock {
         let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
         let own_ms = if is_far_ahead { store_earliest_ms } else { wall_ms.min(store_latest_ms) };
         let trusted_ms = if self.is_far_ahead_of_database(own_ms, header) { 0 } else { own_ms };
-        let bridged_ms = self.by_leading_tide_ms().min(store_earliest_ms);
-        // That lower bound runs on the timer too, so the wall clock or a date must confirm it.
-        let by_wall_ms = self.leading_tide.0 + wall_ms.saturating_sub(self.leading_tide_wall_ms);
-        let bridged_ms = bridged_ms.min(by_wall_ms.max(clocks.store_sure_ms));
+        // The store's lower bound runs on the timer too, so a date or the wall clock must confirm it.
+        let by_date_ms = self.by_leading_tide_ms().min(clocks.store_sure_ms);
+        let bridged_ms = by_date_ms.max(self.by_timer_and_wall_ms(wall_ms)).min(store_earliest_ms);
         let now_ms = trusted_ms.max(self.database_ms(clocks).max(bridged_ms));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }

@@ -108,13 +108,21 @@ fn the_dead_logs_of_a_restarted_fleet_do_not_hold_the_clock_back_until_they_are_
 }
 
 /// Sets a register at `earlier`, and 1.5 s afterwards at `later`, which has not seen that.
-async fn assert_in_order(world: &World, earlier: &Node, later: &Node) {
+async fn set_at_both(world: &World, earlier: &Node, later: &Node) {
     later.delay_answers(secs(3), |it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
     world.client().write(earlier, set("S", "earlier")).await.unwrap();
     sleep(millis(1_500)).await;
     world.client().write(later, set("S", "later")).await.unwrap();
     later.reconnect();
-    let answer = world.client().read(earlier, vec![key("S")], Pull::Strong).await.unwrap();
+}
+
+async fn assert_in_order(world: &World, earlier: &Node, later: &Node) {
+    set_at_both(world, earlier, later).await;
+    assert_later_won(world, earlier).await;
+}
+
+async fn assert_later_won(world: &World, replica: &Node) {
+    let answer = world.client().read(replica, vec![key("S")], Pull::Strong).await.unwrap();
     assert_eq!(answer.value[0].as_ref().unwrap().registers["status"].as_str(), r#""later""#);
 }
 
@@ -455,9 +463,8 @@ fn writes_after_an_outage_are_in_order(
     crate::check_each(0..seeds, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
 
-/// A known issue: the replica takes the age of that tide for an error of its timer.
+/// The age of that tide must not be taken for an error of the replica's timer.
 #[test]
-#[should_panic(expected = "earlier")]
 fn a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage_after_it() {
     for (outage, skew_ms) in [(secs(28), -8_000), (secs(600), -TEN_YEARS_MS)] {
         run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
@@ -474,10 +481,29 @@ fn a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage
             world.replicas.iter().for_each(Node::reconnect);
             let are_ready = || us_east.is_ready() && london.is_ready();
             expect(world, secs(10), "both are ready", are_ready).await?;
-            assert_in_order(world, us_east, london).await;
+            set_at_both(world, us_east, london).await;
+            // A strong read needs a gatherer, so the takeover must end first.
+            sleep(secs(10)).await;
+            assert_later_won(world, us_east).await;
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_jump_of_the_timer_is_not_taken_for_an_outage_although_the_store_is_ahead() {
+    run_scenario(Plan::default(), async |world| {
+        let [_, london, _] = regions(world);
+        world.skew_store_clock(TEN_YEARS_MS);
+        all_ready(world).await?;
+        sleep(secs(5)).await;
+        london.disturb_timer(DAY, 1.0);
+        sleep(secs(2)).await;
+        save_after_jump(world, london).await;
+        sleep(secs(2)).await;
+        assert!(world.newest_tide().max_timestamp < world.true_time_ms());
+        Ok(())
+    });
 }
 
 #[test]
