@@ -94,6 +94,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
+| [late_tide_sets_slow_replica_back](late_tide_sets_slow_replica_back.md) | After an outage, a late tide set a slow replica's timestamps back |
 | [lone_fast_timer_stamps_ahead](lone_fast_timer_stamps_ahead.md) | A replica whose wall clock stood still stamped over a second ahead |
 | [long_cut_without_compactor_converges_late](long_cut_without_compactor_converges_late.md) | With no compactor, a replica needed a twelfth of its absence to catch up |
 | [long_digest_never_ends](long_digest_never_ends.md) | A digest that outlasted `keep` never ended |
