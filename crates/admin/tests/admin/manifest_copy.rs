@@ -97,7 +97,7 @@ async fn the_lost_copy_of_a_tide_is_named() {
 #[tokio::test]
 async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_next_tide() {
     for has_other_settings in [true, false] {
-        let mut db = TestDb::in_use().await;
+        let db = TestDb::in_use().await;
         store_copy(&db).await;
         let old = db.bucket.manifest().await.unwrap().value;
         if has_other_settings {
