@@ -55,6 +55,9 @@ use crate::verify::{Damage, History, Problem, Snapshot, check_manifest};
 use crate::walk::Walk;
 use crate::{Progress, Result};
 
+/// How often the plan is made again because a log has changed. After that the operator is told.
+const MAX_REPLANS: usize = 4;
+
 /// A remedy, and whether it was applied.
 type Outcome = (Remedy, bool);
 
@@ -65,7 +68,7 @@ pub async fn repair(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let mut findings: Vec<Finding> = Vec::new();
-    let mut shown = None;
+    let (mut shown, mut replans) = (None, 0);
     if let Some(problem) = check_manifest(bucket).await? {
         let ((remedy, _), restored) = manifest::restore_lost(bucket, false).await?;
         findings.push(Finding { problem, remedy, applied: false });
@@ -102,7 +105,9 @@ pub async fn repair(
         shown.get_or_insert_with(|| shown_by(&round, &history));
         // What lies after a repaired tide can be judged only now.
         let unblocked = round.iter().any(|it| it.applied && it.problem.key == history.walk.end());
-        let is_repeated = unblocked || round.iter().any(|it| it.remedy == retire::HAS_NEW_WRITES);
+        let is_outdated = round.iter().any(|it| it.remedy == retire::HAS_NEW_WRITES);
+        let is_repeated = unblocked || (is_outdated && replans < MAX_REPLANS);
+        replans += usize::from(is_outdated);
         round.retain(|finding| finding.applied || !is_repeated);
         findings.extend(round);
         if !is_repeated {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tidemark_bucket::format::Seal;
 use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
@@ -70,7 +71,17 @@ impl Round<'_> {
         let known = self.history.slots_after(log, 0).filter(|(_, content)| !content.is_seal());
         let last = Position { log, seq: known.last().map_or(0, |(seq, _)| seq) };
         let listed = self.bucket.list(Prefix::Log(log), usize::MAX).await?;
-        Ok(listed.iter().any(|it| it.key > ObjectKey::Segment(last) && !may_be_seal(it.size)))
+        for object in listed {
+            let key = object.key;
+            // LIST may still show a segment that is lost, and that no later round could read.
+            if key > ObjectKey::Segment(last)
+                && !may_be_seal(object.size)
+                && self.bucket.get(key).await?.is_some_and(|it| Seal::decode(key, &it).is_err())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn wait_for_all_owners(&self) -> Result<Waited> {

@@ -2,14 +2,17 @@
 //! by what has become of the log, and not by what it saw before.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
-use tidemark_admin::repair::repair;
+use tidemark_admin::Progress;
+use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_bucket::format::Seal;
 use tidemark_bucket::{Bucket, Env, ObjectKey};
 use tidemark_crdt::Position;
+use tokio::time::{Instant, sleep};
 
 use crate::store::{Action, Intercepted, Request};
 use crate::test_db::{TestDb, incr};
@@ -112,7 +115,7 @@ async fn a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired()
         db.flip(key(4), |size| size / 2).await;
         let bucket = db.bucket.clone();
         let gatherer = async {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(1)).await;
             let seals = [2, 3].map(|seq| (key(seq), Seal::FINAL.encode(key(seq))));
             for (key, bytes) in if is_mended { originals } else { seals.into() } {
                 db.bucket.put(key, bytes).await.unwrap();
@@ -146,4 +149,46 @@ async fn writes_that_are_saved_while_one_slot_is_repaired_are_not_given_up_with_
     .await;
     let rows = db.export().await.unwrap();
     assert!(rows.contains("kept") && rows.contains("saved-since"));
+}
+
+/// How often the repair has begun to read the history, and when it last did.
+struct Rounds(Mutex<(usize, Instant)>);
+
+impl Progress for Rounds {
+    fn begin(&self, _: &'static str, _: Option<u64>) {
+        let mut rounds = self.0.lock();
+        *rounds = (rounds.0 + 1, Instant::now());
+        assert!(rounds.0 < 30, "the repair does not end");
+    }
+
+    fn advance(&self, _: u64) {}
+}
+
+/// Slot 2 is damaged. Slot 3 is listed, but gives 404 for the first `hidden_for` of each round.
+async fn repair_with_listed_slot(hidden_for: Duration) -> Vec<Finding> {
+    let store = InMemory::new();
+    let mut db = with_ungathered_write(&store).await;
+    db.push(1, vec![]).await;
+    db.flip(key(2), |size| size / 2).await;
+    let progress = Arc::new(Rounds(Mutex::new((0, Instant::now()))));
+    let rounds = progress.clone();
+    let hooked = Intercepted::new(move |request| {
+        let is_hidden = matches!(request, Request::Get(path) if path.starts_with("logs/") && path.ends_with("/1/000000000003"))
+            && rounds.0.lock().1.elapsed() < hidden_for;
+        async move { if is_hidden { Action::Hide } else { Action::Pass } }
+    });
+    let operator = Bucket::new(Arc::new(hooked.over(&store)), Env::system(2));
+    repair(&operator, true, progress).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_segment_that_is_still_listed_is_not_taken_for_a_new_one() {
+    let findings = repair_with_listed_slot(Duration::MAX).await;
+    assert!(findings[0].applied && matches!(findings[0].remedy, Remedy::Retire(_)), "{findings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_ends_even_if_every_round_finds_a_new_segment() {
+    let findings = repair_with_listed_slot(Duration::from_secs(3)).await;
+    assert!(matches!(findings[0].remedy, Remedy::Blocked(_)), "{findings:?}");
 }

@@ -21,13 +21,15 @@ pub enum Request {
     Put(Bytes),
 }
 
-/// What to do with a PUT. A GET is always served.
+/// What to do with a PUT. A GET is served, unless it is hidden.
 pub enum Action {
     Pass,
     /// Apply the PUT twice, and return the second result.
     Duplicate,
     /// Store nothing, and report that its condition failed.
     Reject,
+    /// Answer a GET with 404, although LIST shows the object.
+    Hide,
 }
 
 pub struct Intercepted {
@@ -76,7 +78,7 @@ type Answer<T> = object_store::Result<T>;
 impl ObjectStore for Intercepted {
     async fn put_opts(&self, at: &Path, body: PutPayload, how: PutOptions) -> Answer<PutResult> {
         match (self.hook)(Request::Put(body.clone().into())).await {
-            Action::Pass => {}
+            Action::Pass | Action::Hide => {}
             Action::Duplicate => drop(self.inner.put_opts(at, body.clone(), how.clone()).await?),
             Action::Reject => {
                 let (path, source) = (at.to_string(), "rejected by the test".into());
@@ -95,7 +97,10 @@ impl ObjectStore for Intercepted {
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Answer<GetResult> {
-        (self.hook)(Request::Get(at.to_string())).await;
+        if let Action::Hide = (self.hook)(Request::Get(at.to_string())).await {
+            let (path, source) = (at.to_string(), "hidden by the test".into());
+            return Err(object_store::Error::NotFound { path, source });
+        }
         self.inner.get_opts(at, how).await
     }
 
