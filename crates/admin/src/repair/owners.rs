@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidemark_bucket::format::Seal;
+use tidemark_bucket::format::{Seal, Tide, TideHeader};
 use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
@@ -18,7 +18,7 @@ use super::segment::is_mended;
 use super::{Outcome, Remedy, Round};
 use crate::Result;
 use crate::verify::Damage;
-use crate::walk::Walk;
+use crate::walk::{Visitor, Walk};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long to wait for a log that moves, but in which no segment is stored again.
@@ -28,8 +28,20 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 pub(super) struct Waited {
     /// The segments that the tides include by now.
     gathered: VersionVector,
+    included: Included,
     /// The logs that still move, and still lack segments.
     moving: BTreeSet<LogId>,
+}
+
+/// The last slot of each log that a tide was seen to include, also if the log is retired by now.
+#[derive(Default)]
+struct Included(BTreeMap<LogId, Seq>);
+
+impl Visitor for Included {
+    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
+        self.0.extend(before.vector.logs.iter().chain(&tide.header.vector.logs));
+        Ok(())
+    }
 }
 
 impl Round<'_> {
@@ -39,10 +51,12 @@ impl Round<'_> {
         let waited = self.waited.get_or_try_init(|| self.wait_for_all_owners()).await?;
         let is_back = |slot| is_back(self.bucket, &waited.gathered, slot);
         let (first, last) = (slots[0], slots[slots.len() - 1]);
-        // A vector includes every slot of a retired log, also those behind its end.
+        // A vector includes every slot of a retired log, also those behind its end. Nor is it enough
+        // that a slot can be read, since its owner may have stored it again too late.
         if waited.gathered.is_retired(first.log) {
+            let included = waited.included.0.get(&first.log).copied().unwrap_or(0);
             for &slot in slots {
-                if !self.is_readable(slot).await? {
+                if slot.seq > included || !self.is_readable(slot).await? {
                     return self.report_retired(slot, last.seq).await.map(Some);
                 }
             }
@@ -97,17 +111,18 @@ impl Round<'_> {
                 logs.entry(slot.log).or_insert_with(Watched::new).holes.push_back(slot);
             }
         }
-        let mut walk = Walk::to_end(bucket, &mut ()).await?;
+        let mut included = Included::default();
+        let mut walk = Walk::to_end(bucket, &mut included).await?;
         loop {
             let looks = logs.values_mut().map(|log| log.look(bucket, &walk.head.vector));
             futures::future::try_join_all(looks).await?;
             if !logs.values().any(|log| log.is_moving() && log.refilled_at.elapsed() < MAX_WAIT) {
                 logs.retain(|_, log| log.is_moving());
                 let (gathered, moving) = (walk.head.vector.clone(), logs.into_keys().collect());
-                return Ok(Waited { gathered, moving });
+                return Ok(Waited { gathered, included, moving });
             }
             sleep(POLL_INTERVAL).await;
-            walk.resume(bucket, &mut ()).await?;
+            walk.resume(bucket, &mut included).await?;
         }
     }
 }

@@ -125,8 +125,8 @@ impl Round<'_> {
         Ok((remedy, true))
     }
 
-    /// The outcome if a gatherer has retired the log, and `slot` has no segment. The log has ended
-    /// before that slot, unless the segment came back and has been swept. It reached the slot `last`.
+    /// The outcome if a gatherer has retired the log, and `slot` is not known to be gathered. The log
+    /// has ended before that slot, unless the segment came back in time. It reached the slot `last`.
     pub(super) async fn report_retired(&self, slot: Position, last: Seq) -> Result<Outcome> {
         let (lost, _) = self.read_from(slot, last).await?;
         let remedy = Remedy::Retire(LostWrites { may_be_kept: true, ..lost });

@@ -120,6 +120,9 @@ async fn a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired()
             for (key, bytes) in if is_mended { originals } else { seals.into() } {
                 db.bucket.put(key, bytes).await.unwrap();
             }
+            if is_mended {
+                db.tide().await;
+            }
             db.retire(1);
             db.tide().await;
         };
@@ -191,4 +194,48 @@ async fn a_lost_segment_that_is_still_listed_is_not_taken_for_a_new_one() {
 async fn a_repair_ends_even_if_every_round_finds_a_new_segment() {
     let findings = repair_with_listed_slot(Duration::from_secs(3)).await;
     assert!(matches!(findings[0].remedy, Remedy::Blocked(_)), "{findings:?}");
+}
+
+/// Slots 2 and 3 are lost. While the repair waits, the gatherer seals them, and the owner stores them
+/// again. The tide that retires the log before them lands `tide_delay` later.
+async fn check_late_mend(tide_delay: Duration) {
+    let mut db = TestDb::in_use().await;
+    let mut owner = db.clone();
+    let mut originals = Vec::new();
+    for seq in 2..=4 {
+        owner.push(1, vec![incr("gone", 1)]).await;
+        originals.push((key(seq), db.bytes(key(seq)).await));
+    }
+    db.lose(&[key(2), key(3)]).await;
+    db.flip(key(4), |size| size / 2).await;
+    let bucket = db.bucket.clone();
+    let others = async {
+        sleep(Duration::from_millis(6500)).await;
+        db.seal(1).await;
+        for (key, bytes) in originals {
+            db.bucket.put(key, bytes).await.unwrap();
+        }
+        sleep(tide_delay).await;
+        // The repair has ended the first gatherer's term.
+        let seal = ObjectKey::Tide(db.header.term, db.header.tide + 1);
+        db.header.lineage.push(db.header.id());
+        db.header.term = Seal::decode(seal, &db.bytes(seal).await).unwrap().successor;
+        db.retire(1);
+        db.tide().await;
+    };
+    let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), others);
+    let text = String::from_iter(findings.unwrap().iter().map(ToString::to_string));
+    assert!(!db.export().await.unwrap().contains("gone"));
+    assert!(text.contains("Lost: perhaps slots 2 to 4"), "the loss is not named: {text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_are_stored_again_after_their_log_was_retired_are_named() {
+    check_late_mend(Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loss is not named")]
+async fn segments_that_are_stored_again_just_before_the_retiring_tide_lands_are_named() {
+    check_late_mend(Duration::from_secs(1)).await;
 }
