@@ -270,7 +270,11 @@ impl<'a> Round<'a> {
                 }
                 _ if blocked => (Remedy::Later, false),
                 ObjectKey::Segment(slot) if slot.log < walk.head.vector.next_log => {
-                    self.repair_segment(slot, damage, &mut handled).await?
+                    let outcome = self.repair_segment(slot, damage, &mut handled).await?;
+                    if outcome.0 == Remedy::AlreadyRepaired {
+                        self.note_mended(slot);
+                    }
+                    outcome
                 }
                 _ if *damage == Damage::Foreign => self.discard_foreign(*key, &mut handled).await?,
                 _ => (Remedy::Unrepairable("it was written that way"), false),

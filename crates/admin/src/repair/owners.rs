@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_bucket::format::{Seal, Tide, TideHeader};
 use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::timing::REPAIR_DELAY;
@@ -31,6 +32,10 @@ pub(super) struct Waited {
     included: Included,
     /// The logs that still move, and still lack segments.
     moving: BTreeSet<LogId>,
+    /// The slots that are still missing or corrupt.
+    holes: BTreeSet<Position>,
+    /// The logs in which one of those has been stored again since.
+    mended_since: Mutex<BTreeSet<LogId>>,
 }
 
 /// The last slot of each log that a tide was seen to include, also if the log is retired by now.
@@ -73,11 +78,19 @@ impl Round<'_> {
             return Ok(Some((Remedy::Blocked(why), false)));
         }
         // The wait is made once for all slots, and the owner may have returned since.
-        if !self.has_new_segment(first.log).await? {
+        let is_mending = waited.mended_since.lock().contains(&first.log);
+        if !is_mending && !self.has_new_segment(first.log).await? {
             return Ok(None);
         }
         let is_carried = first == last && self.is_readable(first).await?;
         Ok(Some((if is_carried { Remedy::AlreadyRepaired } else { HAS_NEW_WRITES }, false)))
+    }
+
+    /// Notes that `slot` is back. If that happened after the wait, its log no longer stands still.
+    pub(super) fn note_mended(&self, slot: Position) {
+        if let Some(waited) = self.waited.get().filter(|it| it.holes.contains(&slot)) {
+            waited.mended_since.lock().insert(slot.log);
+        }
     }
 
     /// Whether `log` has a segment beyond all those on which this round's plan rests.
@@ -117,9 +130,11 @@ impl Round<'_> {
             let looks = logs.values_mut().map(|log| log.look(bucket, &walk.head.vector));
             futures::future::try_join_all(looks).await?;
             if !logs.values().any(|log| log.is_moving() && log.refilled_at.elapsed() < MAX_WAIT) {
+                let holes = logs.values().flat_map(|log| &log.holes).copied().collect();
                 logs.retain(|_, log| log.is_moving());
                 let (gathered, moving) = (walk.head.vector.clone(), logs.into_keys().collect());
-                return Ok(Waited { gathered, included, moving });
+                let mended_since = Mutex::default();
+                return Ok(Waited { gathered, included, moving, holes, mended_since });
             }
             sleep(POLL_INTERVAL).await;
             walk.resume(bucket, &mut included).await?;

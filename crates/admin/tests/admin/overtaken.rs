@@ -239,3 +239,26 @@ async fn segments_that_are_stored_again_after_their_log_was_retired_are_named() 
 async fn segments_that_are_stored_again_just_before_the_retiring_tide_lands_are_named() {
     check_late_mend(Duration::from_secs(1)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_mends_one_slot_after_the_wait_gets_time_for_the_next() {
+    let store = InMemory::new();
+    let mut db = with_ungathered_write(&store).await;
+    db.push(1, vec![incr("mended-later", 1)]).await;
+    let (first, second) = (db.bytes(key(2)).await, db.bytes(key(3)).await);
+    for seq in [2, 3] {
+        db.truncate(key(seq), 0).await;
+    }
+    let owner = db.bucket.clone();
+    repair_paused_at(&store, Seal::FINAL.encode(key(5)), async move {
+        owner.put(key(2), first).await.unwrap();
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(2)).await;
+            if owner.get(key(3)).await.unwrap().is_some_and(|held| held.is_empty()) {
+                owner.put(key(3), second).await.unwrap();
+            }
+        });
+    })
+    .await;
+    assert!(db.export().await.unwrap().contains("mended-later"));
+}
