@@ -262,3 +262,49 @@ async fn an_owner_that_mends_one_slot_after_the_wait_gets_time_for_the_next() {
     .await;
     assert!(db.export().await.unwrap().contains("mended-later"));
 }
+
+/// Slots 2 and 3 are lost, and slot 4 is stored. Returns the first finding of a repair during whose
+/// report of the loss the owner stores the slots `mended` again.
+async fn skip_while_owner_mends(mended: &[u64], is_retired: bool) -> String {
+    let store = InMemory::new();
+    let mut db = TestDb::on(Arc::new(store.clone())).await.filled().await;
+    let mut gatherer = db.clone();
+    let mut originals = Vec::new();
+    for seq in 2..=4 {
+        db.push(1, vec![incr("kept", 1)]).await;
+        originals.extend(mended.contains(&seq).then_some((key(seq), db.bytes(key(seq)).await)));
+    }
+    db.lose(&[key(2), key(3)]).await;
+    let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap();
+    repair_paused_at(&store, format!("{}\n", plan[0]).into(), async move {
+        if is_retired {
+            gatherer.take_over().await;
+            gatherer.retire(1);
+            gatherer.tide().await;
+        }
+        for (key, bytes) in originals {
+            db.bucket.put(key, bytes).await.unwrap();
+        }
+    })
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_come_back_before_they_are_emptied_are_not_reported_as_lost() {
+    let text = skip_while_owner_mends(&[2, 3], false).await;
+    assert!(text.contains("Lost: nothing"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_come_back_in_a_retired_log_are_still_reported_as_lost() {
+    let text = skip_while_owner_mends(&[2, 3], true).await;
+    assert!(text.contains("Lost: the unknown writes in slots 2 to 3"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a kept slot is named")]
+async fn only_the_slots_that_were_emptied_are_reported_as_lost() {
+    let text = skip_while_owner_mends(&[2], false).await;
+    assert!(text.contains("Lost: the unknown writes in slot"), "{text}");
+    assert!(text.contains("in slot 3 of"), "a kept slot is named: {text}");
+}
