@@ -87,6 +87,8 @@ pub enum Remedy {
         terms: Vec<Nonce>,
         /// The rows that may change.
         rows: BTreeSet<RowKey>,
+        /// Whether saved segments that no kept tide includes are gone.
+        lacks_segments: bool,
     },
     /// Delete what is left of a lost history.
     Discard {
@@ -254,15 +256,16 @@ impl Finding {
                 if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
                 Rows(rows)
             ),
-            Remedy::Replay { lost, kept, rows, .. } => write!(
+            Remedy::Replay { lost, kept, rows, lacks_segments, .. } => write!(
                 f,
                 "  Lost: the order across logs of the writes in tides {} to {} and after tide {kept}, \
-                 and any keyed writes that were saved in log 0 there; it is safe to send those again.\n{}  \
+                 and any keyed writes that were saved in log 0 there; it is safe to send those again.\n{}{}  \
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term with the writes of the lost tides, keep the later tides \
                  up to {kept} in it, and delete them from the old term.",
                 lost.start(),
                 lost.end(),
+                if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
                 Rows(rows)
             ),
             Remedy::Discard { objects, writes, rows, has_snapshot, marks } => {

@@ -46,14 +46,21 @@ impl Round<'_> {
         let replay = Replay::plan(bucket, history, &first).await?;
         let kept = replay.as_ref().map_or(&*walk.head, |replay| &replay.last);
         let Written { mut rows, proposals, .. } = self.written_after(kept).await?;
+        let has_emptied_log = self.has_emptied_log_after(kept);
         let remedy = match &replay {
             Some(replay) => {
                 rows.extend(replay.rows.iter().cloned());
                 let (lost, terms) = (replay.lost.clone(), replay.terms.clone());
-                Remedy::Replay { lost, kept: kept.tide, terms, rows }
+                Remedy::Replay {
+                    lost,
+                    kept: kept.tide,
+                    terms,
+                    rows,
+                    lacks_segments: has_emptied_log,
+                }
             }
             None => {
-                let lacks_segments = self.lacks_segments().await?;
+                let lacks_segments = has_emptied_log || self.lacks_segments().await?;
                 Remedy::Truncate { after: kept.tide, last, proposals, rows, lacks_segments }
             }
         };
@@ -121,6 +128,14 @@ impl Round<'_> {
             _ => false,
         });
         self.written_in(Vec::from_iter(later), &kept.vector).await
+    }
+
+    /// Whether only the mark is left of a log that was admitted after the tide `kept`.
+    fn has_emptied_log_after(&self, kept: &TideHeader) -> bool {
+        self.history.copies.keys().any(|key| {
+            matches!(*key, ObjectKey::SavedMark(log)
+                if log >= kept.vector.next_log && self.history.slots_after(log, 0).next().is_none())
+        })
     }
 
     /// Whether the tides after the end of the walk may have included a segment that is gone.

@@ -273,6 +273,27 @@ async fn a_mark_that_is_all_that_is_left_of_a_log_is_not_deleted_without_naming_
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_loss_of_an_emptied_log_is_named_if_a_later_log_is_admitted_again() {
+    for is_replayed in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let mut lost = Vec::new();
+        if is_replayed {
+            lost.extend([db.tide().await, db.tide().await]);
+            db.tide().await;
+        }
+        let (emptied, kept) = (db.admit("london-3"), db.admit("london-4"));
+        lost.extend([db.tide().await, db.tide().await]);
+        db.push(kept, vec![incr("kept", 1)]).await;
+        let saved = Position { log: emptied, seq: 3 };
+        store_saved_mark(&db.bucket, saved, db.header.nonce_of(emptied).unwrap()).await.unwrap();
+        db.lose(&lost).await;
+        let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0);
+        assert_eq!(matches!(plan.remedy, Remedy::Replay { .. }), is_replayed, "{plan}");
+        assert!(plan.to_string().contains("Lost: unknown writes"), "{plan}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes() {
     for has_takeover in [false, true] {
         let mut db = TestDb::in_use().await;
