@@ -294,6 +294,19 @@ async fn the_loss_of_an_emptied_log_is_named_if_a_later_log_is_admitted_again() 
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loss is not named")]
+async fn the_mark_of_an_emptied_log_is_named_after_its_id_was_given_out_again() {
+    let mut db = TestDb::in_use().await;
+    // The tides that gave this id to the first owner are lost, and so are its segments.
+    store_saved_mark(&db.bucket, Position { log: 3, seq: 3 }, Nonce(77)).await.unwrap();
+    assert_eq!(db.admit("london-3"), 3);
+    db.tide().await;
+    let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+    let text = String::from_iter(findings.iter().map(ToString::to_string));
+    assert!(text.contains("Lost: slots 1 to 3 of log 3"), "the loss is not named: {text}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes() {
     for has_takeover in [false, true] {
         let mut db = TestDb::in_use().await;
