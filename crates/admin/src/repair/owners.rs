@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Seal, Tide, TideHeader};
 use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
@@ -17,7 +19,7 @@ use super::segment::is_mended;
 use super::{Outcome, Remedy, Round};
 use crate::Result;
 use crate::verify::Damage;
-use crate::walk::Walk;
+use crate::walk::{Visitor, Walk};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long to wait for a log that moves, but in which no segment is stored again.
@@ -27,8 +29,24 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 pub(super) struct Waited {
     /// The segments that the tides include by now.
     gathered: VersionVector,
+    included: Included,
     /// The logs that still move, and still lack segments.
     moving: BTreeSet<LogId>,
+    /// The slots that are still missing or corrupt.
+    holes: BTreeSet<Position>,
+    /// The logs in which one of those has been stored again since.
+    mended_since: Mutex<BTreeSet<LogId>>,
+}
+
+/// The last slot of each log that a tide was seen to include, also if the log is retired by now.
+#[derive(Default)]
+struct Included(BTreeMap<LogId, Seq>);
+
+impl Visitor for Included {
+    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
+        self.0.extend(before.vector.logs.iter().chain(&tide.header.vector.logs));
+        Ok(())
+    }
 }
 
 impl Round<'_> {
@@ -38,10 +56,12 @@ impl Round<'_> {
         let waited = self.waited.get_or_try_init(|| self.wait_for_all_owners()).await?;
         let is_back = |slot| is_back(self.bucket, &waited.gathered, slot);
         let (first, last) = (slots[0], slots[slots.len() - 1]);
-        // A vector includes every slot of a retired log, also those behind its end.
+        // A vector includes every slot of a retired log, also those behind its end. Nor is it enough
+        // that a slot can be read, since its owner may have stored it again too late.
         if waited.gathered.is_retired(first.log) {
+            let included = waited.included.0.get(&first.log).copied().unwrap_or(0);
             for &slot in slots {
-                if !self.is_readable(slot).await? {
+                if slot.seq > included || !self.is_readable(slot).await? {
                     return self.report_retired(slot, last.seq).await.map(Some);
                 }
             }
@@ -58,11 +78,19 @@ impl Round<'_> {
             return Ok(Some((Remedy::Blocked(why), false)));
         }
         // The wait is made once for all slots, and the owner may have returned since.
-        if !self.has_new_segment(first.log).await? {
+        let is_mending = waited.mended_since.lock().contains(&first.log);
+        if !is_mending && !self.has_new_segment(first.log).await? {
             return Ok(None);
         }
         let is_carried = first == last && self.is_readable(first).await?;
         Ok(Some((if is_carried { Remedy::AlreadyRepaired } else { HAS_NEW_WRITES }, false)))
+    }
+
+    /// Notes that `slot` is back. If that happened after the wait, its log no longer stands still.
+    pub(super) fn note_mended(&self, slot: Position) {
+        if let Some(waited) = self.waited.get().filter(|it| it.holes.contains(&slot)) {
+            waited.mended_since.lock().insert(slot.log);
+        }
     }
 
     /// Whether `log` has a segment beyond all those on which this round's plan rests.
@@ -70,7 +98,17 @@ impl Round<'_> {
         let known = self.history.slots_after(log, 0).filter(|(_, content)| !content.is_seal());
         let last = Position { log, seq: known.last().map_or(0, |(seq, _)| seq) };
         let listed = self.bucket.list(Prefix::Log(log), usize::MAX).await?;
-        Ok(listed.iter().any(|it| it.key > ObjectKey::Segment(last) && !may_be_seal(it.size)))
+        for object in listed {
+            let key = object.key;
+            // LIST may still show a segment that is lost, and that no later round could read.
+            if key > ObjectKey::Segment(last)
+                && !may_be_seal(object.size)
+                && self.bucket.get(key).await?.is_some_and(|it| Seal::decode(key, &it).is_err())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn wait_for_all_owners(&self) -> Result<Waited> {
@@ -86,17 +124,20 @@ impl Round<'_> {
                 logs.entry(slot.log).or_insert_with(Watched::new).holes.push_back(slot);
             }
         }
-        let mut walk = Walk::to_end(bucket, &mut ()).await?;
+        let mut included = Included::default();
+        let mut walk = Walk::to_end(bucket, &mut included).await?;
         loop {
             let looks = logs.values_mut().map(|log| log.look(bucket, &walk.head.vector));
             futures::future::try_join_all(looks).await?;
             if !logs.values().any(|log| log.is_moving() && log.refilled_at.elapsed() < MAX_WAIT) {
+                let holes = logs.values().flat_map(|log| &log.holes).copied().collect();
                 logs.retain(|_, log| log.is_moving());
                 let (gathered, moving) = (walk.head.vector.clone(), logs.into_keys().collect());
-                return Ok(Waited { gathered, moving });
+                let mended_since = Mutex::default();
+                return Ok(Waited { gathered, included, moving, holes, mended_since });
             }
             sleep(POLL_INTERVAL).await;
-            walk.resume(bucket, &mut ()).await?;
+            walk.resume(bucket, &mut included).await?;
         }
     }
 }
