@@ -126,3 +126,56 @@ Both kept 27 to 29 of the 32 cores busy. No write was refused or lost, and no an
 
 On a machine this full, the fixes add about 0.7 s to the visible p99 and 0.4 s to the saved p99, and thousands of reads fail where none did. The dollars fall because
 replicas that are short of CPU send fewer PUTs. [With CPU to spare](#overlap-and-the-fixes-that-came-with-it), the cost was much lower.
+
+## The last fixes, at full size
+
+This compares `cd17eb4` with `5ab5c7f`, in turn. The command is that of [the section above](#all-the-fixes-at-full-size), with `--reuse DIR`, so each commit imported its rows once.
+Both kept 28 to 30 of the 32 cores busy. No write was refused or lost, and no checked answer was wrong. The few fixes after that commit were not measured.
+
+| Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Refused reads | $ a million | A replica's MiB | Its download a second | Slowest start |
+|---|---|---|--:|--:|--:|--:|--:|
+| Before | 721 / 1,130 / 1,705 | 356 / 420 / 565 | 0 | 0.885 | 145 | 0.89 MiB | 2.9 s |
+| After | 799 / 1,524 / 2,051 | 500 / 598 / 696 | 2,268 | 0.954 | 158 | 1.1 MiB | 2.8 s |
+| Before | 705 / 1,020 / 1,505 | 334 / 412 / 537 | 0 | 0.883 | 145 | 0.89 MiB | 2.7 s |
+| After | 844 / 1,401 / 2,018 | 659 / 733 / 848 | 3,405 | 0.887 | 156 | 1.1 MiB | 2.9 s |
+| Before | 659 / 979 / 1,310 | 307 / 385 / 502 | 0 | 0.893 | 145 | 0.89 MiB | 2.7 s |
+| After | 934 / 1,712 / 2,241 | 688 / 782 / 885 | 3,156 | 0.798 | 156 | 1.1 MiB | 2.8 s |
+
+By the medians, the fixes add 0.5 s to the visible p99 and 0.3 s to the saved p99. The dollars and the time to start are about the same. Every failed read was refused
+as `overloaded`, and the counts include the warm-up. Both commits were faster than in the section above, so the two series do not show that the last fixes gained anything.
+
+## The last fixes, with faults
+
+The command is `scripts/scenarios peak --latency cloud --warm-up 30s --allow-failures --reuse DIR`, with 300 replicas and 400 million rows, and these flags:
+
+- Pause: `--seconds 630 --read-back-one-in 200 --fault pause:replica:2@5s+10m`.
+- Mixed: `--seconds 60 --faults`. A tenth of the replicas fail for 12 s. Then one gatherer is killed, and the next is paused.
+- Cut: `--seconds 100 --fault cut:region:sydney@10s+55s`.
+
+Each row is one run. No saved write was lost, and no checked answer was wrong. In the runs of `ff829d6`, the host withheld 2 to 6% of the CPU.
+
+| Run | Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | $ a million | Slowest start | Ready / current after the fault |
+|---|---|---|---|--:|--:|--:|
+| Pause | `ff829d6` | 897 / 1,737 / 3,459 | 717 / 807 / 913 | 0.825 | 2.8 s | 5.5 / 5.5 s |
+| Mixed | `ff829d6` | 1,540 / 5,636 / 8,076 | 1,253 / 1,294 / 1,524 | 0.731 | 2.8 s | 9.6 / 9.8 s |
+| Cut | `ff829d6` | 18,612 / 40,894 / **46,941** | 29,491 / 29,622 / 33,161 | 0.725 | 3.0 s | **21.5 / 44.2 s** |
+| Cut | `5ab5c7f` | 11,010 / 31,982 / **36,503** | 22,282 / 22,413 / 20,447 | 0.679 | 2.8 s | **11.2 / 33.9 s** |
+| Cut | `cd17eb4` | 3,228 / 53,740 / **60,035** | 22,020 / 22,675 / 42,729 | 0.731 | 2.8 s | **62.1 / 62.0 s** |
+
+The next table counts failures on healthy replicas only. Its last three columns cover all replicas. The load generator gives up a write that is not saved in 60 s.
+
+| Run | Commit | Refused attempts to write | Attempts of unknown outcome | Failed reads | Writes given up | Slowest save | Generator's lag, p99 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Pause | `ff829d6` | 0 | 0 | 71,098 | 0 | 11.0 s | 0.01 s |
+| Mixed | `ff829d6` | 1,288 | 0 | 16,715 | 0 | 14.2 s | 0.09 s |
+| Cut | `ff829d6` | 377,986 | 13,853 | 595,052 | 87,200 | 69.4 s | 27.8 s |
+| Cut | `5ab5c7f` | 198,887 | 4,601 | 302,195 | 67,305 | 69.6 s | 20.4 s |
+| Cut | `cd17eb4` | 1,407,369 | 100,257 | 507,733 | 355,378 | not reported | 20.3 s |
+
+**The pause** did not slow the other replicas: their times are close to those without a fault. They failed 0.2% of reads, nearly all as `overloaded`.
+
+**The mixed run** is worse than [the three of `19d1b6f`](#at-full-size-with-faults) in its times, refusals and failed reads. One run cannot tell whether the code or the host is the cause.
+
+**The cut overloads the machine, and misses the 10 s.** In none of the three runs was the fleet back to normal when the load ended, 35 s after the cut. The replicas were identical
+1.4 to 5.4 s after the last write. The generator made 10 to 19 million resends and fell behind, so the benchmark marks all three as no result, and the times include that lag.
+The later commits catch up sooner than `cd17eb4` and give up fewer writes, but their median write shows later. They are worse than [the earlier runs](overload-at-the-peak.md), which had a hundredth of the rows.
