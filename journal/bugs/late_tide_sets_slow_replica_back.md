@@ -19,4 +19,5 @@ counts in full (`by_timer_and_wall_ms`). The result still never passes the store
 **Cost.** No request, wait or stored field. If a replica's timer and wall clock jump forward together while the store is ahead, that looks like an outage. Its timestamps can then lead by up to
 the jump until a tide includes a new segment of its log, and not only until the next tide.
 
-**What is left.** By the code, a wall clock that stands still, or is set back during the outage, confirms nothing, so such a replica behaves as before. No test shows that yet.
+**What is left.** A wall clock that stands still, or is set back during the outage, confirms nothing, so such a replica behaves as before. Its timer alone must not be believed, since that can jump.
+A tester of the fix showed it on real processes, with `late_tide_sets_back_replica_whose_clock_lost_time`. The scenario `…set_back_during_an_outage…` is expected to fail.

@@ -9,6 +9,7 @@
 `import` warns. `verify` also fails for a carried segment that no tide includes.
 
 At first any earlier copy passed whose files existed. A tester of the fix showed, with `verify_trusts_outdated_manifest_copy`, that it must also have the manifest's settings, and the tide after it.
+Another showed that a seal, which is never swept, passed for that tide (`verify_takes_seal_for_next_tide`).
 
 **What is left.** The lost copy of a tide or of a gatherer's seal is still not named, and `repair` does not replace a damaged one. This was not attempted.
 A tide needs its copy only until the next snapshot, and a running compactor stores a seal's copy again. Nothing is named either if the manifest's copies and `copies/DB/newest` are all gone.

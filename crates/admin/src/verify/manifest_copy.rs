@@ -4,9 +4,12 @@
 //! sweeper then keeps all that the copy before needs. So a manifest without a copy of its own is a
 //! problem only if the newest copy cannot be used.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Manifest, TideId};
-use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
+use tidemark_bucket::format::{Manifest, Slot, Tide, TideId};
+use tidemark_bucket::log::read_slot;
+use tidemark_bucket::{Bucket, Error as BucketError, Listed, ObjectKey, Prefix};
 
 use super::{Content, Damage, History, Problem, read_all};
 use crate::Result;
@@ -30,11 +33,10 @@ pub(crate) async fn check_manifest_copy(
         Some(newest) => match read(bucket, newest).await? {
             Some(Content::Manifest(copy)) => {
                 let misses_import = !copy.opened && !copy.files().eq(manifest.files());
-                let next = TideId { term: copy.header.term, tide: copy.header.tide + 1 };
                 !misses_import
                     && copy.settings == manifest.settings
-                    && (next.tide > manifest.header.tide
-                        || bucket.head(next.key()).await?.is_some())
+                    && (copy.header.tide >= manifest.header.tide
+                        || has_next_tide(bucket, &copy).await?)
                     && has_all_files(bucket, &copy).await?
             }
             _ => false,
@@ -53,6 +55,22 @@ pub(crate) async fn check_manifest_copy(
     };
     let is_current = bucket.manifest().await?.value.generation == manifest.generation;
     Ok(is_current.then(|| Problem { needed: false, ..Problem::new(key, damage) }))
+}
+
+/// Whether the tide after `manifest` can be read. A seal in its slot is not enough, since seals are
+/// never swept.
+async fn has_next_tide(bucket: &Bucket, manifest: &Manifest) -> Result<bool> {
+    let mut slot = TideId { term: manifest.header.term, tide: manifest.header.tide + 1 };
+    let mut terms = BTreeSet::new();
+    while terms.insert(slot.term) {
+        match read_slot::<Tide>(bucket, slot.key()).await {
+            Ok(Some(Slot::Filled(_))) => return Ok(true),
+            Ok(Some(Slot::Sealed(seal))) => slot.term = seal.successor,
+            Ok(None) | Err(BucketError::Corrupt { .. }) => break,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(false)
 }
 
 async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Option<Content>> {

@@ -96,8 +96,13 @@ async fn the_lost_copy_of_a_tide_is_named() {
 
 #[tokio::test]
 async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_next_tide() {
-    for has_other_settings in [true, false] {
-        let db = TestDb::in_use().await;
+    for (has_other_settings, is_behind_seal) in [(true, false), (false, false), (false, true)] {
+        let mut db = TestDb::in_use().await;
+        if is_behind_seal {
+            db.compact().await;
+            db.take_over().await;
+            db.tide().await;
+        }
         store_copy(&db).await;
         let old = db.bucket.manifest().await.unwrap().value;
         if has_other_settings {
@@ -109,7 +114,7 @@ async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_nex
             let run = Run { span, tidemark: 1, keys: KeyRange::ALL, files: Vec::new() };
             let runs = [old.runs.clone(), vec![run]].concat();
             db.publish(|same| Manifest { header, runs, ..same }).await;
-            let next = TideId { term: old.header.term, tide: old.header.tide + 1 };
+            let next = TideId { term: db.header.term, tide: old.header.tide + 1 };
             db.lose(&[next.key()]).await;
         }
         let generation = db.bucket.manifest().await.unwrap().value.generation;

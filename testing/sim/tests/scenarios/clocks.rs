@@ -467,27 +467,39 @@ fn writes_after_an_outage_are_in_order(
 #[test]
 fn a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage_after_it() {
     for (outage, skew_ms) in [(secs(28), -8_000), (secs(600), -TEN_YEARS_MS)] {
-        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
-            let [us_east, london, _] = regions(world);
-            london.skew_clock(skew_ms);
-            all_ready(world).await?;
-            sleep(secs(3)).await;
-            london.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
-            world.client().write(us_east, set("other", "booked")).await.unwrap();
-            sleep(millis(800)).await;
-            world.nodes().for_each(|node| node.cut_off(Cut { silent: false, ..Cut::BLACK_HOLE }));
-            sleep(outage).await;
-            // The gatherer stays away, so London's newest tide is the one that it had missed.
-            world.replicas.iter().for_each(Node::reconnect);
-            let are_ready = || us_east.is_ready() && london.is_ready();
-            expect(world, secs(10), "both are ready", are_ready).await?;
-            set_at_both(world, us_east, london).await;
-            // A strong read needs a gatherer, so the takeover must end first.
-            sleep(secs(10)).await;
-            assert_later_won(world, us_east).await;
-            Ok(())
-        });
+        writes_are_in_order_after_a_late_tide(outage, skew_ms, 0);
     }
+}
+
+/// A known issue: the wall clock no longer confirms the timer.
+#[test]
+#[should_panic(expected = "earlier")]
+fn a_replica_whose_clock_is_set_back_during_an_outage_writes_in_order_after_a_late_tide() {
+    writes_are_in_order_after_a_late_tide(secs(28), -8_000, 20_000);
+}
+
+fn writes_are_in_order_after_a_late_tide(outage: Duration, skew_ms: i64, set_back_ms: i64) {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let [us_east, london, _] = regions(world);
+        london.skew_clock(skew_ms);
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        london.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+        world.client().write(us_east, set("other", "booked")).await.unwrap();
+        sleep(millis(800)).await;
+        world.nodes().for_each(|node| node.cut_off(Cut { silent: false, ..Cut::BLACK_HOLE }));
+        london.skew_clock(skew_ms - set_back_ms);
+        sleep(outage).await;
+        // The gatherer stays away, so London's newest tide is the one that it had missed.
+        world.replicas.iter().for_each(Node::reconnect);
+        let are_ready = || us_east.is_ready() && london.is_ready();
+        expect(world, secs(10), "both are ready", are_ready).await?;
+        set_at_both(world, us_east, london).await;
+        // A strong read needs a gatherer, so the takeover must end first.
+        sleep(secs(10)).await;
+        assert_later_won(world, us_east).await;
+        Ok(())
+    });
 }
 
 #[test]
@@ -845,4 +857,30 @@ fn a_replica_in_a_busy_fleet_soon_takes_writes_again_after_its_wall_clock_has_ju
         }
         Ok(())
     });
+}
+
+/// A known issue: to a right replica, this looks like the end of an outage with its own clock behind.
+#[test]
+#[should_panic(expected = "a right replica takes no writes")]
+fn a_right_replica_takes_writes_while_another_joins_a_gatherer_that_is_ahead_with_the_store() {
+    let scenario = async |world: &World| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        world.skew_store_clock(3_600_000);
+        world.compactors.iter().for_each(|node| node.skew_clock(3_600_000));
+        sleep(secs(12)).await;
+        let gathers = |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
+        world.compactors.iter().find(gathers).unwrap().kill();
+        sydney.kill();
+        sydney.skew_clock(11_000);
+        let has_gatherer = || world.compactors.iter().any(|node| gathers(&node));
+        expect(world, secs(10), "the standby takes over", has_gatherer).await?;
+        sydney.start();
+        for _ in 0..80 {
+            sleep(millis(50)).await;
+            assert!(us_east.is_ready(), "a right replica takes no writes");
+        }
+        Ok(())
+    };
+    crate::check_each(0..40, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
