@@ -954,3 +954,12 @@ Second reader: looser by one tide where the first count was 41. That count was a
 
 `a_restored_database_remembers_keys_for_as_long_as_the_original` made its empty database by importing a blank line, which is [now refused](bugs/import_accepts_blank_input.md).
 It imports a row without fields instead. That stores nothing either, and the demands are the same.
+
+## The last fixes
+
+| Test | Change | Second reader |
+|---|---|---|
+| The simulator's oracle | It ranks registers by their [own timestamp](bugs/waiting_batch_has_two_timestamps.md). That must be above the tide of the arrival and every value seen, and no higher than that of a value to which the write gave way. | Stricter. Two readers each found a missing demand, and both were added. |
+| Three scripts for bugs of `repair` | They gave way to the tests in `returning.rs`. | Two pass. The third can no longer set up its case, because the order of the seals has changed. |
+| `whole_flood_closes_sent_requests` | It uses HTTP/2, which is still open. | As strict, but in CI only a unit test guards the fix for HTTP/1.1. |
+| Four planted bugs | Each removes two defences, since a newer one hid the first. | They are easier to catch. |

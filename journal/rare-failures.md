@@ -268,3 +268,26 @@ Of the first 5,000 runs from seed 1600000000, two failed. In `keyed-mixed` 16000
 | `restore` 1710000641 | **Open.** An old manifest was put back 0.9 s after a newer one. A replica had read the manifest within `keep`, and never saw the newer one, so it did not look for the copy (X5). It took over and published, and the others went on from there. Nothing that the old manifest needs can have been swept in that time. With the oracle's two demands for a stop and a repair taken out, the run keeps every other promise. A look before each swap would cure it, but adds a round trip to every takeover, and was not tried. `histories.rs` has a scenario that is expected to fail. |
 | `slow` 1720000216 | **Open.** A replica in Sydney took writes 10.1 s after the throttling had ended. It must first check a 404 (R2). For 9 s after its last 503, a tide that arrives replaces that check with a shorter one, which fails if the snapshot already covers the tide. With a snapshot every 300 ms and an idle tide each second, that happened to every check. With a snapshot every 200 ms, 6 of 400 runs of the scenario in `late_recovery.rs` were late, by at most 1.7 s. With the default of 10 s, none of 100 was, on a still smaller store. To let the long check finish would slow recovery on a store that still throttles, and was not tried. |
 | `partial` 1720000028 | A digest in Sydney passed the simulator's limit of 120 s. It was not stuck: the snapshot had 255 tiny files in 81 runs, and the replica had 2,000 bytes of memory, so each file took about two round trips. Given more time in a trial, it ended after 140 s, and the run kept every promise. The limit is unchanged, so this seed still fails. |
+
+## At `3065ec9`
+
+63,750 runs from seeds 1740000000 and 1750000000, about 8,000 of each kind, had 27 failures. None showed a wrong read. Only `repair` and `verify` changed later.
+
+| Runs | What is known |
+|---|---|
+| 20 | A strong read timed out. They were not traced, and look like the open causes above. |
+| `restore` 1740000763 and 1740001751, `keyed` 1750003054, `partial` 1750001888 | A replica was not current in time. They were not traced. |
+| `partial` 1740001284 and 1750000388 | A compaction was late. They were not traced. |
+| `keyed-mixed` 1740001415, also at `05f765e` | The oracle rejected a `remove` that was left out for a concurrent proposed add. Probably that add came before the one that the token covered, in one log. By reading, whatever takes out the first takes out the second too, so no read can differ. The oracle was not changed. |
+
+Two runs of other commits were traced:
+
+| Run | What the trace shows |
+|---|---|
+| `keyed-mixed` 5597, at `05f765e` | A tide's copy was left with 8 bytes. The sweeper keeps whatever is small enough to be a seal, so it stayed for good. |
+| `keyed-mixed` 1730001471 | A slot was falsely sealed, and the next segment was lost and then sealed, while a third landed. That looks like two losses, so the log [needs `repair`](../README.md#known-issues). No write in it had been saved. |
+
+## Azurite on a busy machine
+
+At loads near 100 on 32 cores, the two scenarios on Azurite failed together once, and one of them another time. No tide came for about 5 s, and a request got 503.
+Azurite has one thread, and was probably short of CPU, but that is not proven. They passed at loads near 30. The tests were not changed.
