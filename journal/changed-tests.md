@@ -962,4 +962,5 @@ It imports a row without fields instead. That stores nothing either, and the dem
 | The simulator's oracle | It ranks registers by their [own timestamp](bugs/waiting_batch_has_two_timestamps.md). That must be above the tide of the arrival and every value seen, and no higher than that of a value to which the write gave way. | Stricter. Two readers each found a missing demand, and both were added. |
 | Three scripts for bugs of `repair` | They gave way to the tests in `returning.rs`. | Two pass. The third can no longer set up its case, because the order of the seals has changed. |
 | `whole_flood_closes_sent_requests` | It uses HTTP/2, which is still open. | As strict, but in CI only a unit test guards the fix for HTTP/1.1. |
+| `a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired` | A tide now includes the mended segments before the log is retired. | As strict. The old test expected "repaired" for a real loss. |
 | Four planted bugs | Each removes two defences, since a newer one hid the first. | They are easier to catch. |

@@ -166,7 +166,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_plan_hides_its_deletes](repair_plan_hides_its_deletes.md) | A repair failed halfway on deletes that its plan had not named |
 | [repair_plan_omits_carried_rows](repair_plan_omits_carried_rows.md) | The plan of `repair` left out a segment that only its carrier had |
 | [repair_reports_kept_writes_as_lost](repair_reports_kept_writes_as_lost.md) | `repair` reported writes as lost that were kept |
-| [repair_reports_mended_segments_as_emptied](repair_reports_mended_segments_as_emptied.md) | `repair` reported segments as lost and emptied, although it had emptied none |
+| [repair_reports_mended_segments_as_emptied](repair_reports_mended_segments_as_emptied.md) | Open: `repair` reports segments as lost and emptied, although it has emptied none |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_behind_live_replica](repair_seals_behind_live_replica.md) | After `repair`, a returning replica saved new writes behind the seals |
 | [repair_seals_below_a_returning_replica](repair_seals_below_a_returning_replica.md) | `repair` could seal a log beneath writes that a returning replica had just saved |

@@ -1,11 +1,10 @@
 # Open: `repair` names a whole run of slots as lost, although some of them came back
 
 **How it shows.** Several segments in a row are lost. Their replica returns after `repair`'s wait, and stores some of them again before `repair` empties the rest. `repair` names them all as lost, although some of the writes are kept.
-By the code, the same happens if they all come back, and are then swept or their log is retired before `repair` looks.
 
 **Cause.** `skip` in `admin/src/repair/segment.rs` has one outcome for the whole run.
 
-**What was tried.** [The fix](repair_reports_mended_segments_as_emptied.md) covers a run that comes back whole. The rest needs a report with a set of slots, and a check of each against the tides.
+**What was tried.** A fix for [a run that comes back whole](repair_reports_mended_segments_as_emptied.md) was undone. This case needs a report with a set of slots, and a check of each against the tides.
 That was left out, since a mistake in it would hide a real loss. Until then, read the rows before you make a named write again.
 
 **Test.** `only_the_slots_that_were_emptied_are_reported_as_lost` in `crates/admin/tests/admin/overtaken.rs` is expected to fail.

@@ -1,14 +1,14 @@
-# `repair` reported segments as lost and emptied, although it had emptied none
+# Open: `repair` reports segments as lost and emptied, although it has emptied none
 
 **How it showed.** In a tester's script, `repair_reports_mended_segments_as_emptied.py`, two segments in a row were lost. Their replica returned and stored them again while `repair` stored its report.
 `repair` ended with "Done: put empty segments there", but every write was kept. An operator who made them again would have counted them twice.
 
-**Cause.** `skip` in `admin/src/repair/segment.rs` reported its plan as done, whatever it found in the slots.
+**Cause.** `skip` in `admin/src/repair/segment.rs` reports its plan as done, whatever it finds in the slots.
 
-**Fix.** If every slot has come back and the log is not retired, `skip` says that nothing is lost. [Otherwise](repair_names_mended_slots_with_emptied_ones.md) it names them all, as before.
+**What was tried.** `skip` read each slot again after its PUT, and said that nothing was lost if all had come back. That was undone, because it hid a real loss:
+a tide can include the empty segment before the owner overwrites it. A tester showed that in 7 of 7 runs, with `repair_takes_overwritten_empty_segment_for_a_mend`.
+A slot could count as back only if `repair` has sent no PUT to it. That was not tried.
 
-**Test.** `segments_that_come_back_before_they_are_emptied_are_not_reported_as_lost`, and `segments_that_come_back_in_a_retired_log_are_still_reported_as_lost` for the exception.
-
-**Cost.** A GET for each emptied slot.
+**Test.** `segments_that_come_back_before_they_are_emptied_are_not_reported_as_lost` is expected to fail. `segments_that_come_back_in_a_retired_log_are_still_reported_as_lost` guards a later fix.
 
 **Found by** a tester of the fixes to `repair`.

@@ -27,9 +27,9 @@ use tidemark_crdt::{LogId, Position, Seq, TideNo};
 use super::retire::HAS_NEW_WRITES;
 use super::rows::Written;
 use super::{Outcome, Remedy, Round, replace};
+use crate::Result;
 use crate::verify::{Content, Damage, MAX_MISSING};
-use crate::walk::{Ancestry, Walk};
-use crate::{Error, Result};
+use crate::walk::Ancestry;
 
 const MAX_CONCURRENT_WRITES: usize = 64;
 
@@ -147,26 +147,18 @@ impl Round<'_> {
         self.announce(ObjectKey::Segment(first), &remedy).await?;
         // Each passes on the evidence for the slots before it, so that none of them is sealed.
         let stored = self.history.last_stored_segment(first.log, first.seq - 1);
-        // Says whether the slot's own segment has come back instead.
         let fill = |slot: Position| async move {
             // Its carrier may have landed just now.
             if self.is_readable(slot).await? {
-                return Ok::<_, Error>(true);
+                return Ok(());
             }
             let acknowledged = stored.min(slot.seq - 1);
             let empty = Segment { floor: owner.floor, acknowledged, ..Segment::empty(head.id()) };
-            let (key, empty) = (ObjectKey::Segment(slot), empty.encode(slot));
-            fill_unless_intact(bucket, key, empty.clone()).await?;
-            Ok(bucket.get(key).await?.is_some_and(|held| held != empty)
-                && self.is_readable(slot).await?)
+            fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot)).await
         };
         let fills =
             futures::stream::iter(slots.to_vec()).map(fill).buffer_unordered(MAX_CONCURRENT_WRITES);
-        let are_back = fills.try_collect::<Vec<_>>().await?.into_iter().all(|is_back| is_back);
-        // In a retired log they may have come back too late.
-        if are_back && !Walk::to_end(bucket, &mut ()).await?.head.vector.is_retired(first.log) {
-            return Ok((Remedy::AlreadyRepaired, false));
-        }
+        fills.try_collect::<()>().await?;
         Ok((remedy, true))
     }
 
