@@ -6,7 +6,7 @@
 
 **The fix.** Tokens take turns, and so do the connections of a token. A read is refused only for a backlog that it would wait behind
 ([`fair_queue.rs`](../../crates/replica/src/admission/cpu/fair_queue.rs)). The last quarter of the places is kept for connections and tokens that have few
-([`read_shares.rs`](../../crates/tidemark/src/http/read_shares.rs)).
+([`read_shares.rs`](../../crates/http/src/read_shares.rs)).
 
 **The tests** are `one_client_cannot_take_all_the_places_for_reads` in `crates/tidemark/tests/api/floods.rs`, and `a_flood_of_reads_is_refused_and_other_clients_are_not`.
 

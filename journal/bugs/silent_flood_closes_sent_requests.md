@@ -5,7 +5,7 @@
 **Cause.** Connections were accepted faster than they got their first step, and the newest went first. So the token holder's was never read, and was evicted in the end.
 
 **Fix.** The scheduler peeks at a new connection's socket. Silent connections, those with part of a first message, and those with a whole head or TLS hello wait in
-three queues, which get equal time ([`provisional.rs`](../../crates/tidemark/src/http/provisional.rs)).
+three queues, which get equal time ([`provisional.rs`](../../crates/http/src/provisional.rs)).
 
 **Test.** `a_whole_first_message_does_not_wait_for_silent_or_slow_connections` in that file.
 

@@ -4,7 +4,7 @@
 
 **The cause.** New connections had only the unused part of `--max-connections`, plus 256. That is little if the limit is low, or nearly reached.
 
-**The fix.** They have room for 8,192 of their own, or for half of the spare descriptors if that is less ([`slots.rs`](../../crates/tidemark/src/http/slots.rs)).
+**The fix.** They have room for 8,192 of their own, or for half of the spare descriptors if that is less ([`slots.rs`](../../crates/http/src/slots.rs)).
 
 **The tests** are `a_first_request_may_come_after_many_more_connections_than_the_limit` in `crates/tidemark/tests/api/floods.rs`, and a unit test in `slots.rs`.
 

@@ -5,7 +5,7 @@
 **The cause.** Every connection was a task, and had 8 reads of its socket before it had to wait for a turn. Those could hold 100,000 compressed headers.
 Pulling and pushing waited behind all the new connections.
 
-**The fix.** Connections that have shown no valid token share one task for each thread, in [`provisional.rs`](../../crates/tidemark/src/http/provisional.rs). It times
+**The fix.** Connections that have shown no valid token share one task for each thread, in [`provisional.rs`](../../crates/http/src/provisional.rs). It times
 their steps, and gives them a quarter of a busy thread. A step reads at most 4 KiB, and one HTTP/2 head of at most 256 headers. A connection gets its own task when a token
 passes. Addresses take turns, and a new connection goes ahead of those that have been answered without a token. The compactor has the same protection.
 

@@ -5,7 +5,7 @@
 **The cause.** `h2` has a table of streams for each connection. It remembers up to 4,096 refused streams for 5 s, and the table never shrinks. So the limit on open streams did not bound it,
 even if the connections took turns to open theirs.
 
-**The fix.** [`stream_table.rs`](../../crates/tidemark/src/http/stream_table.rs) charges a connection that has shown only `read` tokens for the largest size of its table, until it closes.
+**The fix.** [`stream_table.rs`](../../crates/http/src/stream_table.rs) charges a connection that has shown only `read` tokens for the largest size of its table, until it closes.
 Beyond 32 entries each, they share 65,536. A connection whose table grows is asked to close once three quarters are taken, and closed once all are.
 
 **The tests** are `connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory` in `crates/tidemark/tests/api/floods.rs`, and the unit test of that file.

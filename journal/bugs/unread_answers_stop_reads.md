@@ -4,7 +4,7 @@
 
 **The cause.** One connection could hold the whole budget for answers, with the quarter for small requests. After 10 s it lost those streams, and opened new ones.
 
-**The fix** is two rules in [`unsent.rs`](../../crates/tidemark/src/http/unsent.rs), which act only while memory is scarce. A connection that holds its share of unread answers gets 429
+**The fix** is two rules in [`unsent.rs`](../../crates/http/src/unsent.rs), which act only while memory is scarce. A connection that holds its share of unread answers gets 429
 in place of the next. And while unread answers use up the quarter for small requests, a small answer has half a second to leave, which is less than another request waits for memory.
 The second rule covers many connections, and HTTP/1.1. Answers of up to 32 KiB, which nothing counted, now fall under both.
 So do the small batches of HTTP/2 watches, of which each stream could hold one. While those pile up, a watch whose connection has 32 KiB unread ends before its next batch.

@@ -7,7 +7,7 @@ Up to a third of the token holder's connections were reset.
 
 **Cause.** Connections were accepted faster than they got their first step. Until that step they all looked the same, and the newest went first, so some of the token holder's were evicted unread.
 
-**Fix** ([`provisional.rs`](../../crates/tidemark/src/http/provisional.rs)). The scheduler already peeked at each new connection's first 4 KiB. It now checks the token in the first `Authorization` line there.
+**Fix** ([`provisional.rs`](../../crates/http/src/provisional.rs)). The scheduler already peeked at each new connection's first 4 KiB. It now checks the token in the first `Authorization` line there.
 A connection with a valid one waits in a queue of its own. That grants nothing else: the request is checked as before once it is parsed.
 
 **Test.** `a_request_with_a_token_does_not_wait_for_whole_messages_without_one` in that file. With `CLIENT=http1`, the script lost 18 of 142 requests in six runs before, and none of 419 after.

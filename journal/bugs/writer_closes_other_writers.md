@@ -4,7 +4,7 @@
 
 **Cause.** When the room for tables of streams was full, the server closed the connection that grew last, and not those that held the room.
 
-**Fix.** It closes the connection that uses the least part of its table, among those that it has asked to close ([`stream_table.rs`](../../crates/tidemark/src/http/stream_table.rs)).
+**Fix.** It closes the connection that uses the least part of its table, among those that it has asked to close ([`stream_table.rs`](../../crates/http/src/stream_table.rs)).
 A connection that never grew into the last quarter of the room is never closed.
 
 **Test.** `tables_that_are_not_used_do_not_get_a_busy_writer_closed` in `crates/tidemark/tests/api/floods.rs`, and `the_table_that_is_least_used_makes_room`.

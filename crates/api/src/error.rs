@@ -4,7 +4,9 @@
 
 #[cfg(feature = "program")]
 use http::StatusCode;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
+use tidemark_crdt::{Invalid, RowKey, limits};
 
 /// What went wrong, for programs to act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,4 +103,37 @@ mod tests {
         assert_eq!(serde_json::from_str::<Code>(r#""new""#).unwrap(), Code::Other);
         assert_eq!(serde_json::from_str::<Outcome>(r#""new""#).unwrap(), Outcome::Unknown);
     }
+}
+
+/// An error that the API can report to a client.
+pub trait ApiError {
+    /// What is wrong, for programs.
+    fn code(&self) -> Code;
+
+    /// What is wrong and what to do about it, for people.
+    fn detail(self) -> String;
+}
+
+impl ApiError for Invalid {
+    fn code(&self) -> Code {
+        match self {
+            Self::Malformed(_) => Code::Invalid,
+            Self::TooLarge(_) => Code::TooLarge,
+        }
+    }
+
+    fn detail(self) -> String {
+        let (Self::Malformed(why) | Self::TooLarge(why)) = self;
+        why
+    }
+}
+
+/// Says how to read the row `key`, which is too large to be read whole.
+pub fn how_to_read_large_row(key: &RowKey) -> String {
+    let (table, limit) = (key.table(), limits::ROW >> 20);
+    let encoded = utf8_percent_encode(key.key(), NON_ALPHANUMERIC);
+    format!(
+        "the row {key:?} has more than {limit} MiB; read it in pages with \
+         GET /v1/tables/{table}/fields?key={encoded}, passing each `next` as `after`"
+    )
 }

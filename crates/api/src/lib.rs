@@ -9,6 +9,6 @@ mod error;
 mod op;
 mod pull;
 
-pub use error::{Code, Outcome};
+pub use error::{ApiError, Code, Outcome, how_to_read_large_row};
 pub use op::{JsonOp, OpKind, parse_batch};
 pub use pull::Pull;

@@ -1,6 +1,7 @@
 //! Failures, sorted by what the caller does next.
 
 pub use tidemark_api::Outcome;
+use tidemark_api::{ApiError, Code};
 use tidemark_crdt::{Invalid, RowKey, limits};
 
 /// Why a call failed.
@@ -98,5 +99,32 @@ impl WriteError {
 
     pub(crate) fn unknown(error: Error) -> Self {
         Self { outcome: Outcome::Unknown, error }
+    }
+}
+
+impl ApiError for Error {
+    fn code(&self) -> Code {
+        match self {
+            Self::Invalid(_) => Code::Invalid,
+            Self::TooLarge | Self::RowTooLarge(_) => Code::TooLarge,
+            Self::NoSuchRow(_) => Code::NoSuchRow,
+            Self::RowDeleted(_) => Code::RowDeleted,
+            Self::KeyExpired => Code::KeyExpired,
+            Self::KeyReused => Code::KeyReused,
+            Self::Overloaded => Code::Overloaded,
+            Self::BucketUnreachable => Code::BucketUnreachable,
+            Self::NotReady => Code::NotReady,
+            Self::BehindSession => Code::BehindSession,
+            Self::Unavailable(_) => Code::Unavailable,
+            Self::Corrupt(_) => Code::Corrupt,
+            Self::Timeout => Code::Timeout,
+        }
+    }
+
+    fn detail(self) -> String {
+        match self {
+            Self::RowTooLarge(key) => tidemark_api::how_to_read_large_row(&key),
+            other => other.to_string(),
+        }
     }
 }

@@ -13,7 +13,6 @@ mod api;
 mod bar;
 mod commands;
 mod flags;
-mod http;
 mod logging;
 mod output;
 mod process;

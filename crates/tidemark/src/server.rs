@@ -10,9 +10,9 @@ use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 use tidemark_origin::OriginPolicy;
 
 use crate::api::{Api, Limits, Node};
-use crate::http::{self, Budget, Listener, Slots, Tokens, Unsent};
 use crate::telemetry::Telemetry;
 use crate::{flags, process};
+use tidemark_http::{Budget, Listener, Slots, Tokens, Unsent};
 
 /// A server's address, authentication and limits.
 #[derive(Debug, clap::Args)]
@@ -130,7 +130,7 @@ impl ServerFlags {
 
     fn listener(&self) -> Result<Listener> {
         let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
-        let tls = files.map(|(chain, key)| http::acceptor(chain, key)).transpose()?;
+        let tls = files.map(|(chain, key)| tidemark_http::acceptor(chain, key)).transpose()?;
         Listener::bind(self.listen, tls)
             .with_context(|| format!("cannot listen on {}; choose another --listen", self.listen))
     }

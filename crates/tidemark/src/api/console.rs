@@ -7,7 +7,7 @@ use http::HeaderValue;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 
 use super::route::not_found;
-use crate::http::{Problem, Response, respond};
+use tidemark_http::{Problem, Response, respond};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 

@@ -6,7 +6,7 @@ use tidemark_bucket::Alarm;
 
 use super::write::keyed_fields;
 use super::{Api, Node, schema};
-use crate::http::{KeyedFields, Problem, Response, json, respond};
+use tidemark_http::{KeyedFields, Problem, Response, json, respond};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 

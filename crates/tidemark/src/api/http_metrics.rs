@@ -9,7 +9,7 @@ use tidemark_api::Outcome;
 
 use super::route::Endpoint;
 use super::{Limits, Node};
-use crate::http::Problem;
+use tidemark_http::Problem;
 
 /// Finding a metric by its name and labels costs more than the rest of a warm read's bookkeeping,
 /// so the handles for successful requests are cached.

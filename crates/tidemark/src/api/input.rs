@@ -15,7 +15,7 @@ use tidemark_replica::{Replica, RequestKind, RequestOptions, Requester, Session}
 use tokio::time::Instant;
 
 use super::params::Params;
-use crate::http::{Budget, Peer, Permit, Problem, RequestBody, read_body};
+use tidemark_http::{Budget, Peer, Permit, Problem, RequestBody, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");

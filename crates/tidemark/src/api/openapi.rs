@@ -6,7 +6,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 
 use super::{health, read, watch, write};
-use crate::http::{Response, respond};
+use tidemark_http::{Response, respond};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -19,12 +19,12 @@ use crate::http::{Response, respond};
     ),
     paths(
         write::write,
-        read::get,
-        read::fields,
-        read::read,
-        read::scan,
+        read::get::get,
+        read::fields::fields,
+        read::many::read,
+        read::scan::scan,
         watch::watch,
-        read::digest,
+        read::digest::digest,
         health::status,
         health::healthz,
         health::readyz,

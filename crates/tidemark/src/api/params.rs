@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidemark_api::Pull;
 
-use crate::http::Problem;
+use tidemark_http::Problem;
 
 /// An hour, which is enough for the digest of a very large database.
 const MAX_TIMEOUT_MS: u64 = 3_600_000;

@@ -5,7 +5,7 @@ use tidemark_api::Code;
 use tidemark_crdt::RowKey;
 
 use super::params::percent_decode;
-use crate::http::{Problem, Role};
+use tidemark_http::{Problem, Role};
 
 /// What a request asks for. The names are also labels of metrics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::IntoStaticStr)]

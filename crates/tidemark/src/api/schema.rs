@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
-use crate::http::Problem;
+use tidemark_http::Problem;
 
 /// The name of a table or a field.
 #[derive(Serialize, ToSchema)]

@@ -21,7 +21,7 @@ use super::params::Vector;
 use super::read::VersionJson;
 use super::route::Route;
 use super::schema;
-use crate::http::{Body, Problem, Response, respond, with_guard};
+use tidemark_http::{Body, Problem, Response, respond, with_guard};
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::input::{Input, Object};
 use super::{problem_in_session, schema};
-use crate::http::{KeyedFields, Problem, Response, json};
+use tidemark_http::{KeyedFields, Problem, Response, json};
 
 /// Operations that apply in order and become visible together.
 #[derive(Deserialize, ToSchema)]

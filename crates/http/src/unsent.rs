@@ -25,6 +25,7 @@ const SMALL_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The state of the replica's budget for answers.
 #[derive(Clone, Copy, Default)]
 pub struct AnswerMemory {
+    /// The bytes that are reserved.
     pub used: usize,
     /// A request has just failed for lack of memory.
     pub is_exhausted: bool,

@@ -1,6 +1,6 @@
 //! An HTTP server whose memory is bounded whatever its clients do.
 //!
-//! `hyper` implements HTTP/1.1 and `h2` HTTP/2. This module adds what a database needs around them:
+//! `hyper` implements HTTP/1.1 and `h2` HTTP/2. This crate adds what a database needs around them:
 //!
 //! - `listener` accepts connections, `slots` limits their number, and `tls` encrypts them.
 //!   Until one has shown a valid token, `provisional` bounds its CPU and `slots` its memory.

@@ -3,7 +3,7 @@
 use http::HeaderValue;
 use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use serde::Serialize;
-use tidemark_api::{Code, Outcome};
+use tidemark_api::{ApiError, Code, Outcome};
 use utoipa::ToSchema;
 
 use super::{Response, respond};
@@ -15,9 +15,11 @@ pub struct Problem {
     title: &'static str,
     /// The HTTP status.
     status: u16,
+    /// What is wrong, for programs.
     pub code: Code,
     /// What is wrong and what to do about it, for people.
     detail: String,
+    /// What became of the write, if the request was one.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub outcome: Option<Outcome>,
@@ -25,6 +27,7 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub session: Option<String>,
+    /// Present for a keyed write.
     #[serde(flatten)]
     #[schema(inline, value_type = KeyedFields)]
     pub keyed: Option<Box<KeyedFields>>,
@@ -44,6 +47,12 @@ pub struct KeyedFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub home: Option<u32>,
+}
+
+impl<E: ApiError> From<E> for Problem {
+    fn from(error: E) -> Self {
+        Self::new(error.code(), error.detail())
+    }
 }
 
 impl Problem {

@@ -289,10 +289,10 @@ mod tests {
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::http::pauses::Backlog;
-    use crate::http::socket::is_readable;
-    use crate::http::stream_table::TableRoom;
-    use crate::http::{Budget, Slots, Tokens};
+    use crate::pauses::Backlog;
+    use crate::socket::is_readable;
+    use crate::stream_table::TableRoom;
+    use crate::{Budget, Slots, Tokens};
 
     /// How many steps come before that of a connection that sends one message, when 100 newer ones from
     /// its address send `flood`. It sends `early` before they come, and `late` once all are queued.

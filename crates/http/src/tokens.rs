@@ -17,8 +17,11 @@ use super::Problem;
 /// What a token may do. Each role includes the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// May read rows.
     Read = 1,
+    /// May also write them.
     Write,
+    /// May make every call.
     Admin,
 }
 
@@ -37,6 +40,7 @@ impl Role {
 /// A valid token.
 #[derive(Clone, Copy)]
 pub struct Grant {
+    /// What it may do.
     pub role: Role,
     /// Its place among the server's tokens, from 0.
     pub index: usize,

@@ -125,9 +125,13 @@ impl hyper::body::Body for Body {
 
 /// The body of a request, which may still be on its way.
 pub enum RequestBody {
+    /// Over HTTP/1.1.
     Http1(Incoming),
+    /// Over HTTP/2.
     Http2 {
+        /// The data that is still to come.
         stream: h2::RecvStream,
+        /// The length that the request declared, or 0.
         content_length: u64,
     },
     /// What arrives is discarded.
