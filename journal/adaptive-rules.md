@@ -4,7 +4,7 @@ Version two answered each overload with a rule that measures something and adapt
 caused failures of their own: 429s for 9 s after a blip of 503s, and tides four times slower for three
 minutes. The aim is to have at least four fewer than at `942d316`. Merging names does not count.
 
-[The table](../docs/protocol.md#12-adaptive-rules) states the criterion, and describes the rules that exist now. The
+[The table](../docs/protocol/adaptive-rules.md) states the criterion, and describes the rules that exist now. The
 criterion leaves some room for judgement, so the same names are used before and after.
 
 ## The 23 rules at `942d316`

@@ -4,7 +4,7 @@
 
 **The cause.** A replica counted as caught up once it had the newest tide. With no gatherer, saved writes are in no tide.
 
-**The fix** is rule R6 of [the protocol](../../docs/protocol.md#6-a-read), which came with format 3. A replica answers nothing until the drain that follows its admission is over.
+**The fix** is rule R6 of [the protocol](../../docs/protocol/reads.md), which came with format 3. A replica answers nothing until the drain that follows its admission is over.
 
 **The tests** are the scenarios in `restarts.rs`. The simulator's oracle also checks every answer against the writes that were saved before its process started.
 

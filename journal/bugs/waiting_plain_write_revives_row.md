@@ -5,7 +5,7 @@ token. Another client deletes its row meanwhile. The row came back every time, w
 
 **Cause.** The write was stamped with the tide and the time at the end of its wait, so it had "seen" the delete.
 
-**Fix.** Rule W8 of [the protocol](../../docs/protocol.md#3-a-write), for every kind of wait. The replica notes its state when
+**Fix.** Rule W8 of [the protocol](../../docs/protocol/writes.md), for every kind of wait. The replica notes its state when
 a write arrives, before admission. At the stamp it looks at the tides and own writes since, and leaves out the operations that
 they overrule. The write is saved, and counts as overruled, like any write that is concurrent with a delete.
 
