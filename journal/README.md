@@ -160,6 +160,7 @@ The entries use the present words. The commits that they cite use the former one
 | `crates/compactor/src/tree` | `crates/lsm/src` |
 | `crates/bucket/src/store`, and its `http` | `crates/bucket/src/client`, and its `pool` |
 | `crates/bucket/src/table` | `crates/bucket/src/sst` |
+| `crates/bucket/src/log` | `crates/log/src` |
 | `crates/replica/src/keep` | `crates/replica/src/snapshot` |
 | `crates/replica/src/layers` | `crates/replica/src/state` and `cache` |
 | `crates/replica/src/load`, `memory` | `crates/replica/src/admission` |

@@ -11,7 +11,7 @@ tides. A write is visible when the *last* replica shows it, so one replica's mis
 
 ## The design
 
-The code is in `crates/bucket/src/log`. `schedule.rs` does no I/O, and is tested on a millisecond
+The code is in `crates/log/src`. `schedule.rs` does no I/O, and is tested on a millisecond
 grid.
 
 **The owner keeps a schedule, and announces it.** Each entry carries its send timing: when it was sent by the owner's

@@ -15,7 +15,7 @@ Traces were compared with their words removed, so every time, key, size and chec
 |---|---|
 | The layout, with `lsm` and `gatherer` as crates | Equal |
 | Names and comments, crate by crate | Equal |
-| [`seal.rs`](../crates/bucket/src/log/seal.rs), [`timing.rs`](../crates/bucket/src/timing.rs), the [invariants](invariants.md), assertions and spans | Equal |
+| [`seal.rs`](../crates/log/src/seal.rs), [`timing.rs`](../crates/bucket/src/timing.rs), the [invariants](invariants.md), assertions and spans | Equal |
 | [An owner for the replica's state](replica-state.md) | Five kinds differ. In the two that were opened, a request first moved by a few milliseconds, as it would if wake-ups were reordered. |
 | Jitter in the retries | Different, by design |
 

@@ -69,7 +69,7 @@ the count. That has not been tried.
 ## A replica that starts while the tides stall
 
 In `faults` 200882 a replica started during a stall, saved writes for 4 s, and then refused them to the end of
-the run, although it read every tide. Its [estimate of the tides' delay](../crates/bucket/src/log/delay.rs) was wrong.
+the run, although it read every tide. Its [estimate of the tides' delay](../crates/log/src/delay.rs) was wrong.
 
 | Defect | Fix |
 |---|---|

@@ -5,7 +5,7 @@
 **Cause.** A tide's copy was damaged before its slot was filled. So the slot alone picked the winner, which was a seal, and the copy stayed as it was.
 Later the copy became readable again and the seal was damaged. A reader restored the slot from the copy, which began a second history.
 
-**Fix** (`bucket/src/log/copies.rs`). Whoever wins a slot whose copy is damaged replaces the copy with the slot's bytes.
+**Fix** (`log/src/copies.rs`). Whoever wins a slot whose copy is damaged replaces the copy with the slot's bytes.
 
 **Test.** `whoever_wins_a_slot_replaces_its_damaged_copy`.
 

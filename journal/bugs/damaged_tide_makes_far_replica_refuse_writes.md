@@ -6,7 +6,7 @@ Once a tide had been damaged just before its gatherer was killed, and once the s
 **Cause.** A reader that found damaged bytes sent nothing for about a second, however soon the slot was put back. It also took each such GET for a sign of congestion,
 and halved its window, down to two slots. A far reader then needed several long round trips to catch up. With the silence of a takeover, that was more than the 3 s of rule W7.
 
-**Fix.** Within 4 s of its last tide, a reader of tides asks for a damaged slot again after about 0.2 s, and keeps its window (`bucket/src/log/tail.rs`).
+**Fix.** Within 4 s of its last tide, a reader of tides asks for a damaged slot again after about 0.2 s, and keeps its window (`log/src/tail.rs`).
 After that time, while the store throttles it, and in a replica's log, it backs off as before.
 
 **Tests.** `a_damaged_tide_just_before_a_takeover…` and `a_damaged_seal_of_a_takeover…` in `testing/sim/tests/scenarios/damage.rs`. Without the fix, replicas refuse writes in 2 and 7 of their 36 seeds.

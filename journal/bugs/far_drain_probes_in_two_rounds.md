@@ -7,7 +7,7 @@
 **Cause.** In place of a listing, a drain in a small fleet probes 87 slots of each log. It sent 64 at a time, and so took two round trips. It pays that again whenever the log grows during the search,
 and a read that comes just after a drain has begun waits for two drains.
 
-**Fix** (`MAX_PROBES_AT_ONCE` in `bucket/src/log/log_end.rs`). All the probes go out together.
+**Fix** (`MAX_PROBES_AT_ONCE` in `log/src/log_end.rs`). All the probes go out together.
 
 **Test.** `strong_reads_with_a_far_gatherer_are_in_time_while_list_fails`. Without the fix, 5 of 60 seeds fail if LIST is refused, and 6 if it hangs. With it none does.
 

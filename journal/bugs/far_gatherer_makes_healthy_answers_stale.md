@@ -7,7 +7,7 @@ This is reduced, and still a known issue.
 **Cause.** An age needs [the 404s of two objects](one_lost_tide_lowers_age.md), of which one is often the copy of a tide that is still to come. The reader chose that tide as if copies were stored 140 ms before their slots.
 A far gatherer's are stored a long round trip before, so the probes found them.
 
-**Fix** (`copy_probes.rs` in `bucket/src/log`). The number of tides in flight shows the gatherer's round trip. If that is over 140 ms, the reader probes further ahead by as much.
+**Fix** (`copy_probes.rs` in `log/src`). The number of tides in flight shows the gatherer's round trip. If that is over 140 ms, the reader probes further ahead by as much.
 
 **Test.** `nearly_all_answers_are_fresh_while_a_far_gatherer_is_busy`: 3.7% of its answers were stale before, and 1.7% after.
 

@@ -5,7 +5,7 @@
 **Found by** the check of the promises.
 
 **Cause.** The takeover just before had no part in it. No compactor had folded for a while, so the bucket's snapshot lacked over 400 tides, and the replica had kept its disk.
-Before it asks for a log, a replica [checks](../../crates/bucket/src/log/rollback.rs) that the bucket still leads to its local snapshot.
+Before it asks for a log, a replica [checks](../../crates/log/src/rollback.rs) that the bucket still leads to its local snapshot.
 Without a listing that takes a probe for each tide, and only 32 were in flight: about 13 round trips, each as slow as its slowest answer.
 
 **Fix.** 128 probes are in flight, unless the store throttles. The check itself is the same.

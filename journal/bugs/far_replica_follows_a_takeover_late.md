@@ -8,7 +8,7 @@
 - Its first miss did not count if the estimate of the delay had moved since. It then sent no probe of that slot for a round trip.
 - The standby needed four round trips to find and store those tides, which is longer than it prepares for. Being late, it also read the heartbeat again.
 
-**Fix.** For a second after steady tides have stopped, a far reader probes three slots (`bucket/src/log/schedule.rs`). A miss counts within the jitter.
+**Fix.** For a second after steady tides have stopped, a far reader probes three slots (`log/src/schedule.rs`). A miss counts within the jitter.
 A compactor looks for the later copies in its first round trip (`examine_busy_slot`).
 
 **Test.** The same, with 48 seeds. The median fell from 1.95 to 1.76 s. Of 300 seeds, two still take up to 2.07 s, with the seal stored at the standby's timeout.

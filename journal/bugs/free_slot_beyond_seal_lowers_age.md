@@ -7,7 +7,7 @@
 **Cause.** A reader that has verified no 404 yet probes a slot ahead. That slot lay beyond a seal, and so was free for ever. The reader kept only its number, and took the 404 for one in the successor's term.
 The confirmed age already left it out, but a replica that had confirmed nothing reported its working age. That age also decides whether it takes writes.
 
-**Fix** (`leave_term` in `bucket/src/log/tide_reader.rs`). A reader that leaves a term forgets the free slots after its next one, and ignores later answers about that term.
+**Fix** (`leave_term` in `log/src/tide_reader.rs`). A reader that leaves a term forgets the free slots after its next one, and ignores later answers about that term.
 
 **Test.** `a_free_slot_beyond_a_seal_does_not_make_a_reader_current`. The three runs pass with this change alone.
 

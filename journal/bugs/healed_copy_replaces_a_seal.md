@@ -7,7 +7,7 @@
 **Cause.** A slot's copy was damaged, so another seal won the slot. Its writer shut down before it could [replace the copy](damaged_copy_replaces_a_seal.md).
 The copy became readable again, the slot was damaged, and a reader restored the slot from the old copy before any successor had replaced that.
 
-**Fix** (`rewrite_damaged_copy` in `bucket/src/log/copies.rs`). Whoever finds the copy of a free slot damaged first stores it again as it reads. The old contents are then gone before anything else can win the slot.
+**Fix** (`rewrite_damaged_copy` in `log/src/copies.rs`). Whoever finds the copy of a free slot damaged first stores it again as it reads. The old contents are then gone before anything else can win the slot.
 
 To put one's own bytes in the copy at that point would be simpler. But the first writer may still fill the slot, and the copy would then be readable and wrong.
 

@@ -12,7 +12,7 @@
 
 **A second bug, found in review.** While DELETE failed, a stopped replica's request got a new log after each retirement. Those logs held the tidemark back, so rows expired over a minute
 late. Each compactor that [gave up its epoch](compactor_that_cannot_merge_stays.md) added such a request, its reaper's. Now the replica and the gatherer
-[replace a request](../../crates/bucket/src/log/withdraw.rs) that they cannot delete with a marker, which counts as absent. (The first marker was an empty object, and `verify` then missed a truncated request.) That is a change of the format, and costs a PUT or two for each join while DELETE fails.
+[replace a request](../../crates/log/src/withdraw.rs) that they cannot delete with a marker, which counts as absent. (The first marker was an empty object, and `verify` then missed a truncated request.) That is a change of the format, and costs a PUT or two for each join while DELETE fails.
 The test is `rows_expire_in_time_while_no_join_request_can_be_deleted`.
 
 **What remains.** `compactor.json` alone allows no such PUT. Under that policy, the request of a replica that died before it learnt of its log is still admitted again, until DELETE works.

@@ -7,7 +7,7 @@
 **Cause.** Several rules each trusted a lost slot's 404s for a while: until the replica had looked for the copy, or until a later tide showed that the slot had been filled.
 The send times of later tides then carried such an error forward. A replica that had confirmed nothing yet reported its working age, which counts every 404.
 
-**Fix** (`confirmed.rs` and `copy_probes.rs` in `bucket/src/log`). A time counts for the reported age only if the 404s of two different objects each show it: two slots, or a slot and a copy.
+**Fix** (`confirmed.rs` and `copy_probes.rs` in `log/src`). A time counts for the reported age only if the 404s of two different objects each show it: two slots, or a slot and a copy.
 That replaces the times for which 404s were trusted. A replica that has confirmed nothing reports the time since its start.
 
 **Tests.** `a_far_replica_tells_its_true_age_after_the_newest_tide_is_lost` fails without the fix. No scenario was found that fails with a tide that is put back, so the unit test

@@ -8,7 +8,7 @@ transit counted as a damaged slot, and so hid the seal with which another histor
 
 **Fix.** The check takes a slot for damaged only if the same whole bytes come twice.
 
-**Test.** `two_damaged_answers_do_not_hide_the_seal_of_another_chain` in `crates/bucket/src/log/rollback.rs`.
+**Test.** `two_damaged_answers_do_not_hide_the_seal_of_another_chain` in `crates/log/src/rollback.rs`.
 
 **Cost.** None on a sound store.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The [search for missing segments](short_rollback_is_overlooked.md) covered only the logs that are live in the newest tide.
 
-**Fix** (`RetiredLogs` in `bucket/src/log/rollback.rs`). Each process remembers how far the last 512 retired logs were gathered, and the search covers those too.
+**Fix** (`RetiredLogs` in `log/src/rollback.rs`). Each process remembers how far the last 512 retired logs were gathered, and the search covers those too.
 
 The bucket alone cannot tell. The tides that had the log's position are gone, and its owner deletes the seals, so a healthy retired log ends in free slots too.
 

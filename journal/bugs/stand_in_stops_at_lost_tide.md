@@ -6,7 +6,7 @@ There was no alarm, and the time to start grew with the outage (L12, O5). No wri
 **Cause.** A replica that stands in reads the tides from the bucket again, and so does a compactor whose buffer has overflowed. That read took a free slot for the end of the tides, and only tried a damaged one again.
 Every tide reader had passed the slot, so nobody looked for its copy.
 
-**Fix.** If that read ends before a tide that the process had read when it began, the slot is put back from its copy, with an alarm (`restore_next_tide` in `bucket/src/log/holes.rs`, rule X3).
+**Fix.** If that read ends before a tide that the process had read when it began, the slot is put back from its copy, with an alarm (`restore_next_tide` in `log/src/holes.rs`, rule X3).
 
 **Tests.** The three scenarios `a_replica_that_stands_in_puts_back_…` in `testing/sim/tests/scenarios/replay.rs`: a lost tide, a damaged tide and a lost seal. None has a compactor with a full buffer, which uses the same code.
 

@@ -5,7 +5,7 @@
 **Cause.** The check for a rollback examines the first missing tide twice, and probes the slots 1, 4, 16 and 64 after it. The hole covered the first three, and the gatherer, which had gone on, filled the fourth between the two examinations.
 So the first found the end of the log, and the second a hole. The check took that for a store whose answers differ, waited about 3 s, and began again. That takes over 20 round trips.
 
-**Fix** (`check_reachable` in `bucket/src/log/rollback.rs`). If the end of the log turns out to be a hole, the check goes on as for any hole: it is a rollback if segments are gone too. Any other change of the answer still leads to a retry.
+**Fix** (`check_reachable` in `log/src/rollback.rs`). If the end of the log turns out to be a hole, the check goes on as for any hole: it is a rollback if segments are gone too. Any other change of the answer still leads to a retry.
 
 **Tests.** That scenario, with its seeds and limits unchanged.
 

@@ -7,7 +7,7 @@
 **Cause.** Before it publishes, the compactor checks that the bucket still leads to its tides. One listing shows that. If the store refused the listing, the compactor probed
 all 190 slots instead, and competed with the replicas for the same reads.
 
-**Fix** (`list_copies` in `bucket/src/log/rollback.rs`). While the store throttles, the listing is tried four times before the probes begin.
+**Fix** (`list_copies` in `log/src/rollback.rs`). While the store throttles, the listing is tried four times before the probes begin.
 
 **Test.** That scenario. Its seed 0 failed.
 

@@ -7,7 +7,7 @@
 **Cause.** [The reader](throttled_start_replays_too_many_tides.md) read the manifest, and decided on a resync, only when it delivered a tide. It then read the manifest once more.
 On a throttled store the GETs of the next slot can fail for seconds, and so can that second read.
 
-**Fix** (`bucket/src/log/tide_reader.rs`). Such a reader reads the manifest by a timer, at the same interval, and resyncs from the manifest that it has just read.
+**Fix** (`log/src/tide_reader.rs`). Such a reader reads the manifest by a timer, at the same interval, and resyncs from the manifest that it has just read.
 
 **Test.** That scenario. Its seeds 0 and 4 failed.
 

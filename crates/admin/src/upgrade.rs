@@ -7,9 +7,9 @@
 use std::fmt;
 
 use tidemark_bucket::format::{Features, JoinRequest, Manifest};
-use tidemark_bucket::log::WITHDRAWN_JOIN;
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::LogId;
+use tidemark_log::WITHDRAWN_JOIN;
 
 use crate::status::is_gathering;
 use crate::walk::Walk;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_bucket::format::{Manifest, Seal, Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::log::{read_copy, read_slot, slots_from};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
+use tidemark_log::{read_copy, read_slot, slots_from};
 use tokio::time::{Instant, sleep};
 
 use crate::verify::{Damage, Problem};

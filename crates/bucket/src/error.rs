@@ -79,7 +79,7 @@ impl Error {
 }
 
 /// Runs `attempt` once more if its bytes were damaged, since that may have happened in transit.
-pub(crate) async fn twice_if_corrupt<T, F: Future<Output = Result<T>>>(
+pub async fn twice_if_corrupt<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T> {
     match attempt().await {

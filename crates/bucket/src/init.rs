@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
 
-use crate::format::{Manifest, Settings};
-use crate::log::may_be_seal;
+use crate::format::{Manifest, Settings, may_be_seal};
 use crate::{Bucket, Error, Listed, Nonce, ObjectKey, Prefix};
 
 /// The concurrent requests in one race. Many small races are best: a larger one detects little

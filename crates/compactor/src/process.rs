@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{GathererInfo, Role};
-use tidemark_bucket::log::{CatchUp, Step, TideReader};
 use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_gatherer::Gatherer;
+use tidemark_log::{CatchUp, Step, TideReader};
 use tidemark_lsm::CompactionOptions;
 use tokio::sync::watch;
 use tokio::time::timeout;

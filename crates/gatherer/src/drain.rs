@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Error, Nonce, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
+use tidemark_log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
 use tokio::time::{Instant, sleep_until};
 
 /// In a fleet of up to this many live logs, every drain for a strong read lists them all.

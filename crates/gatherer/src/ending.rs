@@ -8,9 +8,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{OptionFuture, Shared};
 use tidemark_bucket::format::{Seal, TideHeader};
-use tidemark_bucket::log::{LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, Task};
 use tidemark_crdt::Position;
+use tidemark_log::{LogEnd, NoSegment, Search, examine_log_end};
 use tokio::sync::{Semaphore, watch};
 
 /// Runs one step at a time for one log.

@@ -17,10 +17,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Seal, TideHeader};
-use tidemark_bucket::log::Trouble;
 use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, SLOW_READ};
 use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position};
+use tidemark_log::Trouble;
 use tokio::time::{Instant, timeout};
 
 use crate::joins::can_read_requests;

@@ -14,9 +14,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{JoinRequest, TideHeader};
-use tidemark_bucket::log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
 use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, JOIN_RESEND_INTERVAL, SLOW_READ};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
+use tidemark_log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -219,7 +219,7 @@ mod tests {
 
     use object_store::memory::InMemory;
     use tidemark_bucket::Env;
-    use tidemark_bucket::log::TideReader;
+    use tidemark_log::TideReader;
 
     use super::*;
 

@@ -23,10 +23,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::format::{Signal, TideId};
-use tidemark_bucket::log::Progress;
 use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, UploadWatch};
 use tidemark_crdt::TideNo;
+use tidemark_log::Progress;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Nonce, Result, Task};
 use tidemark_crdt::{Position, Seq};
+use tidemark_log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
 use tokio::time::Instant;
 
 /// Short enough for replicas to converge in time, and long enough to add few requests.

@@ -42,15 +42,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_bucket::format::{Role, Seal, SendTiming, Slot, Tide, TideId, invariants};
-use tidemark_bucket::log::{
-    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
-};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
 use tidemark_crdt::LogId;
+use tidemark_log::{
+    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;

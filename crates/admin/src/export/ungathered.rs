@@ -17,9 +17,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{SavedMark, Seal, Segment, Slot, TideHeader};
-use tidemark_bucket::log::{Witness, last_stored, read_slot};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write};
+use tidemark_log::{Witness, last_stored, read_slot};
 
 use super::later::LaterObjects;
 use crate::Result;

@@ -4,9 +4,9 @@
 //! cost its writes, and those of the segment that it carried.
 
 use tidemark_bucket::format::{Segment, Slot};
-use tidemark_bucket::log::{read_carried, read_segment};
 use tidemark_bucket::{Error as BucketError, ObjectKey};
 use tidemark_crdt::Position;
+use tidemark_log::{read_carried, read_segment};
 
 use super::segment::fill_unless_intact;
 use super::{Outcome, Remedy, Round};

@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Seal, Tide, TideHeader};
-use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::format::{Seal, Tide, TideHeader, may_be_seal};
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector};

@@ -22,11 +22,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::log::{
-    FreeSlot, claim_copy, examine_free_slot, read_carried, read_slot, store_from_copies,
-};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
+use tidemark_log::{
+    FreeSlot, claim_copy, examine_free_slot, read_carried, read_slot, store_from_copies,
+};
 
 use super::segment::{is_intact, is_mended};
 use super::{LostWrites, Outcome, Remedy, Round, replace};

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Segment, Slot, Tide};
-use tidemark_bucket::log::{read_carried, read_confirmed};
-use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, read_confirmed};
 use tidemark_crdt::{Position, RowKey, VersionVector};
+use tidemark_log::read_carried;
 
 use super::Round;
 use super::rebuild::decode_rows;

@@ -1,9 +1,9 @@
 //! Choosing a remedy for a damaged or missing slot of the tide log.
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Seal, Tide, TideId};
-use tidemark_bucket::log::{FreeSlot, may_be_seal, read_tide_copy, restore_slot};
+use tidemark_bucket::format::{Entry, Seal, Tide, TideId, may_be_seal};
 use tidemark_bucket::{Nonce, ObjectKey};
+use tidemark_log::{FreeSlot, read_tide_copy, restore_slot};
 
 use super::{Outcome, Remedy, Round, rebuild, replace, reseal};
 use crate::Result;

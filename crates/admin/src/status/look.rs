@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Manifest, Settings};
-use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::format::{Manifest, Settings, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 
 use super::{

@@ -9,10 +9,10 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{
     JoinRequest, Manifest, SavedMark, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
-use tidemark_bucket::log::WITHDRAWN_JOIN;
-use tidemark_bucket::log::{read_confirmed, read_saved_mark};
-use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey};
+use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey, read_confirmed};
 use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
+use tidemark_log::WITHDRAWN_JOIN;
+use tidemark_log::read_saved_mark;
 
 use super::{Damage, rules};
 use crate::{Progress, Result};

@@ -13,9 +13,9 @@
 use std::collections::BTreeMap;
 
 use tidemark_bucket::format::{Seal, TideHeader, TideId};
-use tidemark_bucket::log::{Witness, last_stored};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
+use tidemark_log::{Witness, last_stored};
 
 use super::{Content, History};
 use crate::walk::Walk;

@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Manifest, SavedMark, Seal, Tide, TideHeader, invariants};
-use tidemark_bucket::log::{Log, may_be_seal};
+use tidemark_bucket::format::{
+    Manifest, SavedMark, Seal, Tide, TideHeader, invariants, may_be_seal,
+};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
+use tidemark_log::Log;
 
 use super::contents::{Content, read_all, read_marks};
 use super::{Damage, Problem, rules};

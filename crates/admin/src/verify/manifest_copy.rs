@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Manifest, Slot, Tide, TideId};
-use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Listed, ObjectKey, Prefix};
+use tidemark_log::read_slot;
 
 use super::{Content, Damage, History, Problem, read_all};
 use crate::Result;

@@ -10,9 +10,9 @@ use tidemark_admin::Progress;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
 use tidemark_bucket::format::{Entry, Manifest, Seal, Segment};
-use tidemark_bucket::log::store_saved_mark;
 use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
+use tidemark_log::store_saved_mark;
 use tokio::time::sleep;
 
 use crate::store::{Action, Intercepted};

@@ -6,9 +6,9 @@ use std::time::Duration;
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::verify::verify;
 use tidemark_bucket::format::{Entry, Seal, Tide};
-use tidemark_bucket::log::{PutOutcome, put_slot, store_saved_mark};
 use tidemark_bucket::{Nonce, ObjectKey, generation_marks};
 use tidemark_crdt::Position;
+use tidemark_log::{PutOutcome, put_slot, store_saved_mark};
 
 use crate::test_db::{TestDb, delete, incr, row};
 

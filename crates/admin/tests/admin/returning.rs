@@ -15,11 +15,9 @@ use parking_lot::Mutex;
 use tidemark_admin::Progress;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::log::{
-    LogEnd, NoSegment, PutOutcome, Search, examine_log_end, put_slot, read_slot,
-};
 use tidemark_bucket::{Bucket, Env, Error, Nonce, ObjectKey};
 use tidemark_crdt::{Position, Seq, Write};
+use tidemark_log::{LogEnd, NoSegment, PutOutcome, Search, examine_log_end, put_slot, read_slot};
 use tokio::sync::Notify;
 
 use crate::store::{Action, Intercepted, Request};

@@ -6,8 +6,8 @@ use object_store::memory::InMemory;
 use tidemark_admin::Error;
 use tidemark_admin::export::Options;
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::store_saved_mark;
 use tidemark_bucket::{Bucket, Env, Error as BucketError, Nonce, ObjectKey};
+use tidemark_log::store_saved_mark;
 use tokio::sync::{Notify, watch};
 
 use crate::store::{Action, Intercepted, Request};

@@ -92,7 +92,7 @@ impl Bucket {
     /// once the listing has been made.
     ///
     /// This is for readers, who all ask at once. While the store throttles, they leave out the marks.
-    pub(crate) async fn confirm_manifest(&self) -> Result<()> {
+    pub async fn confirm_manifest(&self) -> Result<()> {
         let is_throttled = self.is_throttled() || self.limits_reads() || self.is_fleet_throttled();
         let needed = if is_throttled { Evidence::Copy } else { Evidence::CopyAndMarks };
         self.confirm_manifest_by(needed).await

@@ -38,7 +38,7 @@ pub(super) struct Database {
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub pending_listing: PendingListing,
-    pub retired_logs: crate::log::RetiredLogs,
+    pub retired_logs: crate::RetiredLogs,
     pub suspect_files: SuspectFiles,
     halted: SetOnce<Error>,
 }
@@ -131,7 +131,7 @@ impl Bucket {
     }
 
     /// The logs that this process has seen retired.
-    pub(crate) fn retired_logs(&self) -> &crate::log::RetiredLogs {
+    pub fn retired_logs(&self) -> &crate::RetiredLogs {
         &self.database.retired_logs
     }
 

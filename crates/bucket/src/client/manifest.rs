@@ -116,7 +116,7 @@ impl Bucket {
     /// Another process's change is not enough: it may be a duplicate of a swap from before a
     /// rollback, on which the next such swap builds. It counts only if manifests are published so
     /// often that this process could lose to the compactor for ever.
-    pub(crate) async fn mark_takeover(&self, first: TideId) -> Result<bool> {
+    pub async fn mark_takeover(&self, first: TideId) -> Result<bool> {
         // A swap that succeeds shows that this was still the manifest, so it need not be read first.
         let mut old = self.known_or_read_manifest().await?;
         let (patient, mut is_read_in_this_call) = (self.persistent(), false);

@@ -17,9 +17,8 @@ use tokio::time::{Instant, timeout};
 
 use super::copy_listing::Evidence;
 use crate::format::{Manifest, Signal};
-use crate::log::read_confirmed;
 use crate::timing::MIN_TIDE_RETENTION;
-use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result, Versioned};
+use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result, Versioned, read_confirmed};
 
 /// How long to wait for a listing of the copies.
 pub(super) const LIST_TIMEOUT: Duration = Duration::from_secs(1);

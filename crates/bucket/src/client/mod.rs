@@ -202,7 +202,7 @@ impl Bucket {
     }
 
     /// Notes the database's clock in a tide that was just read.
-    pub(crate) fn observe_tide_clock(&self, clock_ms: u64) {
+    pub fn observe_tide_clock(&self, clock_ms: u64) {
         self.shared.clock.iter().for_each(|clock| clock.observe_tide(clock_ms));
     }
 
@@ -238,7 +238,7 @@ impl Bucket {
     }
 
     /// This process's share of the connections with which the fleet catches up on tides.
-    pub(crate) fn catch_up_connections(&self) -> usize {
+    pub fn catch_up_connections(&self) -> usize {
         match self.shared.is_http {
             true => FLEET_CATCH_UP_CONNECTIONS / self.sharing_replicas(),
             false => usize::MAX,
@@ -252,7 +252,7 @@ impl Bucket {
     }
 
     /// How many connections the process may have for the log that the slot `key` is in.
-    pub(crate) fn connections_for(&self, key: ObjectKey) -> usize {
+    pub fn connections_for(&self, key: ObjectKey) -> usize {
         match key {
             _ if !self.shared.is_http => usize::MAX,
             ObjectKey::Tide(..) => pool::connections_for(key).min(self.catch_up_connections()),
@@ -282,7 +282,7 @@ impl Bucket {
     }
 
     /// Whether a long download is making progress, which explains why reads are slow.
-    pub(crate) fn is_downloading(&self) -> bool {
+    pub fn is_downloading(&self) -> bool {
         self.shared.sender.monitor().long_download_at.is_some_and(|at| at.elapsed() < 2 * SLOW_READ)
     }
 
@@ -355,7 +355,7 @@ impl Bucket {
     }
 
     /// Notes whether the latest tide says that the store is throttling most replicas.
-    pub(crate) fn set_fleet_throttled(&self, is_throttled: bool) {
+    pub fn set_fleet_throttled(&self, is_throttled: bool) {
         self.database.is_throttled.store(is_throttled, Ordering::Relaxed);
         self.shared.sender.monitor().set_fleet_throttled(is_throttled);
     }
@@ -372,7 +372,7 @@ impl Bucket {
 
     /// The reads a second that the store serves this process, if it has been short of them for a
     /// while.
-    pub(crate) fn read_rate_in_shortage(&self) -> Option<f64> {
+    pub fn read_rate_in_shortage(&self) -> Option<f64> {
         let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
         let reads = monitor.throttling(Direction::Reads);
         reads.is_shortage(now).then(|| reads.served_rate(now))
@@ -389,7 +389,7 @@ impl Bucket {
     }
 
     /// The time within which nearly all GETs and HEADs of slots like `key` are answered.
-    pub(crate) fn slow_read_time(&self, key: ObjectKey) -> Duration {
+    pub fn slow_read_time(&self, key: ObjectKey) -> Duration {
         self.shared.sender.monitor().hedge_delay(RequestClass::read_of(key))
     }
 
@@ -404,7 +404,7 @@ impl Bucket {
     }
 
     /// A whole object, unless `accepts` rejects its size. Its body is then not downloaded.
-    pub(crate) async fn get_if(
+    pub async fn get_if(
         &self,
         key: ObjectKey,
         accepts: impl Fn(u64) -> bool,
@@ -569,7 +569,7 @@ impl Bucket {
     }
 
     /// Stores an object if there is none, and returns whichever bytes hold the key.
-    pub(crate) async fn create_or_get(&self, key: ObjectKey, body: &Bytes) -> Result<Bytes> {
+    pub async fn create_or_get(&self, key: ObjectKey, body: &Bytes) -> Result<Bytes> {
         // One attempt is both steps, so that a hedge which collides with the slow original does not
         // cancel it.
         let attempt = || async {

@@ -43,7 +43,7 @@ impl Bucket {
     }
 
     /// Whether the store is rejecting a large share of this process's reads.
-    pub(crate) fn is_overloaded_with_reads(&self) -> bool {
+    pub fn is_overloaded_with_reads(&self) -> bool {
         self.shared.sender.monitor().throttling(Direction::Reads).is_overloaded(Instant::now())
     }
 

@@ -28,6 +28,6 @@ pub use retention::{Retained, Retention};
 pub use saved_mark::SavedMark;
 pub use segment::{JoinRequest, Segment};
 pub use signal::Signal;
-pub use slot::{Entry, Seal, SendTiming, Slot};
+pub use slot::{Entry, Seal, SendTiming, Slot, may_be_seal};
 pub use tide::{Announcements, Tide};
 pub use tide_encoder::TideEncoder;

@@ -68,6 +68,12 @@ impl Seal {
     }
 }
 
+/// Whether an object of `size` bytes in a log may be a seal, intact or truncated. A larger object
+/// is certainly no seal. A truncated entry can also be this small.
+pub fn may_be_seal(size: u64) -> bool {
+    size <= Seal::SIZE
+}
+
 /// A slot that is not free.
 #[derive(Debug)]
 pub enum Slot<T> {

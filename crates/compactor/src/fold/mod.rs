@@ -19,7 +19,7 @@ mod stand_in;
 
 use tidemark_bucket::Bucket;
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::log::Progress;
+use tidemark_log::Progress;
 use tidemark_lsm::CompactionOptions;
 use tokio::sync::watch;
 use tokio::time::Instant;

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Manifest, TideHeader};
-use tidemark_bucket::log::Progress;
 use tidemark_bucket::{Bucket, Versioned};
+use tidemark_log::Progress;
 use tidemark_lsm::CompactionOptions;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};

@@ -9,8 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::log::read_confirmed;
-use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result, read_confirmed};
 
 /// The tides that have been found to show a fork, so that each is read only once.
 #[derive(Clone, Default)]

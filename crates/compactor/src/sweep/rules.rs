@@ -5,8 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_bucket::format::Manifest;
-use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::format::{Manifest, may_be_seal};
 use tidemark_bucket::{FileName, Listed, Nonce, ObjectKey, generation_marks};
 
 /// The decision about an object. All but `Needed` are safe to delete at once.

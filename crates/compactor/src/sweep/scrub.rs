@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::log::restore_old_seals;
 use tidemark_bucket::{Bucket, Error};
+use tidemark_log::restore_old_seals;
 use tokio::time::sleep;
 
 /// The pause before each round.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{File, GathererInfo, Manifest, Role, Seal, Settings};
-use tidemark_bucket::log::TideReader;
 use tidemark_bucket::{Error, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_compactor::{Compactor, Config};
 use tidemark_crdt::{Change, Json, Position};
 use tidemark_gatherer::Gatherer;
+use tidemark_log::TideReader;
 use tidemark_lsm::{CompactionOptions, Policy};
 use tokio::time::{Duration, Instant, sleep};
 

@@ -1,9 +1,9 @@
 //! The smallest part of a replica that can own a log and fill it.
 
 use tidemark_bucket::format::{JoinRequest, Seal, Segment};
-use tidemark_bucket::log::{Progress, PutOutcome, TideReader, put_slot};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Task};
 use tidemark_crdt::{Change, Op, Position, Write};
+use tidemark_log::{Progress, PutOutcome, TideReader, put_slot};
 use tokio::sync::watch;
 use tokio::time::{Duration, sleep};
 

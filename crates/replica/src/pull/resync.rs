@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::log::{Step, TideReader};
 use tidemark_bucket::{Backoff, Error};
+use tidemark_log::{Step, TideReader};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_bucket::Backoff;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::TideId;
-use tidemark_bucket::log::restore_slot;
+use tidemark_log::restore_slot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Error;

@@ -10,10 +10,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidemark_bucket::format::{File, Manifest, TideHeader};
-use tidemark_bucket::log::{check_reachable, may_be_seal};
+use tidemark_bucket::format::{File, Manifest, TideHeader, may_be_seal};
 use tidemark_bucket::sst::Source;
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
+use tidemark_log::check_reachable;
 use tidemark_lsm::Tree;
 use tokio::time::{Instant, sleep_until, timeout};
 

@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tidemark_bucket::format::{Manifest, Slot, TideId};
-use tidemark_bucket::log::{restore_slot, slots_from};
 use tidemark_bucket::{Error, Result};
+use tidemark_log::{restore_slot, slots_from};
 use tidemark_lsm::FOLD_SIZE;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::{SAVED_MARK_INTERVAL, store_saved_mark};
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq};
+use tidemark_log::{SAVED_MARK_INTERVAL, store_saved_mark};
 use tokio::time::sleep;
 
 use crate::state::StoredSegment;

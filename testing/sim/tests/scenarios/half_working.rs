@@ -4,8 +4,7 @@ use std::cell::Cell;
 
 use object_store::PutMode;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Role;
-use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::format::{Role, may_be_seal};
 use tidemark_replica::Hold;
 use tidemark_sim::{
     Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Violation,

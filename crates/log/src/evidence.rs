@@ -8,12 +8,11 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use tidemark_bucket::format::{Seal, Segment, Slot, Tide, may_be_seal};
+use tidemark_bucket::timing::EVIDENCE_WINDOW;
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 
 use super::copies::read_intact;
-use super::may_be_seal;
-use crate::format::{Seal, Segment, Slot, Tide};
-use crate::timing::EVIDENCE_WINDOW;
-use crate::{Bucket, Error, ObjectKey, Result};
 
 /// The header of a tide with a few thousand logs lies within this many bytes of its start.
 const HEADER_READ_SIZE: u64 = 128 << 10;
@@ -172,17 +171,17 @@ mod tests {
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::format::{SendTiming, TideHeader};
+    use tidemark_bucket::{Env, Nonce};
     use tokio::time::Instant;
 
     use super::Witness::*;
     use super::*;
-    use crate::format::{SendTiming, TideHeader};
-    use crate::{Env, Nonce};
 
     #[tokio::test]
     async fn a_damaged_answer_to_a_probe_does_not_hide_a_witness() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let header = TideHeader { tide: 3, acknowledged: 2, ..TideHeader::first(Nonce(1)) };
         let key = header.id().key();
         bucket
@@ -197,7 +196,7 @@ mod tests {
     async fn later_objects_that_show_nothing_do_not_take_a_round_trip_each() {
         let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         let bucket = Bucket::new(store.clone(), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let key_of = |tide| ObjectKey::Tide(Nonce(1), tide);
         let keys = Vec::from_iter((2..=1 + EVIDENCE_WINDOW).map(key_of));
         try_join_all(keys.iter().map(|&key| bucket.put(key, vec![0; 100].into()))).await.unwrap();
@@ -214,7 +213,7 @@ mod tests {
     #[tokio::test]
     async fn a_segment_behind_a_seal_of_repair_hides_no_witness_before_that_seal() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let at = |seq| tidemark_crdt::Position { log: 1, seq };
         let key_of = |seq| ObjectKey::Segment(at(seq));
         let applied = TideHeader::first(Nonce(1)).id();
@@ -222,7 +221,10 @@ mod tests {
         for seq in [2, 4] {
             bucket.put(key_of(seq), witness.encode(at(seq))).await.unwrap();
         }
-        bucket.put(key_of(3), crate::format::Seal::BY_REPAIR.encode(key_of(3))).await.unwrap();
+        bucket
+            .put(key_of(3), tidemark_bucket::format::Seal::BY_REPAIR.encode(key_of(3)))
+            .await
+            .unwrap();
         let mut later = LaterObjects::probe(&bucket, key_of, 1, vec![1]).await.unwrap();
         assert!(later.show_stored().await.unwrap());
     }

@@ -7,12 +7,13 @@
 
 use std::sync::Arc;
 
+use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId, may_be_seal};
+use tidemark_bucket::timing::EVIDENCE_WINDOW;
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
+
 use super::copies::{read_copy, restore_slot};
 use super::evidence::LaterObjects;
-use super::{may_be_seal, read_slot};
-use crate::format::{Manifest, Slot, Tide, TideHeader, TideId};
-use crate::timing::EVIDENCE_WINDOW;
-use crate::{Bucket, Error, Nonce, ObjectKey, Result};
+use super::read_slot;
 
 /// Which slots after a free slot of the tides are probed. Every reader probes them whenever no tide
 /// comes, so they are few. The far probes find a log that continues after a long hole.
@@ -253,20 +254,24 @@ pub(super) fn check_same_chain(known: &TideHeader, snapshot: &TideHeader) -> Res
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
+    use tidemark_bucket::Env;
+    use tidemark_bucket::format::Seal;
 
     use super::*;
-    use crate::Env;
-    use crate::format::Seal;
 
     #[tokio::test]
     async fn every_unconfirmed_copy_is_found_at_once_although_one_between_them_is_missing() {
         let bucket = &Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(bucket, Default::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let copied = [2, 4].map(|tide| TideId { tide, ..first.id() });
         for TideId { term, tide } in copied {
             let header = TideHeader { tide, ..TideHeader::clone(&first) };
-            let bytes = Tide::encode(&header, crate::format::SendTiming::default(), [].into_iter());
+            let bytes = Tide::encode(
+                &header,
+                tidemark_bucket::format::SendTiming::default(),
+                [].into_iter(),
+            );
             bucket.put(ObjectKey::TideCopy(tide, term), bytes).await.unwrap();
         }
         let found = examine_free_slot(bucket, &first, first.term).await;
@@ -279,7 +284,7 @@ mod tests {
     #[tokio::test]
     async fn a_lost_last_tide_means_another_history_only_while_the_next_slot_is_still_free() {
         let bucket = &Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(bucket, Default::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let last = &TideHeader { tide: 2, ..TideHeader::clone(&first) };
         let slot = TideId { tide: 3, ..last.id() };

@@ -19,6 +19,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
+use tidemark_bucket::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
+use tidemark_bucket::timing::{
+    MAX_FRESH_AGE, MAX_PROBE_INTERVAL, MIN_TIDE_RETENTION, TRUST_404_FOR, VERIFY_404_AFTER,
+};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result, Task};
 use tidemark_crdt::{LogId, TideNo};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -31,11 +36,6 @@ use super::overdue::OverdueCheck;
 use super::recheck::recheck_tides;
 use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, PrefetchBudget, Tail, read_slot};
-use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
-use crate::timing::{
-    MAX_FRESH_AGE, MAX_PROBE_INTERVAL, MIN_TIDE_RETENTION, TRUST_404_FOR, VERIFY_404_AFTER,
-};
-use crate::{Bucket, Error, Nonce, ObjectKey, Result, Task};
 
 /// The range of the limit on the tides that are fetched at once. Each needs a connection of its
 /// own.
@@ -99,7 +99,7 @@ pub struct Progress {
     /// The send times of the first and the latest in an unbroken series of probes that found the
     /// next slot free. A standby's failure detector measures this.
     pub silence: Option<(Instant, Instant)>,
-    /// The last tide's [offer](crate::format::Announcements::offer), until its term is sealed.
+    /// The last tide's [offer](tidemark_bucket::format::Announcements::offer), until its term is sealed.
     pub offer: Option<Vec<LogId>>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,

@@ -12,11 +12,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_bucket::Nonce;
+use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
-
-use crate::Nonce;
-use crate::format::TideHeader;
 
 #[derive(Default)]
 pub(super) struct CutTimeBound {

@@ -10,17 +10,16 @@
 
 use std::time::Duration;
 
+use tidemark_bucket::format::{Seal, Segment, Slot};
+use tidemark_bucket::timing::EVIDENCE_WINDOW;
+use tidemark_bucket::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_crdt::Position;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::evidence::LaterObjects;
 use super::saved_mark::read_saved_mark;
-use super::{Carried, Log, read_confirmed};
-use crate::format::frame::Kind;
-use crate::format::{Seal, Segment, Slot};
-use crate::timing::EVIDENCE_WINDOW;
-use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
+use super::{Carried, Log};
 
 /// Nothing may depend on LIST, so after this long probes are sent in its place.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -241,7 +240,7 @@ impl SeemingEnd<'_> {
     /// A segment may have been cut to a seal's size, but it then still has its tag.
     async fn is_damaged_seal(&self, slot: Position) -> Result<bool> {
         let held = self.bucket.get(ObjectKey::Segment(slot)).await?;
-        Ok(held.is_some_and(|it| it.len() as u64 == Seal::SIZE && !Kind::Segment.is_tag_of(&it)))
+        Ok(held.is_some_and(|it| it.len() as u64 == Seal::SIZE && !Segment::is_tagged(&it)))
     }
 
     async fn read_next(&self) -> Result<NextSlot> {
@@ -397,14 +396,14 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::memory::InMemory;
+    use tidemark_bucket::Env;
 
     use super::*;
-    use crate::Env;
 
     #[tokio::test(start_paused = true)]
     async fn a_log_does_not_end_at_a_segment_that_was_cut_to_the_size_of_a_seal() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.id();
         let at = Position { log: 1, seq: 1 };
         let cut = Segment::empty(first).encode(at).slice(..Seal::SIZE as usize);
@@ -417,9 +416,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_log_does_not_end_below_its_own_mark_but_ignores_that_of_an_earlier_owner() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let at = |seq| Position { log: 1, seq };
-        crate::log::store_saved_mark(&bucket, at(30), Nonce(1)).await.unwrap();
+        crate::store_saved_mark(&bucket, at(30), Nonce(1)).await.unwrap();
         for search in [Search::Listing(4), Search::Hasty(4), Search::Thorough] {
             for (seq, owner, is_lost) in [(30, 1, true), (31, 1, false), (30, 2, false)] {
                 let examined =

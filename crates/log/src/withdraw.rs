@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use tidemark_bucket::{Bucket, ObjectKey};
 use tokio::time::timeout;
-
-use crate::{Bucket, ObjectKey};
 
 /// What takes the place of a withdrawn request. It is shorter than any request, so that a listing
 /// shows it, and is no prefix of one, so that `verify` can tell it from a truncation.

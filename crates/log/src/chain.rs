@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId, invariants};
+use tidemark_bucket::{Bucket, Error, Nonce, Result, Task};
 
 use super::read_slot;
-use crate::format::{Slot, Tide, TideHeader, TideId, invariants};
-use crate::{Bucket, Error, Nonce, Result, Task};
 
 const READ_CONCURRENCY: usize = 32;
 /// The memory for readahead, unless the caller gives a limit.
@@ -148,15 +148,15 @@ mod tests {
     use std::time::Duration;
 
     use object_store::memory::InMemory;
+    use tidemark_bucket::Env;
+    use tidemark_bucket::format::SendTiming;
 
     use super::*;
-    use crate::Env;
-    use crate::format::SendTiming;
 
     #[tokio::test(start_paused = true)]
     async fn no_more_tides_are_read_ahead_than_fit_in_the_memory() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let (mut keys, mut size) = (Vec::new(), 0);
         for tide in 2..100 {

@@ -1,10 +1,11 @@
+use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tidemark_bucket::Env;
+use tidemark_bucket::format::{SendTiming, Settings};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::*;
-use crate::Env;
-use crate::format::{SendTiming, Settings};
 
 const GAP_MS: u16 = 70;
 
@@ -29,7 +30,7 @@ async fn gather_and_fold(bucket: Bucket) {
 async fn a_far_reader_finds_that_it_is_current_although_every_manifest_overtakes_its_404() {
     let (store, env) = (InMemory::new(), Env::system(1));
     let near = Bucket::new(Arc::new(store.clone()), env.clone());
-    crate::init(&near, Settings::default()).await.unwrap();
+    tidemark_bucket::init(&near, Settings::default()).await.unwrap();
     let first = near.manifest().await.unwrap().value.header.clone();
     let _gathering = env.spawn(gather_and_fold(near));
     sleep(Duration::from_secs(2)).await;
@@ -51,7 +52,7 @@ async fn a_far_reader_finds_that_it_is_current_although_every_manifest_overtakes
 async fn tides_that_were_stored_late_do_not_make_a_reader_believe_that_it_is_current() {
     let (store, env) = (InMemory::new(), Env::system(1));
     let near = Bucket::new(Arc::new(store.clone()), env.clone());
-    crate::init(&near, Settings::default()).await.unwrap();
+    tidemark_bucket::init(&near, Settings::default()).await.unwrap();
     let first = near.manifest().await.unwrap().value.header.clone();
     let wait_get_per_call = Duration::from_millis(100);
     let far =
@@ -86,7 +87,7 @@ async fn tides_that_were_stored_late_do_not_make_a_reader_believe_that_it_is_cur
 async fn a_reader_knows_its_age_after_tides_were_slow_to_store_for_a_while() {
     let (store, env) = (InMemory::new(), Env::system(1));
     let near = Bucket::new(Arc::new(store.clone()), env.clone());
-    crate::init(&near, Settings::default()).await.unwrap();
+    tidemark_bucket::init(&near, Settings::default()).await.unwrap();
     let first = near.manifest().await.unwrap().value.header.clone();
     let wait_get_per_call = Duration::from_millis(80);
     let far =
@@ -139,7 +140,9 @@ async fn read_for(reader: &mut TideReader, duration: Duration) {
 #[tokio::test(start_paused = true)]
 async fn a_slot_that_was_swept_during_a_short_pause_does_not_make_a_reader_current() {
     let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(1));
-    crate::init(&bucket, Settings { keep: Duration::ZERO, ..Settings::default() }).await.unwrap();
+    tidemark_bucket::init(&bucket, Settings { keep: Duration::ZERO, ..Settings::default() })
+        .await
+        .unwrap();
     let manifest = bucket.manifest().await.unwrap();
     let first = manifest.value.header.clone();
     let mut reader = TideReader::new(bucket.clone(), first.clone());
@@ -163,7 +166,7 @@ async fn a_healthy_reader_is_never_stale_whatever_the_gap_and_the_distance() {
     for (gap_ms, distance_ms) in gaps.into_iter().flat_map(|gap| [2, 90, 220].map(|it| (gap, it))) {
         let (store, env) = (InMemory::new(), Env::system(1));
         let near = Bucket::new(Arc::new(store.clone()), env.clone());
-        crate::init(&near, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&near, Settings::default()).await.unwrap();
         let first = near.manifest().await.unwrap().value.header.clone();
         let wait_get_per_call = Duration::from_millis(distance_ms);
         let config = ThrottleConfig { wait_get_per_call, ..Default::default() };
@@ -192,7 +195,7 @@ async fn a_healthy_reader_is_never_stale_whatever_the_gap_and_the_distance() {
 async fn a_silence_does_not_begin_before_the_last_tide_was_stored() {
     let (store, env) = (InMemory::new(), Env::system(1));
     let near = Bucket::new(Arc::new(store.clone()), env.clone());
-    crate::init(&near, Settings::default()).await.unwrap();
+    tidemark_bucket::init(&near, Settings::default()).await.unwrap();
     let first = near.manifest().await.unwrap().value.header.clone();
     let store_tide = async |tide| {
         let header = TideHeader { tide, ..TideHeader::clone(&first) };
@@ -222,7 +225,7 @@ async fn a_silence_does_not_begin_before_the_last_tide_was_stored() {
 async fn a_slot_that_is_filled_again_far_before_the_end_of_the_log_verifies_no_404() {
     for (last, is_verified) in [(3, true), (100, false)] {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(1));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let term = bucket.manifest().await.unwrap().value.header.term;
         for tide in 2..=last {
             bucket.put(ObjectKey::Tide(term, tide), "tide".into()).await.unwrap();
@@ -238,7 +241,7 @@ async fn a_far_reader_whose_gets_all_hit_looks_ahead_although_it_has_dropped_its
     let gap_ms = 320;
     let (store, env) = (InMemory::new(), Env::system(1));
     let near = Bucket::new(Arc::new(store.clone()), env.clone());
-    crate::init(&near, Settings::default()).await.unwrap();
+    tidemark_bucket::init(&near, Settings::default()).await.unwrap();
     let first = near.manifest().await.unwrap().value.header.clone();
     let wait_get_per_call = Duration::from_millis(150);
     let config = ThrottleConfig { wait_get_per_call, ..Default::default() };
@@ -277,7 +280,7 @@ async fn a_far_reader_whose_gets_all_hit_looks_ahead_although_it_has_dropped_its
 async fn a_free_slot_beyond_a_seal_does_not_make_a_reader_current() {
     for answered_after_tides in [0, 1] {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(1));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let (sealed, successor) = (ObjectKey::Tide(first.term, 2), Nonce(7));
         bucket.put(sealed, Seal { successor }.encode(sealed)).await.unwrap();
@@ -298,4 +301,25 @@ async fn a_free_slot_beyond_a_seal_does_not_make_a_reader_current() {
             assert_eq!(reader.progress.borrow().current_at, None);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_stop_at_a_tide_whose_tidemark_falls_until_it_is_replaced() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+    tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+    let first = bucket.manifest().await.unwrap().value;
+    let store = async |tidemark| {
+        let header = TideHeader { tide: 2, tidemark, ..TideHeader::clone(&first.header) };
+        let bytes = Tide::encode(&header, SendTiming::default(), [].into_iter());
+        bucket.put(header.id().key(), bytes).await.unwrap();
+    };
+    store(0).await;
+    let read_once = crate::tides_after(&bucket, &first.header).try_collect::<Vec<_>>().await;
+    assert!(matches!(read_once, Err(Error::Corrupt { .. })));
+    let mut reader = TideReader::new(bucket.clone(), first.header.clone());
+    assert!(timeout(Duration::from_secs(10), reader.next()).await.is_err());
+
+    store(1).await;
+    let step = timeout(Duration::from_secs(2), reader.next()).await;
+    assert!(matches!(step, Ok(Step::Tide(tide)) if tide.header.tide == 2));
 }

@@ -8,12 +8,12 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use tidemark_bucket::format::{TideId, may_be_seal};
+use tidemark_bucket::{Backoff, Bucket, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{FreeSlot, Progress, check_reachable, may_be_seal, restore_slot};
-use crate::format::TideId;
-use crate::{Backoff, Bucket, Result};
+use super::{FreeSlot, Progress, check_reachable, restore_slot};
 
 /// The samples are checked this often, and at least one is taken in that time.
 const INTERVAL: Duration = Duration::from_secs(3);

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_bucket::Bucket;
+use tidemark_bucket::timing::SLOW_READ;
 use tokio::time::{Instant, timeout};
-
-use crate::Bucket;
-use crate::timing::SLOW_READ;
 
 /// Trouble that returns within this time continues the last.
 const RELAPSE_TIME: Duration = Duration::from_secs(2);

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tidemark_bucket::Bucket;
+use tidemark_bucket::format::{SendTiming, TideId};
+use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tokio::time::Instant;
 
 use super::holes::restore_if_attested;
-use crate::Bucket;
-use crate::format::{SendTiming, TideId};
-use crate::timing::VERIFY_404_AFTER;
 
 /// A steady log's tide is overdue after this and two gaps.
 const OVERDUE_AFTER: Duration = Duration::from_millis(300);

@@ -14,20 +14,18 @@
 //! listing fails or is slow, every slot is probed, so nothing depends on LIST.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId, may_be_seal};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_crdt::{LogId, Position, VersionVector};
 use tokio::time::{Instant, timeout_at};
 
-use super::copies::{read_confirmed, read_copy, read_intact};
+use super::copies::{read_copy, read_intact};
 use super::holes::later_slots;
-use super::may_be_seal;
-use crate::format::{Slot, Tide, TideHeader, TideId};
-use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A store that throttles would need seconds for the probes, so it is asked to list this often.
@@ -43,27 +41,6 @@ const MAX_UNLISTED_SLOTS: usize = 32;
 /// A far replica may have to probe many hundreds of slots before it can start.
 const PROBE_CONCURRENCY: usize = 128;
 const THROTTLED_PROBE_CONCURRENCY: usize = 32;
-const MAX_RETIRED_LOGS: usize = 512;
-
-/// How far the most recently retired logs were gathered, as this process has read it. Later tides do
-/// not say, and the owner of such a log deletes its seals.
-#[derive(Debug, Default)]
-pub(crate) struct RetiredLogs(Mutex<VecDeque<Position>>);
-
-impl RetiredLogs {
-    /// Notes that a reader goes from the vector `before` to `after`.
-    pub(super) fn on_tide(&self, before: &VersionVector, after: &VersionVector) {
-        let count = |it: &VersionVector| it.next_log.wrapping_sub(it.logs.len() as LogId);
-        if count(before) == count(after) {
-            return;
-        }
-        let retired = before.logs.iter().filter(|&(&log, _)| after.is_retired(log));
-        let mut ends = self.0.lock();
-        ends.extend(retired.map(|(&log, &seq)| Position { log, seq }));
-        let excess = ends.len().saturating_sub(MAX_RETIRED_LOGS);
-        ends.drain(..excess);
-    }
-}
 
 /// Fails with [`Error::Diverged`] if a reader who starts after the tide `snapshot` would come to
 /// the end of the log, or to another chain, before it comes to the tide `last`. It also fails if that
@@ -142,7 +119,7 @@ async fn are_segments_gone(
     let gathered =
         |(&log, &end): (&LogId, &u64)| (log, before.logs.get(&log).unwrap_or(&0) + 1, end);
     let mut logs = Vec::from_iter(last.vector.logs.iter().map(gathered));
-    logs.extend(bucket.retired_logs().0.lock().iter().map(|end| gathered((&end.log, &end.seq))));
+    logs.extend(bucket.retired_logs().ends().iter().map(|end| gathered((&end.log, &end.seq))));
     logs.retain(|&(log, first, end)| first < end && !before.is_retired(log));
     logs.sort_by_key(|&(_, first, end)| Reverse(end - first));
     for (log, first, end) in logs.into_iter().take(MAX_SEARCHED_LOGS) {
@@ -258,17 +235,17 @@ mod tests {
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::Env;
+    use tidemark_bucket::format::Seal;
     use tokio::time::sleep;
 
     use super::*;
-    use crate::Env;
-    use crate::format::Seal;
 
     #[tokio::test(start_paused = true)]
     async fn two_damaged_answers_do_not_hide_the_seal_of_another_chain() {
         let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         let bucket = Bucket::new(store.clone(), Env::system(0));
-        crate::init(&bucket, Default::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let snapshot = bucket.manifest().await.unwrap().value.header.clone();
         let last = TideHeader { tide: 2, ..TideHeader::clone(&snapshot) };
         let (key, round_trip) = (last.id().key(), Duration::from_millis(20));

@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidemark_bucket::Bucket;
+use tidemark_bucket::format::{Tide, TideId};
+use tidemark_bucket::timing::MAX_FRESH_AGE;
 use tokio::time::{Instant, sleep_until};
 
 use super::confirmed::Confirmed;
-use crate::Bucket;
-use crate::format::{Tide, TideId};
-use crate::timing::MAX_FRESH_AGE;
 
 /// The time between two probes while no tide comes, plus a round trip. The rest of a fresh age is
 /// for the gatherer to fill the slot, and for the reader's next GET.

@@ -5,11 +5,11 @@
 //! then stores how far it is saved, under a fixed key. A hole then either begins before the mark, or
 //! is short. No write waits for the mark.
 
+use tidemark_bucket::format::SavedMark;
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::copies::read_intact;
-use crate::format::SavedMark;
-use crate::{Bucket, Nonce, ObjectKey, Result};
 
 /// The mark is stored again after this many segments. The probes reach a little further.
 pub const SAVED_MARK_INTERVAL: Seq = 24;

@@ -16,12 +16,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidemark_bucket::format::{TideHeader, TideId};
+use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
 use super::cut_time::CutTimeBound;
-use crate::format::{TideHeader, TideId};
-use crate::timing::VERIFY_404_AFTER;
 
 /// The sources that are kept. A slot's 404 is carried forward only from the tide that acknowledges
 /// the slot, and each slot until then may be a source too.
@@ -141,8 +141,9 @@ impl Confirmed {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_bucket::Nonce;
+
     use super::*;
-    use crate::Nonce;
 
     fn slot(term: u64, tide: TideNo) -> TideId {
         TideId { term: Nonce(term), tide }
@@ -155,7 +156,7 @@ mod tests {
         confirmed.on_free_slot(slot(1, 9), now, slot(1, 5));
         confirmed.on_new_term(6);
         confirmed.on_free_slot(slot(1, 8), now, slot(2, 8));
-        let first = crate::format::TideHeader::first(Nonce(2));
+        let first = tidemark_bucket::format::TideHeader::first(Nonce(2));
         confirmed.on_tide(&TideHeader { tide: 10, acknowledged: 9, ..first }, 0, now);
         assert_eq!(confirmed.at(), None);
     }

@@ -12,13 +12,10 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result, read_confirmed};
 
 use super::{FreeSlot, PUT_BACKOFF, PutOutcome, put_slot_reporting};
-use crate::format::{Slot, Tide, TideHeader, TideId};
-use crate::{Bucket, Error, ObjectKey, Result};
-
-/// An object that fails its checksum is read until the same bytes come twice, at most this often.
-const MAX_READS: usize = 4;
 
 /// Tries to put a tide or a seal in `slot`, and retries until the slot is filled. Returns `true`
 /// only if it holds `bytes`. Calls `on_failure` before each retry.
@@ -142,32 +139,6 @@ pub(super) async fn read_intact<T>(
     }
 }
 
-/// The decoded object at `key` and its bytes. Fails with [`Error::Corrupt`] only if the same
-/// damaged bytes come twice and are the whole object, so that damage in transit is not mistaken for
-/// damage in the bucket.
-pub async fn read_confirmed<T>(
-    bucket: &Bucket,
-    key: ObjectKey,
-    decode: impl Fn(Bytes) -> Result<T>,
-) -> Result<Option<(T, Bytes)>> {
-    let mut damaged = None;
-    for _ in 0..MAX_READS {
-        let Some(bytes) = bucket.get(key).await? else { return Ok(None) };
-        match decode(bytes.clone()) {
-            Ok(decoded) => return Ok(Some((decoded, bytes))),
-            // Two answers can be truncated at the same place, so the size is compared too.
-            Err(Error::Corrupt { .. })
-                if damaged.as_ref() != Some(&bytes)
-                    || bucket.head(key).await? != Some(bytes.len() as u64) =>
-            {
-                damaged = Some(bytes);
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    Err(Error::Unreachable(format!("{key} has different bytes each time that it is read")))
-}
-
 /// Stores the copies of `slots` in those that are free, and returns what each holds now, if that is
 /// intact. A process whose own PUTs are only slow will find its own bytes there.
 pub async fn store_from_copies(
@@ -219,17 +190,15 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
     use std::sync::Arc;
     use std::time::Duration;
 
-    use futures::FutureExt;
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::format::Seal;
+    use tidemark_bucket::{Env, Nonce};
 
     use super::*;
-    use crate::format::Seal;
-    use crate::{Env, Nonce};
 
     #[tokio::test(start_paused = true)]
     async fn the_winner_of_a_slot_replaces_a_damaged_copy_that_a_rival_stores_again() {
@@ -251,20 +220,5 @@ mod tests {
             });
         assert!(is_filled);
         assert_eq!(rival.get(slot.copy_key()).await.unwrap(), Some(seal));
-    }
-
-    #[tokio::test]
-    async fn two_answers_that_are_truncated_at_the_same_place_do_not_show_damage() {
-        let bucket = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
-        let (key, answers) = (ObjectKey::Scratch(1), Cell::new(0));
-        bucket.put(key, "wh".into()).await.unwrap();
-        let decode = |bytes: Bytes| {
-            // From now on the store answers with the whole object.
-            if answers.replace(answers.get() + 1) == 1 {
-                bucket.put(key, "whole".into()).now_or_never().unwrap().unwrap();
-            }
-            if bytes == "whole" { Ok(()) } else { Err(Error::corrupt(key, "it is truncated")) }
-        };
-        assert!(read_confirmed(&bucket, key, decode).await.unwrap().is_some());
     }
 }

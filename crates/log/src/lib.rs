@@ -36,11 +36,12 @@ mod trouble;
 mod withdraw;
 
 use bytes::Bytes;
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{Backoff, Bucket, ObjectKey};
 
 pub use self::chain::{slots_from, tides_after, tides_after_within};
 pub use self::copies::{
-    claim_copy, claim_slot, read_confirmed, read_copy, read_tide_copy, restore_slot,
-    store_from_copies,
+    claim_copy, claim_slot, read_copy, read_tide_copy, restore_slot, store_from_copies,
 };
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSlot, examine_busy_slot, examine_free_slot, restore_next_tide};
@@ -48,16 +49,13 @@ pub use self::log_end::{Examined, LogEnd, NoSegment, Search, examine_log_end};
 pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
-pub(crate) use self::rollback::RetiredLogs;
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{SAVED_MARK_INTERVAL, read_saved_mark, store_saved_mark};
-pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
+pub use self::seal::{delete_seals, is_exactly_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
 pub use self::trouble::{Trouble, TroubleReport};
 pub use self::withdraw::{WITHDRAWN_JOIN, withdraw_joins};
-use crate::format::Seal;
-use crate::{Backoff, Bucket, ObjectKey};
 
 const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
 

@@ -5,11 +5,11 @@
 //! both are stored. A replica's log ends only at two seals in a row, because its owner can fill
 //! the slot of a seal that the bucket has lost.
 
+use tidemark_bucket::format::{Seal, Segment, Slot};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 use tidemark_crdt::Position;
 
 use super::read_slot;
-use crate::format::{Seal, Segment, Slot};
-use crate::{Bucket, Error, ObjectKey, Result};
 
 /// A segment, and the one from the next slot that carried it.
 pub type Carried = [Segment; 2];

@@ -16,12 +16,12 @@
 //! The seal of a term survives a loss through its copy (see `copies`). A rollback can undo a seal,
 //! or let one in where a tide was. [`check_seal_unchanged`] and [`check_not_fenced`] detect that.
 
+use tidemark_bucket::format::{Seal, Slot, Tide, TideHeader, TideId, invariants, may_be_seal};
+use tidemark_bucket::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::copies::{fill_slot, settle_copy};
 use super::{FreeSlot, Progress, examine_free_slot, put_slot, read_slot};
-use crate::format::{Seal, Slot, Tide, TideHeader, TideId, invariants};
-use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
 /// The search for a seal covers this many of the latest tides, so that one short listing is enough.
 const MAX_SEARCHED_TIDES: u64 = 512;
@@ -31,12 +31,6 @@ const MAX_OTHER_COPIES: u64 = 64;
 const MAX_MARK_ATTEMPTS: usize = 4;
 const MARK_BACKOFF: Backoff = Backoff::from_millis(200);
 const DELETE_BACKOFF: Backoff = Backoff::from_millis(1000);
-
-/// Whether an object of `size` bytes in a log may be a seal, intact or truncated. A larger object
-/// is certainly no seal. A truncated entry can also be this small.
-pub fn may_be_seal(size: u64) -> bool {
-    size <= Seal::SIZE
-}
 
 /// Whether `size` is the size of an intact seal. Every intact entry is larger.
 pub fn is_exactly_seal(size: u64) -> bool {
@@ -196,11 +190,11 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::memory::InMemory;
+    use tidemark_bucket::Env;
+    use tidemark_bucket::format::{SendTiming, Settings};
 
     use super::*;
-    use crate::Env;
-    use crate::format::{SendTiming, Settings};
-    use crate::log::claim_slot;
+    use crate::claim_slot;
 
     /// Stores the tide after `last` in `term`, and its copy.
     async fn store_next(bucket: &Bucket, last: &TideHeader, term: Nonce) -> TideHeader {
@@ -217,7 +211,7 @@ mod tests {
     #[tokio::test]
     async fn a_seal_that_was_replaced_halts_the_process_and_a_damaged_one_does_not() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let slot = TideId { term: Nonce(1), tide: 2 };
         let [read, other] = [2, 3].map(|term| Seal { successor: Nonce(term) });
         for bytes in [read.encode(slot.key()), "damaged".into()] {
@@ -236,7 +230,7 @@ mod tests {
     #[tokio::test]
     async fn a_seal_shows_another_chain_only_if_it_is_in_the_slot() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let second = store_next(&bucket, &first, Nonce(1)).await;
         let last = store_next(&bucket, &second, Nonce(1)).await;
@@ -251,7 +245,7 @@ mod tests {
     #[tokio::test]
     async fn a_lost_slot_gets_the_same_bytes_again_and_a_damaged_copy_blocks_nobody() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let slot = TideId { term: Nonce(1), tide: 2 };
         let [first, second] = [2, 3].map(|term| Seal { successor: Nonce(term) }.encode(slot.key()));
         assert!(claim_slot(&bucket, slot, first.clone(), || ()).await);
@@ -268,14 +262,14 @@ mod tests {
     #[tokio::test]
     async fn the_successor_of_a_standby_that_died_replaces_the_damaged_copy_of_its_seal() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let slot = TideId { tide: 2, ..first.id() };
         let seal = Seal { successor: Nonce(2) }.encode(slot.key());
         bucket.put(slot.copy_key(), "damaged".into()).await.unwrap();
         bucket.put(slot.key(), seal.clone()).await.unwrap();
 
-        let at = crate::log::TideReader::new(bucket.clone(), first).progress().borrow().clone();
+        let at = crate::TideReader::new(bucket.clone(), first).progress().borrow().clone();
         let at = Progress { term: Nonce(2), sealed_term: Some(slot.term), ..at };
         assert!(seal_term(&bucket, &at, Nonce(3)).await);
         assert_eq!(bucket.get(slot.copy_key()).await.unwrap(), Some(seal));
@@ -284,7 +278,7 @@ mod tests {
     #[tokio::test]
     async fn whoever_wins_a_slot_replaces_its_damaged_copy() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        crate::init(&bucket, Settings::default()).await.unwrap();
+        tidemark_bucket::init(&bucket, Settings::default()).await.unwrap();
         let slot = TideId { term: Nonce(1), tide: 2 };
         let seal = Seal { successor: Nonce(2) }.encode(slot.key());
         bucket.put(slot.copy_key(), "damaged".into()).await.unwrap();

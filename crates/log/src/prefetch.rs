@@ -18,11 +18,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tidemark_bucket::{Bucket, Task};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::Log;
-use crate::{Bucket, Task};
 
 /// A hit this many slots after the head suggests a backlog. A reader that keeps up has fewer GETs
 /// in flight, even from the other side of the world.

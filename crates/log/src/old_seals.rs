@@ -4,10 +4,10 @@
 //! (rule L5 in `docs/protocol.md`). The snapshot's lineage says which seals there must be.
 
 use bytes::Bytes;
+use tidemark_bucket::format::{Seal, TideId};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
 use super::copies::read_intact;
-use crate::format::{Seal, TideId};
-use crate::{Bucket, Error, Nonce, ObjectKey, Result};
 
 /// Stores each such seal or copy that is missing or damaged from the other, and raises an alarm.
 pub async fn restore_old_seals(bucket: &Bucket) -> Result<()> {
