@@ -156,7 +156,7 @@ The entries use the present words. The commits that they cite use the former one
 | Former path | Now |
 |---|---|
 | `crates/compactor/src/gather` | `crates/gatherer/src` |
-| its `reign.rs`, `ledger.rs`, `rhythm.rs`, `pressure.rs` | `term.rs`, `header_builder.rs`, `schedule.rs`, `backpressure.rs` |
+| its `reign.rs`, `ledger.rs`, `rhythm.rs`, `pressure.rs` | `term`, `header_builder.rs`, `schedule.rs`, `backpressure.rs` |
 | `crates/compactor/src/tree` | `crates/lsm/src` |
 | `crates/bucket/src/store`, and its `http` | `crates/bucket/src/client`, and its `pool` |
 | `crates/bucket/src/table` | `crates/bucket/src/sst` |

@@ -6,7 +6,7 @@
 
 **Cause.** While all its GETs were downloading, no new answer began. After 2 s the gatherer concluded that it could not read.
 
-**Fix** (`read_silence` in `gatherer/src/term.rs`). The progress of a download counts as an answer.
+**Fix** (`read_silence` in `gatherer/src/term/health.rs`). The progress of a download counts as an answer.
 
 **Test.** `gatherers_that_die_during_a_long_upload_after_a_slow_download…`, which was an expected failure.
 
