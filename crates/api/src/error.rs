@@ -94,17 +94,6 @@ pub enum Outcome {
     Unknown,
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn values_from_a_newer_server_can_be_read() {
-        assert_eq!(serde_json::from_str::<Code>(r#""new""#).unwrap(), Code::Other);
-        assert_eq!(serde_json::from_str::<Outcome>(r#""new""#).unwrap(), Outcome::Unknown);
-    }
-}
-
 /// An error that the API can report to a client.
 pub trait ApiError {
     /// What is wrong, for programs.
@@ -136,4 +125,15 @@ pub fn how_to_read_large_row(key: &RowKey) -> String {
         "the row {key:?} has more than {limit} MiB; read it in pages with \
          GET /v1/tables/{table}/fields?key={encoded}, passing each `next` as `after`"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_from_a_newer_server_can_be_read() {
+        assert_eq!(serde_json::from_str::<Code>(r#""new""#).unwrap(), Code::Other);
+        assert_eq!(serde_json::from_str::<Outcome>(r#""new""#).unwrap(), Outcome::Unknown);
+    }
 }
