@@ -17,8 +17,8 @@ const MAX_BORN: u64 = 10u64.pow(BORN_DIGITS as u32) - 1;
 /// Identifies one write, so that it takes effect once however often it is sent.
 ///
 /// A *dated* key is `tidemark:BORN.NAME`, where `BORN` is the Unix second of its first sending. A
-/// client library ends `NAME` with `@HOME`, the log of the replica that it tries first. A UUIDv7,
-/// and `BORN.NAME` without the prefix, are dated too. Any other string of bytes is a *plain* key.
+/// client library ends `NAME` with `@HOME`, the log of the replica that it tries first. Any string
+/// of bytes without that prefix is a *plain* key. Two different strings are never the same key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteKey {
     born: Option<u64>,
@@ -33,6 +33,12 @@ fn malformed(why: &str) -> Invalid {
 impl WriteKey {
     /// The dated key `tidemark:BORN.NAME`.
     pub fn new(born: u64, name: &str) -> Result<Self, Invalid> {
+        Self::padded("", born, name)
+    }
+
+    /// The dated key that has `zeros` before `BORN`. The key of its receipt has them after `BORN`,
+    /// where they do not disturb the order.
+    fn padded(zeros: &str, born: u64, name: &str) -> Result<Self, Invalid> {
         if born > MAX_BORN {
             return Err(malformed("has a time in Unix seconds, not in milliseconds"));
         }
@@ -45,46 +51,36 @@ impl WriteKey {
             let reserved = || malformed("must not contain `@`, which client libraries use");
             home.filter(|&home| home != 0).ok_or_else(reserved)
         });
-        let receipt_row = RowKey::of_dated_receipt(format_args!("{born:0BORN_DIGITS$}.{name}"));
+        let receipt_row =
+            RowKey::of_dated_receipt(format_args!("{born:0BORN_DIGITS$}{zeros}.{name}"));
         Ok(Self { born: Some(born), home: home.transpose()?, receipt_row })
     }
 
     /// The key of either kind that a client has sent as `bytes`.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
-        if let Some(dated) = bytes.strip_prefix(DATED_PREFIX.as_bytes()) {
-            return Self::parse_dated(&String::from_utf8_lossy(dated));
-        }
-        if let Some(dated) = str::from_utf8(bytes).ok().and_then(Self::parse_unprefixed) {
-            return Ok(dated);
-        }
         if !(1..=limits::WRITE_KEY).contains(&bytes.len()) {
             let (max, length) = (limits::WRITE_KEY, bytes.len());
             let why = format!("an idempotency key has 1 to {max} bytes, and this one has {length}");
             return Err(Invalid::Malformed(why));
+        }
+        if let Some(dated) = bytes.strip_prefix(DATED_PREFIX.as_bytes()) {
+            return Self::parse_dated(&String::from_utf8_lossy(dated));
         }
         Ok(Self { born: None, home: None, receipt_row: RowKey::of_plain_receipt(bytes) })
     }
 
     /// The key whose receipt is `row`, if there is such a key.
     pub fn of_receipt(row: &RowKey) -> Option<Self> {
-        let key = match row.plain_key() {
-            Some(bytes) => Self::from_bytes(&bytes),
-            None => Self::parse_dated(row.key()),
-        };
-        key.ok().filter(|key| key.receipt_row == *row)
-    }
-
-    /// The dated key that `text` is, if it carries a time without having the prefix.
-    fn parse_unprefixed(text: &str) -> Option<Self> {
-        match uuid_v7_millis(text) {
-            Some(millis) => Self::new(millis / 1000, &text.to_ascii_lowercase()).ok(),
-            None => Self::parse_dated(text).ok(),
-        }
+        Self::from_bytes(&spelling(row)?).ok().filter(|key| key.receipt_row == *row)
     }
 
     fn parse_dated(text: &str) -> Result<Self, Invalid> {
-        match text.split_once('.').and_then(|(born, name)| Some((decimal(born)?, name))) {
-            Some((born, name)) => Self::new(born, name),
+        match text.split_once('.').and_then(|(digits, name)| Some((digits, decimal(digits)?, name)))
+        {
+            Some((digits, born, name)) => {
+                let significant = digits.trim_start_matches('0').len().max(1);
+                Self::padded(&digits[..digits.len() - significant], born, name)
+            }
             None => Err(malformed(
                 "goes on with the Unix second of its first sending, a dot and a name, as in \
                  `tidemark:1800000000.order-17`",
@@ -129,30 +125,21 @@ impl FromStr for WriteKey {
 
 impl fmt::Display for WriteKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let row = &self.receipt_row;
-        match self.born {
-            Some(born) => write!(f, "{DATED_PREFIX}{born}{}", &row.key()[BORN_DIGITS..]),
-            None => f.write_str(&String::from_utf8_lossy(&row.plain_key().unwrap_or_default())),
-        }
+        f.write_str(&String::from_utf8_lossy(&spelling(&self.receipt_row).unwrap_or_default()))
     }
+}
+
+/// The bytes that a client sends for the key whose receipt is `row`.
+fn spelling(row: &RowKey) -> Option<Vec<u8>> {
+    row.plain_key().or_else(|| {
+        let (digits, name) = row.key().split_once('.')?;
+        let (born, zeros) = digits.split_at_checked(BORN_DIGITS)?;
+        Some(format!("{DATED_PREFIX}{zeros}{}.{name}", decimal(born)?).into_bytes())
+    })
 }
 
 fn decimal(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| text.bytes().all(|byte| byte.is_ascii_digit()))
-}
-
-/// The time in `text`, if that is a UUID of version 7 (RFC 9562).
-fn uuid_v7_millis(text: &str) -> Option<u64> {
-    let is_in_place = |(at, byte): (usize, u8)| match at {
-        8 | 13 | 18 | 23 => byte == b'-',
-        14 => byte == b'7',
-        _ => byte.is_ascii_hexdigit(),
-    };
-    if text.len() != 36 || !text.bytes().enumerate().all(is_in_place) {
-        return None;
-    }
-    let hex = |digits| u64::from_str_radix(digits, 16).ok();
-    Some(hex(&text[..8])? << 16 | hex(&text[9..13])?)
 }
 
 #[cfg(test)]
@@ -164,6 +151,12 @@ mod tests {
         for (text, born, home) in [
             ("tidemark:1800000000.order.17", Some(1_800_000_000), None),
             ("tidemark:7.x-1@12", Some(7), Some(12)),
+            ("tidemark:007.x-1@12", Some(7), Some(12)),
+            ("tidemark:00.x", Some(0), None),
+            ("1042.3", None, None),
+            ("10.0.0.7-req-1", None, None),
+            ("1800000000.x@12", None, None),
+            ("017f22e2-79b0-7cc3-98c4-dc0c0c07398f", None, None),
             ("7.me@example.org", None, None),
             ("1800000000000.x", None, None),
             ("017f22e2-79b0-4cc3-98c4-dc0c0c07398f", None, None),
@@ -178,25 +171,29 @@ mod tests {
     }
 
     #[test]
-    fn a_key_that_carries_a_time_is_dated_without_the_prefix_too() {
+    fn every_spelling_of_a_time_is_a_key_of_its_own() {
         let uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
-        for (text, dated) in [
-            ("1800000000.order.17", "1800000000.order.17"),
-            ("007.x-1@12", "7.x-1@12"),
-            (uuid, &format!("1645557742.{uuid}")),
-            (&uuid.to_ascii_uppercase(), &format!("1645557742.{uuid}")),
-        ] {
-            let key: WriteKey = text.parse().unwrap();
-            assert!(key.born().is_some(), "{text}");
-            assert_eq!(key, format!("tidemark:{dated}").parse().unwrap());
+        let (upper, prefixed) = (uuid.to_ascii_uppercase(), format!("tidemark:1645557742.{uuid}"));
+        let dated = ["tidemark:7.x", "tidemark:07.x", "tidemark:007.x", "tidemark:70.x"];
+        let keys = [&dated[..], &["7.x", "07.x", uuid, &upper, &prefixed]].concat();
+        let rows = keys.iter().map(|key| key.parse::<WriteKey>().unwrap().receipt_row);
+        assert_eq!(std::collections::BTreeSet::from_iter(rows).len(), keys.len());
+    }
+
+    #[test]
+    fn a_receipt_sorts_by_its_time_however_that_is_padded() {
+        for key in ["tidemark:7.x", "tidemark:07.x", "tidemark:0000000000007.x"] {
+            let second = WriteKey::first_receipt_born_at(7)..WriteKey::first_receipt_born_at(8);
+            assert!(second.contains(key.parse::<WriteKey>().unwrap().receipt_row()), "{key}");
         }
     }
 
     #[test]
     fn malformed_keys_are_rejected() {
         let too_long = format!("1.{}", "x".repeat(129));
+        let too_padded = format!("{}1.x", "0".repeat(255));
         let dated = ["", "x", "1.", ".x", "+1.x", "1.a b", "1.é", "1.a@b.org", "1.a@0", "1.a@1@2"];
-        let dated = dated.into_iter().chain(["1800000000000.x", &too_long]);
+        let dated = dated.into_iter().chain(["1800000000000.x", &too_long, &too_padded]);
         for text in dated.map(|it| format!("tidemark:{it}")).chain(["".into(), "x".repeat(256)]) {
             assert!(text.parse::<WriteKey>().is_err(), "{text}");
         }

@@ -140,7 +140,6 @@ pub struct KeyHeader {
     ///
     /// The prefix `tidemark:` is reserved for dated keys, which never count twice. It is followed
     /// by the Unix second of first sending, a dot, and up to 128 visible ASCII characters but `@`.
-    /// Such a key without the prefix is dated too, and so is a UUIDv7.
     #[param(rename = "Idempotency-Key", nullable = false, min_length = 1, max_length = 255)]
     key: Option<String>,
 }

@@ -106,18 +106,32 @@ async fn if_exists_finds_a_row_that_was_just_saved_at_another_replica() {
 }
 
 #[tokio::test]
+async fn a_key_that_only_looks_dated_is_plain_and_no_two_spellings_are_one_key() {
+    let (_cluster, client) = start(1, &[]).await;
+    let (now, old_uuid_v7) = (now(), "017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
+    let mut keys = ["1042.3", "10.0.0.7-req-1", old_uuid_v7].map(String::from).to_vec();
+    keys.extend([old_uuid_v7.to_uppercase(), format!("{}.x", now + 7200)]);
+    keys.extend(["", "0", "tidemark:", "tidemark:0"].map(|start| format!("{start}{now}.x")));
+    for is_repeat in [false, true] {
+        for key in &keys {
+            let answer = send(&client, key, json!({"ops": [incr(1)]})).await.ok();
+            assert!(!is_repeat || answer["replayed"] == true, "{key}");
+        }
+        let read = client.get("/v1/tables/t/rows/k?pull=strong&timeout_ms=60000").await.ok();
+        assert_eq!(read["row"]["counters"]["n"], keys.len());
+    }
+}
+
+#[tokio::test]
 async fn a_dated_key_must_carry_a_time_that_the_database_remembers() {
     let (_cluster, client) = start(1, &[]).await;
     let write = async |key: &str| send(&client, key, json!({"ops": [incr(1)]})).await;
-    let (old, old_uuid_v7) = (now() - 7200, "017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
-    for key in [&format!("tidemark:{old}.x"), &format!("{old}.x"), old_uuid_v7] {
-        assert_eq!(write(key).await.problem(410, "key_expired")["outcome"], "unknown");
-    }
+    let old = format!("tidemark:{}.x", now() - 7200);
+    assert_eq!(write(&old).await.problem(410, "key_expired")["outcome"], "unknown");
     for key in [
         "",
         "tidemark:order-17",
         &format!("tidemark:{}.x", now() + 7200),
-        &format!("{}.x", now() + 7200),
         &format!("tidemark:{}.a@b", now()),
     ] {
         write(key).await.refused(400, "invalid");
