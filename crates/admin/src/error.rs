@@ -41,6 +41,12 @@ pub enum Error {
     /// An import was sent, and whether it took effect cannot be told.
     #[error("the import may or may not have taken effect, since {0}; look with `tidemark status`")]
     Unknown(String),
+    /// An upgrade has changed the format, and then failed for this reason.
+    #[error(
+        "the database has format 4, but not every old process is fenced: {0}. Once that is \
+         mended, run `tidemark upgrade` again"
+    )]
+    NotFenced(Box<Self>),
     /// The database changes faster than it can be read from here.
     #[error("{0}")]
     TooSlow(&'static str),

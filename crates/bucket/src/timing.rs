@@ -54,6 +54,9 @@ pub const MAX_FRESH_AGE: Duration = Duration::from_secs(1);
 /// A replica takes writes only while its age, and the wait for its oldest unanswered push, are
 /// within this (rule W7 in `docs/protocol.md`).
 pub const MAX_AGE_FOR_WRITES: Duration = Duration::from_secs(3);
+/// A write is refused if it has not been stamped this long after its arrival, since it holds the
+/// tidemark back meanwhile (rule W4).
+pub const MAX_WRITE_WAIT: Duration = Duration::from_secs(30);
 /// A replica counts as cut off once no read of the bucket has been answered for this long.
 pub const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After this long without a tide, a reader checks a 404 against the manifest (rule R2).

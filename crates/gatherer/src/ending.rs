@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, Shared};
-use tidemark_bucket::format::{Seal, TideHeader};
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, Task};
+use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::{Bucket, Nonce, Result, Task};
 use tidemark_crdt::Position;
-use tidemark_log::{LogEnd, NoSegment, Search, examine_log_end};
+use tidemark_log::{LogEnd, NoSegment, seal_log_at};
 use tokio::sync::{Semaphore, watch};
 
 /// Runs one step at a time for one log.
@@ -56,23 +56,7 @@ impl LogEnding {
         let step = async move {
             gathering.await;
             let _permit = permits.acquire().await;
-            let examine = async || {
-                examine_log_end(&bucket, slot, owner, reason, Search::Thorough)
-                    .await
-                    .map(|it| it.found)
-            };
-            let found = examine().await?;
-            // A slot that is filled could get a seal only if the bucket lost the segment meanwhile.
-            if !matches!(found, LogEnd::Open) {
-                return Ok(found);
-            }
-            // If the owner's segment wins the first slot, the log goes on.
-            if reason == NoSegment::Free && !store_seal(&bucket, slot).await? {
-                return Ok(found);
-            }
-            store_seal(&bucket, slot.next()).await?;
-            // The reader will see a new first seal, and start the other step.
-            if reason == NoSegment::Free { Ok(found) } else { examine().await }
+            seal_log_at(&bucket, slot, owner, reason).await
         };
         self.step = Some(self.bucket.env().spawn(step));
     }
@@ -88,10 +72,4 @@ impl LogEnding {
         self.stop();
         found
     }
-}
-
-/// Returns whether the seal is known to have won the slot.
-async fn store_seal(bucket: &Bucket, slot: Position) -> Result<bool> {
-    let key = ObjectKey::Segment(slot);
-    bucket.create(key, Seal::FINAL.encode(key)).await
 }

@@ -19,7 +19,7 @@ pub enum Error {
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
-    /// The row was deleted while the write waited, and only the clocks say which came first.
+    /// By the clocks, the row was deleted during the write's strong pull.
     #[error(
         "the row {0:?} was deleted while this write waited; send the write again only if it \
          should start a new row"

@@ -7,7 +7,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use serde_json::{Value, json};
 use tidemark_api::{JsonOp, parse_batch};
-use tidemark_bucket::format::{Features, Manifest, Segment, Settings};
+use tidemark_bucket::format::{Manifest, Segment, Settings};
 use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey, WriteKey, limits};
 use tidemark_replica::{
@@ -217,31 +217,6 @@ async fn the_first_status_of_a_replica_with_a_local_snapshot_shows_the_newest_sn
     let new = Manifest { generation: old.value.generation + 1, ..(*old.value).clone() };
     bucket.swap(ObjectKey::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
     assert_eq!(replica.current_status().await.snapshot.generation, new.generation);
-}
-
-#[tokio::test(start_paused = true)]
-async fn keyed_writes_begin_when_their_feature_is_switched_on() {
-    let (bucket, [replica, _]) = two_replicas().await;
-    let switch = async |features| {
-        let old = bucket.manifest().await.unwrap();
-        let new = Manifest { features, ..Manifest::clone(&old.value) };
-        bucket.swap_manifest(&old, new).await.unwrap().unwrap();
-    };
-    let key = WriteKey::new(replica.clock_ms() / 1000, "x").unwrap();
-    let write = async || {
-        replica
-            .write_keyed(&key, batch(json!([incr("k")])), false, &RequestOptions::default())
-            .await
-            .result
-    };
-    switch(Features::NONE).await;
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    let refusal = write().await.unwrap_err();
-    assert!(refusal.outcome == Outcome::Refused && refusal.to_string().contains("upgrade"));
-
-    switch(Features::KEYED_WRITES).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(write().await.unwrap().position, write().await.unwrap().position);
 }
 
 #[tokio::test(start_paused = true)]

@@ -25,6 +25,9 @@ struct Line {
     /// If `if_exists` failed, the index of the operation whose row did not exist.
     #[serde(skip_serializing_if = "Option::is_none")]
     no_such_row: Option<u64>,
+    /// If a strong write was refused, the index of the operation whose row was deleted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row_deleted: Option<u64>,
 }
 
 /// Appends the line for the receipt `row`, unless it has expired in `window`.
@@ -39,9 +42,13 @@ pub(crate) fn write_line(key: &RowKey, row: &Row, window: &KeyWindow, out: &mut 
     else {
         return;
     };
-    let no_such_row = if let Decision::NoSuchRow(index) = decision { Some(index) } else { None };
+    let (no_such_row, row_deleted) = match decision {
+        Decision::NoSuchRow(index) => (Some(index), None),
+        Decision::RowDeleted(index) => (None, Some(index)),
+        Decision::SavedAtHome(_) | Decision::SavedInTide(_) => (None, None),
+    };
     let tidemark_receipt = key.into_iter().map(char::from).collect();
-    let line = Line { tidemark_receipt, checksum, until, no_such_row };
+    let line = Line { tidemark_receipt, checksum, until, no_such_row, row_deleted };
     serde_json::to_writer(&mut *out, &line).expect("a vector takes any bytes");
     out.push(b'\n');
 }
@@ -72,7 +79,7 @@ impl Parser {
 
     /// The row that an import stores for `line`.
     pub fn parse_line(&self, line: &[u8]) -> Result<(RowKey, Row), String> {
-        let Line { tidemark_receipt, checksum, until, no_such_row } =
+        let Line { tidemark_receipt, checksum, until, no_such_row, row_deleted } =
             serde_json::from_slice(line).map_err(|why| why.to_string())?;
         let bytes: Option<Vec<u8>> =
             tidemark_receipt.chars().map(|it| it.try_into().ok()).collect();
@@ -81,8 +88,9 @@ impl Parser {
         let key = key.ok_or("it is not the receipt of an idempotency key")?;
         self.last_home.fetch_max(key.home().unwrap_or(0), Relaxed);
         let until = until.map(|until| until.max(self.min_until));
-        let decision =
-            no_such_row.map_or(Decision::SavedInTide(IMPORTED_TIDE), Decision::NoSuchRow);
+        let refusal =
+            no_such_row.map(Decision::NoSuchRow).or(row_deleted.map(Decision::RowDeleted));
+        let decision = refusal.unwrap_or(Decision::SavedInTide(IMPORTED_TIDE));
         let receipt = Receipt { decision, checksum, proposal: None, until };
         Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
     }

@@ -78,7 +78,7 @@ impl TestDb {
         let log = self.header.vector.next_log;
         self.header.vector.next_log += 1;
         let join = JoinRequest::new(name, name.split('-').next().unwrap());
-        let owner = Owner { floor: self.header.tide + 1, nonce: Nonce(log.into()), join };
+        let owner = Owner::new(self.header.tide + 1, Nonce(log.into()), join);
         self.header.owners.insert(log, owner);
         self.pushed.insert(log, 0);
         log

@@ -5,7 +5,7 @@
 //! it reads, and puts that id in every other key (rule X4 in `docs/protocol.md`).
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use object_store::path::Path;
@@ -17,7 +17,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::Manifest;
+use crate::format::{Features, Manifest};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -30,6 +30,8 @@ pub(super) struct Database {
     pub has_swap_failed: AtomicBool,
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
+    /// See [`Bucket::accept_format_3`].
+    accepts_format_3: AtomicBool,
     pub trust: Mutex<Trust>,
     /// Held by the task that is looking for a copy which is newer than the manifest.
     pub copies_check: tokio::sync::Mutex<()>,
@@ -59,6 +61,25 @@ impl Bucket {
             patience: self.patience,
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
         }
+    }
+
+    /// Lets this client use a database that has not been upgraded to format 4.
+    pub fn accept_format_3(&self) {
+        self.database.accepts_format_3.store(true, Ordering::Relaxed);
+    }
+
+    /// Fails if this client may not use the database of `manifest`, because of its format.
+    pub(super) fn check_format(&self, manifest: &Manifest) -> Result<()> {
+        if manifest.features.contains(Features::FORMAT_4)
+            || self.database.accepts_format_3.load(Ordering::Relaxed)
+        {
+            return Ok(());
+        }
+        Err(Error::Incompatible(
+            "this database has format 3, and this version needs format 4; stop its replicas and \
+             compactors, and run `tidemark upgrade` with this version"
+                .into(),
+        ))
     }
 
     /// The database's id. Reads the manifest if the id is not known yet.

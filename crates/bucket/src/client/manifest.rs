@@ -74,6 +74,7 @@ impl Bucket {
             (Fetched::Unchanged, Some(known)) => known,
             (Fetched::Found(Versioned { value, revision }), known) => {
                 let value = Arc::new(Manifest::decode_valid(&value)?);
+                self.check_format(&value)?;
                 if value.database != *self.database.id.get_or_init(|| value.database) {
                     return Err(Error::Diverged("it holds another database".into()));
                 }

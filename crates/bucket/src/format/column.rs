@@ -84,7 +84,7 @@ pub(crate) fn put_numbers(
 }
 
 /// A decompressed column of numbers.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Numbers {
     least: u64,
     planes: Vec<Vec<u8>>,

@@ -20,7 +20,9 @@ use super::Features;
 use crate::{Error, ObjectKey, Result};
 
 const MAGIC: &[u8; 4] = b"TDMK";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// See [`super::format3`].
+const FORMAT_3: u8 = 3;
 const HEADER_SIZE: usize = 10;
 /// The bytes that an envelope adds to its payload.
 pub(crate) const OVERHEAD: usize = HEADER_SIZE + 4;
@@ -70,6 +72,15 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    /// The format in which this kind of object last changed. So a seal has the same bytes whoever
+    /// stores it.
+    fn version(self) -> u8 {
+        match self {
+            Self::Manifest | Self::Segment | Self::Tide | Self::File => VERSION,
+            Self::Join | Self::Seal | Self::Signal => FORMAT_3,
+        }
+    }
+
     /// Whether `bytes` have this kind's tag. Nothing else is checked.
     pub fn is_tag_of(self, bytes: &[u8]) -> bool {
         bytes.get(MAGIC.len()) == Some(&(self as u8))
@@ -79,7 +90,7 @@ impl Kind {
 pub(crate) fn wrap(key: ObjectKey, kind: Kind, payload: &[u8]) -> Vec<u8> {
     let mut out = Vec::with_capacity(payload.len() + OVERHEAD);
     out.extend(MAGIC);
-    out.extend([kind as u8, VERSION]);
+    out.extend([kind as u8, kind.version()]);
     out.extend((payload.len() as u32).to_le_bytes());
     out.extend(payload);
     append_checksum(&mut out, 0, key.salt());
@@ -98,10 +109,15 @@ pub(crate) fn unwrap(key: ObjectKey, kind: Kind, bytes: &[u8]) -> Result<&[u8]> 
     let envelope = bytes.get(..length).ok_or_else(|| corrupt("it is truncated"))?;
     let checked = strip_checksum(envelope, key.salt()).map_err(corrupt)?;
     match version {
-        VERSION => Ok(&checked[HEADER_SIZE..]),
+        FORMAT_3 | VERSION => Ok(&checked[HEADER_SIZE..]),
         1 | 2 => Err(Error::Incompatible(MIGRATE_FROM_EARLIER_FORMAT.into())),
         _ => Err(Error::Incompatible(format!("{key} has format {version}; upgrade Tidemark"))),
     }
+}
+
+/// Whether the envelope at the start of `bytes` says that it has format 3. Nothing is checked.
+pub(super) fn is_format_3(bytes: &[u8]) -> bool {
+    bytes.get(MAGIC.len() + 1) == Some(&FORMAT_3)
 }
 
 /// An envelope around `value`, compressed. A reader must understand the features `required`.
@@ -149,6 +165,20 @@ pub(crate) fn unpack<T: DeserializeOwned>(
     let plain = decompress(payload).map_err(|why| Error::corrupt(key, why))?;
     let (value, extensions) = deserialize(key, &plain)?;
     Ok(Unpacked { value, extensions, length: payload.len() + OVERHEAD })
+}
+
+/// As [`unpack`], for a value that format 3 stored as `Old`.
+pub(super) fn unpack_or_convert<T: DeserializeOwned, Old: DeserializeOwned>(
+    key: ObjectKey,
+    kind: Kind,
+    bytes: &[u8],
+    convert: impl FnOnce(Old) -> T,
+) -> Result<Unpacked<T>> {
+    if !is_format_3(bytes) {
+        return unpack(key, kind, bytes);
+    }
+    let Unpacked { value, extensions, length } = unpack(key, kind, bytes)?;
+    Ok(Unpacked { value: convert(value), extensions, length })
 }
 
 /// The inverse of [`serialize`], for bytes from the object at `key`.

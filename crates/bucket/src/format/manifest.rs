@@ -197,8 +197,12 @@ impl Manifest {
 
     /// Decodes the object, and checks only its checksum.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let Unpacked::<Self> { value: mut manifest, extensions, .. } =
-            frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
+        let Unpacked::<Self> { value: mut manifest, extensions, .. } = frame::unpack_or_convert(
+            ObjectKey::Manifest,
+            Kind::Manifest,
+            bytes,
+            super::format3::manifest,
+        )?;
         manifest.retention =
             frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
         manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;

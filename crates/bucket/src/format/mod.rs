@@ -6,6 +6,7 @@
 
 pub(crate) mod column;
 mod features;
+mod format3;
 pub(crate) mod frame;
 mod header;
 pub mod invariants;

@@ -87,8 +87,7 @@ mod tests {
 
     #[test]
     fn owners_that_were_never_looked_at_survive_a_change_and_a_copy() {
-        let owner =
-            |floor| Owner { floor, nonce: Nonce(floor), join: JoinRequest::new("a", "london") };
+        let owner = |floor| Owner::new(floor, Nonce(floor), JoinRequest::new("a", "london"));
         let mut owners = stored_and_read(&[(1, owner(7))].into());
         assert!(owners.decoded.get().is_none());
         assert_eq!(stored_and_read(&owners.clone()), [(1, owner(7))].into());

@@ -7,12 +7,15 @@ use tidemark_bucket::format::{File, Manifest, Tide};
 use tidemark_bucket::sst::SstMeta;
 use tidemark_bucket::{ObjectKey, Result};
 
-use crate::objects::{self, EMPTY_TIDE, Fixture, JOIN, MANIFEST, SEGMENT, TIDE, UPPER_FILE};
+use crate::objects::{
+    self, EMPTY_TIDE, Fixture, JOIN, MANIFEST, OLD_MANIFEST, OLD_SEGMENT, OLD_TIDE, SEGMENT, TIDE,
+    UPPER_FILE,
+};
 
 /// The size of an envelope's header, and the size of a checksum.
 const HEADER_SIZE: usize = 10;
 const CHECKSUM_SIZE: usize = 4;
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// Where in an object the hostile bytes go.
 #[derive(Clone, Copy, Debug)]
@@ -32,10 +35,14 @@ pub enum Decoder {
     /// An SST's index, behind real blocks.
     Index,
     Filter,
+    /// The objects of format 3, which are converted.
+    OldManifest,
+    OldSegment,
+    OldTide,
 }
 
 impl Decoder {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 12] = [
         Self::Manifest,
         Self::Join,
         Self::Segment,
@@ -45,6 +52,9 @@ impl Decoder {
         Self::Block,
         Self::Index,
         Self::Filter,
+        Self::OldManifest,
+        Self::OldSegment,
+        Self::OldTide,
     ];
 
     /// An input that this decoder accepts.
@@ -56,6 +66,9 @@ impl Decoder {
             Self::Join => decompress(payload(JOIN)),
             Self::Segment => decompress(payload(SEGMENT)),
             Self::Tide => decompress(payload(TIDE)),
+            Self::OldManifest => decompress(payload(OLD_MANIFEST)),
+            Self::OldSegment => decompress(payload(OLD_SEGMENT)),
+            Self::OldTide => decompress(payload(OLD_TIDE)),
             Self::Columns => without_checksum(tide_sst().1[0]),
             Self::Compressed => payload(EMPTY_TIDE).to_vec(),
             Self::Block => decompress(&without_checksum(blocks)),
@@ -69,7 +82,7 @@ impl Decoder {
         let rewrap = |(path, stored): Fixture, new: &[u8]| {
             let (key, rest) =
                 (key(path), &stored[HEADER_SIZE + payload((path, stored)).len() + CHECKSUM_SIZE..]);
-            (key, [&envelope(key, stored[4], VERSION, new), rest].concat())
+            (key, [&envelope(key, stored[4], stored[5], new), rest].concat())
         };
         let (key, bytes) = match self {
             Self::Manifest => {
@@ -79,6 +92,9 @@ impl Decoder {
             Self::Join => rewrap(JOIN, &deflate(input)),
             Self::Segment => rewrap(SEGMENT, &deflate(input)),
             Self::Tide => rewrap(TIDE, &deflate(input)),
+            Self::OldManifest => rewrap(OLD_MANIFEST, &deflate(input)),
+            Self::OldSegment => rewrap(OLD_SEGMENT, &deflate(input)),
+            Self::OldTide => rewrap(OLD_TIDE, &deflate(input)),
             Self::Columns => (key(TIDE.0), tide_with_block(input)),
             Self::Compressed => rewrap(EMPTY_TIDE, input),
             Self::Block | Self::Index | Self::Filter => return self.feed_sst(input),

@@ -1,4 +1,4 @@
-//! What the feature "keyed writes and expiry" adds to a segment, a tide and the manifest.
+//! What keyed writes and expiry add to a segment, a tide and the manifest.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,7 +49,7 @@ fn a_segment_keeps_its_receipts_proposals_and_awaited_homes() {
         [keyed_write("tidemark:1800000000.a@2", false), keyed_write("tidemark:1800000000.b", true)];
     let writes = writes.map(Into::into).into();
     let segment = Segment { writes, awaited_homes: vec![5], ..Segment::empty(header().id()) };
-    for bytes in fixture("v3-keyed-segment", segment.encode(POSITION)) {
+    for bytes in fixture("v4-keyed-segment", segment.encode(POSITION)) {
         assert_eq!(Segment::decode(ObjectKey::Segment(POSITION), bytes).unwrap(), segment);
     }
 }
@@ -61,23 +61,11 @@ fn a_segment_keeps_the_one_that_it_carries() {
     let carried =
         Segment { writes, awaited_homes: vec![5], wants_drain: true, floor: 37, ..empty.clone() };
     let carrier = Segment { acknowledged: 16, ..empty }.carrying(&carried);
-    for bytes in fixture("v3-carrier-segment", carrier.encode(next)) {
+    for bytes in fixture("v4-carrier-segment", carrier.encode(next)) {
         let read = Segment::decode(ObjectKey::Segment(next), bytes).unwrap();
         assert_eq!(read.previous(next).unwrap().as_ref(), Some(&carried));
         assert_eq!(read, carrier);
     }
-}
-
-#[test]
-fn a_segment_and_its_carrier_keep_the_value_timestamp_of_each_write() {
-    let (empty, next) = (Segment::empty(header().id()), POSITION.next());
-    let write = |value_lag| Write { value_lag, ..Write::new(39, 1_800_000_000_039, Vec::new()) };
-    let segment =
-        Segment { writes: [0, 1500, 0].map(|lag| write(lag).into()).into(), ..empty.clone() };
-    let read = Segment::decode(ObjectKey::Segment(POSITION), segment.encode(POSITION)).unwrap();
-    assert_eq!(read.writes[1].value_timestamp(), 1_799_999_998_539);
-    assert_eq!(read, segment);
-    assert_eq!(empty.carrying(&segment).previous(next).unwrap(), Some(segment));
 }
 
 #[test]
@@ -86,7 +74,7 @@ fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
     let mut timing = Announcements::from(SendTiming::default());
     (timing.awaited_homes, timing.dropped) = (vec![5], vec![Dot { position: POSITION, index: 1 }]);
     let fresh = Tide::encode(&header, timing.clone(), gather(header.tide, [(2, &write)]));
-    for bytes in fixture("v3-keyed-tide", fresh) {
+    for bytes in fixture("v4-keyed-tide", fresh) {
         let tide = Tide::decode(header.id().key(), bytes).unwrap();
         assert_eq!(tide.announcements, timing);
         let rows = tide.rows.unwrap();
@@ -102,7 +90,7 @@ fn a_tide_keeps_the_receipt_of_a_plain_key_with_its_expiry() {
     let (header, mut write) = (header(), Arc::new(keyed_write("order@17", true)));
     write.set_receipt_expiry(&header.keys);
     let fresh = Tide::encode(&header, SendTiming::default(), gather(header.tide, [(2, &*write)]));
-    for bytes in fixture("v3-plain-key-tide", fresh) {
+    for bytes in fixture("v4-plain-key-tide", fresh) {
         let rows = Tide::decode(header.id().key(), bytes).unwrap().rows.unwrap();
         let block = rows.decode_all().unwrap().remove(0);
         let row = rows.row(&block.get(b"~\0!order@17").unwrap(), &ElementRange::ALL).unwrap();
@@ -119,7 +107,7 @@ fn a_manifest_keeps_remember_and_the_deadlines_of_its_files() {
     manifest.settings.remember = Duration::from_secs(90);
     manifest.runs[1].files[0].meta.latest_until = Some(4_000);
     manifest.runs[1].files[0].meta.earliest_deadline_ms = 1_800_000_000_000;
-    for bytes in fixture("v3-keyed-manifest", manifest.encode()) {
+    for bytes in fixture("v4-keyed-manifest", manifest.encode()) {
         assert_eq!(Manifest::decode(&bytes).unwrap(), manifest);
     }
 }

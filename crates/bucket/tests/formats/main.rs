@@ -1,11 +1,13 @@
 //! Stored bytes are a contract with later versions, and are untrusted input.
 //!
-//! - `tests/fixtures` has one of each object as format 3 wrote it, and `samples` what they mean.
+//! - `tests/fixtures` has one of each object as it is written today, and `samples` what they mean.
 //!   The files must never change: a new format gets new ones beside them.
+//! - `format3` checks what the fixtures of that format mean now.
 //! - `objects` reads each kind of object to the last row.
 //! - `hostile` wraps any bytes in valid checksums, so that they reach the decoders behind the
 //!   checksums. The coverage-guided fuzzer in `testing/fuzz/` uses it too.
 
+mod format3;
 mod hostile;
 mod keyed;
 mod objects;

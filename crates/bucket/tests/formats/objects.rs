@@ -13,22 +13,26 @@ use tidemark_crdt::{ElementRange, RowKey, gather};
 /// The key of an object, and its bytes.
 pub type Fixture = (&'static str, &'static [u8]);
 
-pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v3-manifest"));
+pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v4-manifest"));
 pub const JOIN: Fixture = ("joins/00000000000000b2", include_bytes!("../fixtures/v3-join"));
-pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v3-segment"));
+pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v4-segment"));
 pub const LOG_SEAL: Fixture = ("logs/2/000000000018", include_bytes!("../fixtures/v3-log-seal"));
 pub const TIDE: Fixture =
-    ("tides/1/00000000000000a1/000000000041", include_bytes!("../fixtures/v3-tide"));
+    ("tides/1/00000000000000a1/000000000041", include_bytes!("../fixtures/v4-tide"));
 pub const EMPTY_TIDE: Fixture =
-    ("tides/2/00000000000000a1/000000000042", include_bytes!("../fixtures/v3-empty-tide"));
+    ("tides/2/00000000000000a1/000000000042", include_bytes!("../fixtures/v4-empty-tide"));
 pub const TERM_SEAL: Fixture =
     ("tides/3/00000000000000a1/000000000043", include_bytes!("../fixtures/v3-term-seal"));
 pub const BOTTOM_FILE: Fixture =
-    ("snapshots/00/3/00000000000000f0", include_bytes!("../fixtures/v3-bottom-file"));
+    ("snapshots/00/3/00000000000000f0", include_bytes!("../fixtures/v4-bottom-file"));
 pub const UPPER_FILE: Fixture =
-    ("snapshots/00/3/00000000000000f1", include_bytes!("../fixtures/v3-upper-file"));
+    ("snapshots/00/3/00000000000000f1", include_bytes!("../fixtures/v4-upper-file"));
 pub const SIGNAL: Fixture =
     ("copies/alive-000000000043-00000000000000a1", include_bytes!("../fixtures/v3-signal"));
+
+pub const OLD_MANIFEST: Fixture = (MANIFEST.0, include_bytes!("../fixtures/v3-manifest"));
+pub const OLD_SEGMENT: Fixture = (SEGMENT.0, include_bytes!("../fixtures/v3-segment"));
+pub const OLD_TIDE: Fixture = (TIDE.0, include_bytes!("../fixtures/v3-tide"));
 
 pub const FIXTURES: [Fixture; 10] = [
     MANIFEST,

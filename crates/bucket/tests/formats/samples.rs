@@ -12,7 +12,7 @@ use tidemark_bucket::format::{
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
 use tidemark_bucket::{FileName, Nonce, ObjectKey};
 use tidemark_crdt::{
-    Change, Json, KeyWindow, Op, Position, Row, RowKey, RowValue, Span, VersionVector, Write,
+    Change, Json, KeyWindow, Op, Past, Position, Row, RowKey, RowValue, Span, VersionVector, Write,
     gather,
 };
 
@@ -33,6 +33,7 @@ pub fn encoded() -> [Bytes; 10] {
         acknowledged: 15,
         applied: TideId { term: TERM, tide: 39 },
         floor: 37,
+        oldest_seen: 36,
         wants_drain: true,
         writes: shared,
     };
@@ -83,7 +84,8 @@ fn header(tide: u64) -> TideHeader {
             horizon: 1_799_999_911,
         },
         vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
-        owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join_request() })].into(),
+        owners: [(2, Owner { oldest_seen: 36, ..Owner::new(37, Nonce(0xb2), join_request()) })]
+            .into(),
         tidemark: 36,
         max_timestamp: 1_800_000_000_099,
         drain_asked: 33,
@@ -158,8 +160,17 @@ fn writes() -> [Write; 3] {
     };
     let write = |seen, status| {
         let ops = changes(status).map(|change| op("S1", change)).into();
-        Write::new(seen, 1_800_000_000_000 + seen, ops)
+        let plus = [(2, 14), (4, 300)].map(|(log, seq)| Position { log, seq });
+        let past = plus.into_iter().fold(Past::of_tides(seen), Past::with);
+        Write {
+            past,
+            seq: 17,
+            checked: 39,
+            tie: 6,
+            ..Write::new(seen, 1_800_000_000_000 + seen, ops)
+        }
     };
-    let delete = Write { ops: vec![op("S2", Change::Delete)], ..write(39, "") };
+    let delete =
+        Write { ops: vec![op("S2", Change::Delete)], needs_only_tides: true, ..write(39, "") };
     [write(37, "booked"), write(39, "loaded"), delete]
 }

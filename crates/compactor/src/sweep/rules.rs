@@ -118,8 +118,7 @@ mod tests {
             tide: 100,
             caught_up: 80,
             vector: VersionVector { next_log: 3, logs: [(2, 10)].into() },
-            owners: [(2, Owner { floor: 90, nonce: Nonce(22), join: JoinRequest::default() })]
-                .into(),
+            owners: [(2, Owner::new(90, Nonce(22), JoinRequest::default()))].into(),
             ..TideHeader::first(Nonce(0))
         });
         SweepRules::new(&manifest, [name(5, HELD)].into()).verdict(Listed { key, size })

@@ -77,7 +77,9 @@ proptest! {
             prop_assert_eq!(items(&list), Vec::from_iter(map.clone()));
             prop_assert_eq!(items(&clone), before);
             let next = map.range(key..).next().map(|(&key, &value)| (key, value));
-            prop_assert_eq!(list.first_from(&key).copied(), next);
+            if let InlineList::List(tree) = &list {
+                prop_assert_eq!(tree.first_from(&key).copied(), next);
+            }
         }
     }
 }

@@ -3,7 +3,9 @@
 //! These tests read no clock. Each takes about a second, at a size where a join that visits or
 //! moves every entry for each operation takes many minutes.
 
-use tidemark_crdt::{Change, Json, LogId, Op, Row, RowKey, RowValue, Text, TideNo, Write, gather};
+use tidemark_crdt::{
+    Change, Json, LogId, Op, Past, Position, Row, RowKey, RowValue, Text, TideNo, Write, gather,
+};
 
 const MANY: u32 = 500_000;
 
@@ -13,6 +15,12 @@ fn key() -> RowKey {
 
 fn write(seen: TideNo, timestamp: u32, change: Change) -> Write {
     Write::new(seen, timestamp.into(), vec![Op { row: key(), change }])
+}
+
+/// A write in the segment `seq` of `log`, which has seen tide 1 and that log's earlier segments.
+fn in_log(log: LogId, seq: u64, timestamp: u32, change: Change) -> (LogId, Write) {
+    let past = Past::of_tides(1).with(Position { log, seq: seq - 1 });
+    (log, Write { past, seq, ..write(1, timestamp, change) })
 }
 
 /// Names that sort in the opposite order of their numbers, so that each new one goes first.
@@ -64,14 +72,13 @@ fn many_tides_with_one_field_each_while_readers_hold_the_row() {
 #[test]
 fn a_counter_with_many_causal_contexts() {
     let increment = || Change::Incr { field: "n".into(), by: 1 };
-    let row = gathered(9, (1..=2 * MANY).rev().map(|log| (log, write(1, 1, increment()))));
+    let row = gathered(9, (1..=2 * MANY).rev().map(|log| in_log(log, 2, 1, increment())));
     assert_eq!(read(row).counters["n"], (2 * MANY).into());
 }
 
 #[test]
 fn a_register_with_many_candidates_that_outrank_many_writes_without_context() {
-    let with_context =
-        (1..=MANY).rev().map(|log| (log, write(1, MANY + log, set("r".into(), log))));
+    let with_context = (1..=MANY).rev().map(|log| in_log(log, 2, MANY + log, set("r".into(), log)));
     let without_context = (0..MANY).map(|n| (MANY + 1, write(8, n, set("r".into(), 0))));
     let row = gathered(9, with_context.chain(without_context));
     assert_eq!(read(row).registers["r"], Json::of(&MANY).unwrap());
@@ -82,7 +89,7 @@ fn a_member_with_many_adds_and_many_removes_that_have_each_seen_one() {
     let (field, member) = (Text::from("s"), Text::from("m"));
     let add = Change::Add { field: field.clone(), member: member.clone() };
     let remove = Change::Remove { field, member };
-    let adds = (1..=MANY).rev().map(|log| (log, write(1, 1, add.clone())));
-    let removes = (2..=MANY).map(|log| (log, write(1, 1, remove.clone())));
+    let adds = (1..=MANY).rev().map(|log| in_log(log, 2, 1, add.clone()));
+    let removes = (2..=MANY).map(|log| in_log(log, 3, 1, remove.clone()));
     assert_eq!(read(gathered(9, adds.chain(removes))).sets["s"], ["m"]);
 }

@@ -31,10 +31,15 @@ fn skew() -> impl Strategy<Value = u64> {
 
 fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
     let row = prop_oneof![4 => Just(0), 1 => Just(1)];
+    let token = prop::option::weighted(0.3, 0..3usize);
     prop_oneof![
-        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals)).prop_map(
-            |(replica, row, change, is_proposal)| Step::Write { replica, row, change, is_proposal }
+        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals), token, any::<bool>()).prop_map(
+            |(replica, row, change, is_proposal, token_from, waits)| {
+                Step::Write { replica, row, change, is_proposal, token_from, waits }
+            }
         ),
+        25 => (0..3usize, 0..3usize).prop_map(|(replica, first)| Step::Stamp { replica, first }),
+        30 => (0..3usize, 0..2u64).prop_map(|(replica, unsaved)| Step::Push { replica, unsaved }),
         32 => (0..3usize, 1..6usize).prop_map(|(replica, tides)| Step::Pull { replica, tides }),
         20 => ([0..4usize, 0..4, 0..4], 0..3usize)
             .prop_map(|(take, first)| Step::Gather { take, first }),
@@ -46,7 +51,7 @@ fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
 fn history() -> impl Strategy<Value = ([u64; 3], Vec<Step>)> {
     let mixes = vec![[1, 0, 2, 0], [1, 3, 0, 0], [0, 1, 0, 0], [0, 0, 0, 1], [1, 0, 0, 4], [1; 4]];
     let steps = (prop::sample::select(mixes), prop::sample::select(vec![0.0, 0.3]))
-        .prop_flat_map(|(mix, proposals)| prop::collection::vec(step(mix, proposals), 0..90));
+        .prop_flat_map(|(mix, proposals)| prop::collection::vec(step(mix, proposals), 0..130));
     ([skew(), skew(), skew()], steps)
 }
 

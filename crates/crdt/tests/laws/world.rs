@@ -1,8 +1,8 @@
 //! Three replicas with skewed clocks, a gatherer and a compactor, with no I/O between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_crdt::{Batch, Change, HybridClock, LogId, Op, Row, RowKey, Span, TideNo, gather};
+use tidemark_crdt::{Batch, Change, LogId, Op, Position, Row, RowKey, Seq, Span, TideNo, gather};
 
 use crate::oracle::{self, Event};
 
@@ -58,12 +58,26 @@ pub enum Step {
         change: Change,
         /// The gatherer accepts every proposal here.
         is_proposal: bool,
+        /// The write has the token of a read that is made now at this replica.
+        token_from: Option<usize>,
+        /// Otherwise it is stamped at once, if its replica has all that the token covers.
+        waits: bool,
+    },
+    /// Stamps the writes that are waiting and may be stamped, from number `first` on.
+    Stamp {
+        replica: usize,
+        first: usize,
+    },
+    /// Sends the open segment, and saves all but the last `unsaved`.
+    Push {
+        replica: usize,
+        unsaved: Seq,
     },
     Pull {
         replica: usize,
         tides: usize,
     },
-    /// Takes up to `take[i]` more writes of replica i, starting with replica `first`.
+    /// Takes up to `take[i]` more segments of replica i, starting with replica `first`.
     Gather {
         take: [usize; 3],
         first: usize,
@@ -88,9 +102,12 @@ pub struct Tide {
 struct Replica {
     log: LogId,
     skew: u64,
-    clock: HybridClock,
+    /// The writes that have arrived, and are not stamped yet.
+    waiting: Vec<Event>,
     events: Vec<Event>,
-    gathered: usize,
+    sent: Seq,
+    saved: Seq,
+    gathered: Seq,
     cache: Layer,
 }
 
@@ -130,30 +147,52 @@ impl World {
 
     fn start(&mut self, skew: u64) -> Replica {
         self.next_log += 1;
-        let (clock, cache) = (HybridClock::default(), join_all(&self.layers(self.newest())));
-        Replica { log: self.next_log, skew, clock, events: vec![], gathered: 0, cache }
+        let (log, cache) = (self.next_log, join_all(&self.layers(self.newest())));
+        Replica {
+            log,
+            skew,
+            waiting: vec![],
+            events: vec![],
+            sent: 0,
+            saved: 0,
+            gathered: 0,
+            cache,
+        }
     }
 
-    /// Everything in the tides that `replica` has applied, and then its own later ordinary writes.
+    /// Everything in the tides that `replica` has applied, and then its later saved writes.
     fn known(&self, replica: &Replica) -> (Vec<Event>, Vec<Event>) {
         let tides = &self.tides[..replica.cache.span.upto as usize];
         let pulled: Vec<_> = tides.iter().flat_map(|tide| tide.events.clone()).collect();
         let covered = pulled.iter().filter(|event| event.log == replica.log).count();
-        let own = replica.events[covered..].iter().filter(|event| !event.write.is_proposal());
+        let own = replica.events[covered..]
+            .iter()
+            .filter(|it| it.write.seq <= replica.saved && !it.write.is_proposal());
         (pulled, own.cloned().collect())
     }
 
     pub fn step(&mut self, step: &Step) {
         self.now += 1;
         match *step {
-            Step::Write { replica, row, ref change, is_proposal } => {
-                self.write(replica, row, change.clone(), is_proposal);
+            Step::Write { replica, row, ref change, is_proposal, token_from, waits } => {
+                let op = Op { row: keys()[row].clone(), change: change.clone() };
+                self.arrive(replica, op, is_proposal, token_from);
+                if !waits {
+                    self.stamp(replica, self.replicas[replica].waiting.len() - 1);
+                }
+            }
+            Step::Stamp { replica, first } => self.stamp(replica, first),
+            Step::Push { replica, unsaved } => {
+                let replica = &mut self.replicas[replica];
+                replica.sent += 1;
+                replica.saved = replica.sent - unsaved;
             }
             Step::Pull { replica, tides } => (0..tides).for_each(|_| self.pull(replica)),
             Step::Gather { take, first } => self.gather(take, first),
             Step::Restart { replica, skew } => {
                 let mut take = [0; 3];
                 take[replica] = usize::MAX;
+                self.replicas[replica].sent += 1;
                 self.gather(take, 0);
                 self.replicas[replica] = self.start(skew);
             }
@@ -170,19 +209,36 @@ impl World {
         }
     }
 
-    fn write(&mut self, index: usize, row: usize, change: Change, is_proposal: bool) {
-        let (pulled, own) = self.known(&self.replicas[index]);
-        let past = pulled.iter().chain(&own).map(|event| event.id).collect();
-        let seen = self.replicas[index].cache.span.upto;
-        let max_timestamp = self.tide(seen).max_timestamp;
-        let replica = &mut self.replicas[index];
+    fn arrive(&mut self, index: usize, op: Op, is_proposal: bool, token_from: Option<usize>) {
         // The wall clock is coarse, so that timestamps tie.
-        let timestamp =
-            replica.clock.stamp(self.now as u64 / 8 + replica.skew, seen, max_timestamp);
-        let batch = Batch::new(vec![Op { row: keys()[row].clone(), change }]).unwrap();
-        let mut write = batch.stamp(seen, timestamp);
-        write.commit_mode.is_proposal = is_proposal;
-        replica.events.push(Event { id: self.now, log: replica.log, write, past });
+        let wall_clock = self.now as u64 / 8 + self.replicas[index].skew;
+        let mut write = Batch::new(vec![op]).unwrap().stamp(0, wall_clock);
+        (write.tie, write.commit_mode.is_proposal) = (self.now as u32, is_proposal);
+        let mut past = BTreeSet::new();
+        for reader in [index].into_iter().chain(token_from).map(|at| &self.replicas[at]) {
+            let (pulled, own) = self.known(reader);
+            write.past.seen = write.past.seen.max(reader.cache.span.upto);
+            if let Some(last) = own.last() {
+                write.past = write.past.with(Position { log: reader.log, seq: last.write.seq });
+            }
+            for seen in pulled.iter().chain(&own) {
+                write.timestamp = write.timestamp.max(seen.write.timestamp + 1);
+                past.insert(seen.id);
+            }
+        }
+        let replica = &mut self.replicas[index];
+        replica.waiting.push(Event { id: self.now, log: replica.log, write, past });
+    }
+
+    fn stamp(&mut self, index: usize, first: usize) {
+        let (pulled, own) = self.known(&self.replicas[index]);
+        let shown = BTreeSet::from_iter(pulled.iter().chain(&own).map(|event| event.id));
+        let Replica { waiting, events, sent, .. } = &mut self.replicas[index];
+        let first = first.min(waiting.len());
+        for mut event in waiting.extract_if(first.., |event| event.past.is_subset(&shown)) {
+            event.write.seq = *sent + 1;
+            events.push(event);
+        }
     }
 
     fn pull(&mut self, index: usize) {
@@ -196,11 +252,14 @@ impl World {
         let (mut events, mut tidemark) = (Vec::new(), TideNo::MAX);
         for index in (0..3).map(|i| (first + i) % 3) {
             let replica = &mut self.replicas[index];
-            let end = replica.events.len().min(replica.gathered.saturating_add(take[index]));
-            events.extend_from_slice(&replica.events[replica.gathered..end]);
-            replica.gathered = end;
-            let floor = replica.events.get(end).map(|event| event.write.seen);
-            tidemark = tidemark.min(floor.unwrap_or(replica.cache.span.upto));
+            let before = replica.gathered;
+            replica.gathered = replica.sent.min(before.saturating_add(take[index] as Seq));
+            let new = replica.events.iter().filter(|event| event.write.seq > before);
+            let (taken, left): (Vec<_>, Vec<_>) =
+                new.partition(|it| it.write.seq <= replica.gathered);
+            events.extend(taken.into_iter().cloned());
+            let seen = left.into_iter().chain(&replica.waiting).map(|event| event.write.past.seen);
+            tidemark = seen.fold(tidemark.min(replica.cache.span.upto), TideNo::min);
         }
         let stamps = events.iter().map(|event| event.write.timestamp);
         let max_timestamp = stamps.fold(self.tide(self.newest()).max_timestamp, u64::max);
@@ -226,6 +285,10 @@ impl World {
 
     /// Lets every replica catch up, and compacts everything into one layer.
     pub fn quiesce(&mut self) -> Layer {
+        for replica in &mut self.replicas {
+            replica.waiting.clear();
+            replica.sent += 1;
+        }
         self.gather([usize::MAX; 3], 0);
         for replica in 0..3 {
             self.step(&Step::Pull { replica, tides: self.tides.len() });

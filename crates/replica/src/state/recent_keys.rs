@@ -59,7 +59,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_live_homes_are_named_and_remembered() {
         let (mut keys, mut header) = (RecentKeys::default(), TideHeader::first(Nonce(1)));
-        header.owners.insert(7, Owner { floor: 1, nonce: Nonce(7), join: JoinRequest::default() });
+        header.owners.insert(7, Owner::new(1, Nonce(7), JoinRequest::default()));
         for _ in 0..2 {
             let homes = (1..1000).chain(1..1000);
             let named: Vec<_> =

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tidemark_admin::repair::{Finding, Remedy, repair};
+use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
@@ -28,6 +29,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
             let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
+            accept_manifest_from_before_upgrade(&bucket).await?;
             let findings =
                 bar::with_progress(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;

@@ -1,7 +1,7 @@
 //! `tidemark upgrade`
 
 use anyhow::{Result, ensure};
-use tidemark_admin::upgrade::upgrade;
+use tidemark_admin::upgrade::{has_format_3, migrate, upgrade};
 use tidemark_bucket::Env;
 use tidemark_bucket::format::Features;
 
@@ -26,6 +26,20 @@ impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
             let bucket = self.bucket.connect_for_command(Env::system(1))?;
+            let is_old = has_format_3(&bucket).await?;
+            if is_old && self.dry_run {
+                say!(
+                    "The database has format 3. Without --dry-run it would get format 4 \
+                     permanently, and every process of an earlier version would stop."
+                );
+                return Ok(());
+            }
+            if !self.dry_run {
+                migrate(&bucket).await?;
+            }
+            if is_old {
+                say!("Upgraded from format 3 to format 4. No earlier version can use it any more.");
+            }
             let done = upgrade(&bucket, Features::known(), !self.dry_run).await?;
             say!("The database has these format features: {}.", done.before);
             say!("This program understands these: {}.", done.known);

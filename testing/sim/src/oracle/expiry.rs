@@ -2,7 +2,7 @@
 //!
 //! A delete by the reaper may count only if its row was due, both by the database's clock and by
 //! the true time, and nobody has touched it since. The delete may overrule a write only if that
-//! write was stamped after the database's clock had reached the deadline.
+//! write arrived after the database's clock had reached the deadline.
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{Change, DEADLINE_FIELD, Op, RowKey, Write};
@@ -73,7 +73,7 @@ impl Oracle {
     /// before the tide of `purge`.
     fn check_overruled(&self, purge: &Purge, write: &Counted) -> Result<(), Violation> {
         let Purge { id, row, deadline_ms } = purge;
-        let seen = self.tide(write.write.seen).expect("its stamp was checked");
+        let seen = self.tide(write.write.past.seen).expect("its stamp was checked");
         let is_overruled = write.write.rows().any(|it| it == row) && !write.past.contains(*id);
         let is_allowed = !is_overruled || seen.header.clock_ms >= *deadline_ms;
         ensure!(is_allowed, Expiry, "write {} came in time, but {row:?} was deleted", write.id);

@@ -14,6 +14,7 @@
 //! [`crate::format::column`] describes the kinds of column.
 
 mod keys;
+mod positions;
 mod rows;
 #[cfg(test)]
 mod tests;

@@ -99,14 +99,16 @@ impl Summary {
         });
     }
 
-    /// The groups that end after the tide `seen` and have writes to `row`, with how many.
-    pub fn writes_after(
+    /// The groups that have writes to `row`, with how many, as far as `is_unseen` holds for their
+    /// last tide and segment.
+    pub fn unseen_writes(
         &self,
         row: RowHash,
-        seen: TideNo,
+        is_unseen: &impl Fn(TideNo, Seq) -> bool,
     ) -> impl Iterator<Item = (RangeInclusive<Seq>, u64)> {
         self.0.iter().flat_map(move |filter| {
-            (filter.groups.iter().rev().take_while(move |group| group.included_in > seen))
+            (filter.groups.iter().rev())
+                .take_while(move |group| is_unseen(group.included_in, *group.segments.end()))
                 .map(move |group| (group.segments.clone(), filter.count(group, row)))
                 .filter(|&(_, writes)| writes > 0)
         })

@@ -1,6 +1,6 @@
 use tidemark_bucket::format::Entry;
 use tidemark_bucket::{Nonce, ObjectKey};
-use tidemark_crdt::{Change, Json, Tombstone};
+use tidemark_crdt::{Change, Delete, Json, Tombstone};
 
 use super::*;
 
@@ -12,8 +12,26 @@ fn row() -> RowKey {
     RowKey::new("t", "k").unwrap()
 }
 
-fn ordinary(_: Dot) -> CommitMode {
-    CommitMode::default()
+fn floors(tide: TideNo) -> Floors {
+    Floors { applied: TideId { term: Nonce(1), tide }, oldest_seen: tide }
+}
+
+/// Adds an ordinary write that has not waited, at the tide `applied`.
+fn append(log: &mut OwnLog, ops: Vec<Op>, applied: TideNo) -> Stamped {
+    let stamp = log.stamp_on_top_of(applied, 0, 0);
+    log.append(ops, |_| CommitMode::default(), stamp, floors(applied))
+}
+
+/// A delete with `past`, in the segment `seq` of `log`.
+fn delete(tide: TideNo, log: LogId, seq: Seq, past: Past) -> Tombstone {
+    Delete { position: Position { log, seq }, tide, past, timestamp: 0 }.into()
+}
+
+/// Pushes the unsent writes and their carrier.
+fn save(log: &mut OwnLog) {
+    cut(log, 1);
+    let (carrier, _) = cut(log, 1);
+    log.acknowledge(carrier);
 }
 
 /// Sets `values` registers of 50 kB.
@@ -25,7 +43,7 @@ fn batch(values: usize) -> Vec<Op> {
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
     let (position, bytes) =
-        log.cut(&header(applied), SendTiming::default(), 0, Instant::now()).encode();
+        log.cut(floors(applied), SendTiming::default(), 0, Instant::now()).encode();
     (position.seq, Segment::decode(ObjectKey::Segment(position), bytes).unwrap())
 }
 
@@ -33,9 +51,8 @@ fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
 fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
     let mut log = OwnLog::new(1);
     let sizes_and_tides = [(10, 3), (10, 4), (1, 4), (80, 5), (1, 6), (1, 7)];
-    let seqs = sizes_and_tides.map(|(values, seen)| {
-        log.append(batch(values), ordinary, &header(seen), 0, 0, 0).dot.position.seq
-    });
+    let seqs = sizes_and_tides
+        .map(|(values, seen)| append(&mut log, batch(values), seen).dot.position.seq);
     assert_eq!(seqs, [1, 1, 2, 3, 4, 4]);
 
     for (seq, writes, floor) in [(1, 2, 4), (2, 1, 5), (3, 1, 6), (4, 2, 9)] {
@@ -49,8 +66,7 @@ fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
 #[test]
 fn every_unsent_segment_is_refused_when_the_log_ends() {
     let mut log = OwnLog::new(1);
-    let [mut sent, mut full, mut open] =
-        [(); 3].map(|()| log.append(batch(20), ordinary, &header(1), 0, 0, 0).outcome);
+    let [mut sent, mut full, mut open] = [(); 3].map(|()| append(&mut log, batch(20), 1).outcome);
     cut(&mut log, 1);
     drop(log);
     assert!(sent.try_recv().is_err(), "its outcome is unknown");
@@ -64,17 +80,60 @@ fn every_unsent_segment_is_refused_when_the_log_ends() {
 #[test]
 fn each_of_many_overruled_writes_is_reported_once() {
     const WRITES: u64 = 500_000;
-    let (mut log, applied) = (OwnLog::new(1), header(1));
+    let mut log = OwnLog::new(1);
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for write in 0..WRITES {
-        log.append(vec![op.clone(); 2], ordinary, &applied, 0, 0, 0);
+        append(&mut log, vec![op.clone(); 2], 1);
         if write == 1000 {
             cut(&mut log, 1);
         }
     }
-    let delete = Tombstone { tide: 2, log: 2, other_tide: 0, min_seen: 1, timestamp: 0 };
-    assert_eq!(log.report_overruled(row().as_bytes(), delete), WRITES);
-    assert_eq!(log.report_overruled(row().as_bytes(), Tombstone { tide: 3, ..delete }), 0);
+    let mut report =
+        |tide| log.report_overruled(row().as_bytes(), &delete(tide, 2, 1, Past::of_tides(1)));
+    assert_eq!([report(2), report(3)], [WRITES, 0]);
+}
+
+#[test]
+fn a_write_is_overruled_only_if_neither_it_nor_the_delete_has_seen_the_others_segment() {
+    let seen_upto = |seq| Past::of_tides(1).with(Position { log: 1, seq });
+    // The writes are in the segments 1, 3 and 5, and each has seen the one before.
+    for (log_id, seq, seen, overruled) in
+        [(2, 9, 0, 3), (2, 9, 3, 1), (1, 3, 1, 1), (1, 3, 0, 2), (1, 7, 5, 0)]
+    {
+        let mut log = OwnLog::new(1);
+        for _ in 0..3 {
+            append(&mut log, batch(1), 1);
+            save(&mut log);
+        }
+        let delete = delete(2, log_id, seq, seen_upto(seen));
+        assert_eq!(log.report_overruled(row().as_bytes(), &delete), overruled, "{delete:?}");
+    }
+}
+
+#[test]
+fn a_write_needs_its_own_segments_only_if_they_can_affect_it() {
+    let incr = Change::Incr { field: "n".into(), by: 1 };
+    let unset = Change::Unset { field: "f".into() };
+    for (earlier, key, change, needs_only_tides) in [
+        (&incr, "k", &incr, true),
+        (&unset, "k", &incr, true),
+        (&Change::Delete, "other", &unset, true),
+        (&Change::Delete, "k", &incr, false),
+        (&unset, "k", &unset, false),
+        (&incr, "k", &Change::Delete, false),
+    ] {
+        let mut log = OwnLog::new(1);
+        append(&mut log, vec![Op { row: row(), change: earlier.clone() }], 1);
+        save(&mut log);
+        let op = Op { row: RowKey::new("t", key).unwrap(), change: change.clone() };
+        append(&mut log, vec![op], 1);
+        let write = cut(&mut log, 1).1.writes.remove(0);
+        assert_eq!(
+            (write.past.plus_of(1), write.needs_only_tides),
+            (1, needs_only_tides),
+            "{write:?}"
+        );
+    }
 }
 
 #[test]
@@ -84,11 +143,10 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
     let other = |tide, n| RowKey::new("t", &format!("{tide}-{n}")).unwrap();
     let (mut log, mut next) = (OwnLog::new(1), TideHeader::clone(&header(1)));
     for tide in 2..100 {
-        let applied = header(tide - 1);
         if tide < 5 {
-            log.append(vec![incr(row())], ordinary, &applied, 0, 0, 0);
+            append(&mut log, vec![incr(row())], tide - 1);
         }
-        log.append((0..1000).map(|n| incr(other(tide, n))).collect(), ordinary, &applied, 0, 0, 0);
+        append(&mut log, (0..1000).map(|n| incr(other(tide, n))).collect(), tide - 1);
         next.tide = tide;
         next.vector.logs.insert(1, cut(&mut log, tide - 1).0);
         log.on_tide_applied(&next);
@@ -96,13 +154,15 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
     }
     assert!(log.oldest > 70, "most segments have been summarized");
 
-    let delete = Tombstone { tide: 100, log: 2, other_tide: 0, min_seen: 1, timestamp: 0 };
-    let mut report = |row: RowKey, delete| match log.has_written(row.as_bytes()) {
+    let by_other_log = |seen| delete(100, 2, 1, Past::of_tides(seen));
+    let own = delete(100, 1, 99, Past::of_tides(1).with(Position { log: 1, seq: 98 }));
+    let delete = &by_other_log(1);
+    let mut report = |row: RowKey, delete: &Tombstone| match log.has_written(row.as_bytes()) {
         true => log.report_overruled(row.as_bytes(), delete),
         false => 0,
     };
-    assert_eq!(report(row(), Tombstone { min_seen: 20, ..delete }), 0, "it had seen them");
-    assert_eq!(report(row(), Tombstone { log: 1, ..delete }), 0, "it follows them in this log");
+    assert_eq!(report(row(), &by_other_log(20)), 0, "it had seen them");
+    assert_eq!(report(row(), &own), 0, "it follows them in this log");
     assert_eq!(report(row(), delete), 3);
     assert!((2..100).all(|tide| report(other(tide, 7), delete) == 1));
     assert!((2..100).all(|tide| report(other(tide, 1000), delete) == 0));
@@ -117,21 +177,18 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
 fn a_row_that_is_read_after_each_of_many_writes() {
     const WRITES: i128 = 100_000;
     let count = |layer: Option<Row>| layer.map_or(0, |it| it.value(&row()).unwrap().counters["n"]);
-    let (mut log, applied) = (OwnLog::new(1), header(1));
+    let mut log = OwnLog::new(1);
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for written in 1..=WRITES {
-        log.append(vec![op.clone()], ordinary, &applied, 0, 0, 0);
+        append(&mut log, vec![op.clone()], 1);
         if written % 1000 == 0 {
-            cut(&mut log, 1);
-            let (seq, _) = cut(&mut log, 1);
-            log.acknowledge(seq);
+            save(&mut log);
         }
-        assert_eq!(count(log.stamped_layer(&row(), 1)), written);
         assert_eq!(count(log.shown_layer(&row(), 1)), written - written % 1000);
     }
 
     let mut next = TideHeader::clone(&header(2));
     next.vector.logs.insert(1, 198);
     log.on_tide_applied(&next);
-    assert_eq!([log.stamped_layer(&row(), 2), log.shown_layer(&row(), 2)].map(count), [1000; 2]);
+    assert_eq!(count(log.shown_layer(&row(), 2)), 1000);
 }

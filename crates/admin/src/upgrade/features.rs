@@ -7,7 +7,7 @@
 use std::fmt;
 
 use tidemark_bucket::format::{Features, JoinRequest, Manifest};
-use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::LogId;
 use tidemark_log::WITHDRAWN_JOIN;
 
@@ -16,7 +16,9 @@ use crate::walk::Walk;
 use crate::{Error, Result};
 
 /// Each attempt can lose the swap to the compactor's next manifest.
-const MAX_ATTEMPTS: usize = 20;
+pub(super) const MAX_ATTEMPTS: usize = 20;
+pub(super) const TOO_SLOW: Error =
+    Error::TooSlow("the manifest changes faster than it can be swapped; run this near the bucket");
 
 /// The features of a database, and what was done about them.
 #[derive(Clone, Debug)]
@@ -102,14 +104,11 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
             return Ok(Upgrade { applied: true, ..upgrade });
         }
     }
-    Err(Error::TooSlow(
-        "the manifest changes faster than it can be swapped; run this near the bucket",
-    ))
+    Err(TOO_SLOW)
 }
 
-/// The replicas and the gatherer, each with its name and the features that it understands.
-async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
-    // Read before the tides, so that a replica which is admitted meanwhile shows in one of them.
+/// The join requests that are in the bucket.
+pub(super) async fn join_requests(bucket: &Bucket) -> Result<Vec<(Nonce, JoinRequest)>> {
     let mut joins = Vec::new();
     for object in bucket.list(Prefix::Joins, usize::MAX).await? {
         if let ObjectKey::Join(nonce) = object.key
@@ -119,6 +118,13 @@ async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
             joins.push((nonce, JoinRequest::decode(nonce, &bytes)?.0));
         }
     }
+    Ok(joins)
+}
+
+/// The replicas and the gatherer, each with its name and the features that it understands.
+async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
+    // Read before the tides, so that a replica which is admitted meanwhile shows in one of them.
+    let joins = join_requests(bucket).await?;
     let walk = Walk::to_end(bucket, &mut ()).await?;
     if let Some(problem) = walk.problem() {
         return Err(BucketError::from(&problem).into());

@@ -1,0 +1,32 @@
+//! The deletes that came in the tides while a write was waiting.
+
+use tidemark_bucket::sst::KeyHash;
+use tidemark_crdt::{Delete, Op, Past, RowKey, changed_rows};
+
+use super::Layers;
+
+impl Layers {
+    /// The deletes of the row `key` that a write with `past` has not seen, if the tides that can
+    /// have any are in memory.
+    pub fn unseen_deletes(&self, key: &RowKey, past: &Past) -> Option<Vec<Delete>> {
+        let (bytes, mut unseen) = (key.as_bytes(), Vec::new());
+        let hash = KeyHash::of(bytes);
+        for (_, tide) in self.tides_after(past.seen)?.filter(|(_, it)| it.may_contain(key, hash)) {
+            for block in tide.resident_blocks(bytes, bytes)? {
+                for (_, tombstone) in block.tombstones(|other| other == bytes) {
+                    unseen.extend(tombstone.unseen_by(past).cloned());
+                }
+            }
+        }
+        Some(unseen)
+    }
+
+    /// A row in which `ops` are overruled, because `past` lacks a delete in a tide in memory.
+    pub fn first_deleted_unseen(&self, ops: &[Op], past: &Past) -> Option<RowKey> {
+        // Nearly every write is stamped before the next tide comes.
+        self.tides_after(past.seen)?.next()?;
+        let is_deleted =
+            |row: &&RowKey| self.unseen_deletes(row, past).is_some_and(|it| !it.is_empty());
+        changed_rows(ops).into_iter().find(is_deleted).cloned()
+    }
+}
