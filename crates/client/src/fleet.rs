@@ -203,8 +203,10 @@ pub(crate) fn check_token(token: Option<&str>) -> Result<(), Error> {
 }
 
 fn base_url(text: &str) -> Result<String, Error> {
+    // A call's path is appended to the URL, and would be no path after either of these.
+    let ends_with_path = !text.contains(['?', '#']);
     match Url::parse(text) {
-        Ok(url) if matches!(url.scheme(), "http" | "https") => {
+        Ok(url) if matches!(url.scheme(), "http" | "https") && ends_with_path => {
             Ok(url.as_str().trim_end_matches('/').into())
         }
         _ => Err(Error::Usage(format!("`{text}` is not a URL such as http://127.0.0.1:7400"))),

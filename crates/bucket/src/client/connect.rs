@@ -8,13 +8,12 @@ use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
-use url::Url;
 
-use super::Shared;
 use super::credentials::{CredentialFlags, refreshed};
 use super::hedge::Sender;
 use super::patience::Patience;
 use super::pool::Connector;
+use super::{Shared, address};
 use crate::{Bucket, Env, Error, Result, StoreClock};
 
 /// [`Bucket`] gives each request a timeout by its size, so the client's fixed timeout must be
@@ -41,7 +40,7 @@ impl Bucket {
     }
 
     pub(super) fn connect_with(s3: AmazonS3Builder, url: &str, env: Env) -> Result<Self> {
-        check_plain_http(url, &s3)?;
+        check_endpoint(url, &s3)?;
         let (clock, lacks_pool) = (StoreClock::new(env.clone()), Arc::default());
         let sender = Sender::new(env.clone(), false);
         let store =
@@ -76,8 +75,9 @@ impl Bucket {
     }
 }
 
-/// Unless plain HTTP is allowed, `object_store` fails every request with only "builder error".
-fn check_plain_http(url: &str, s3: &AmazonS3Builder) -> Result<()> {
+/// With a malformed endpoint, or plain HTTP that is not allowed, `object_store` fails every request
+/// with only "builder error".
+fn check_endpoint(url: &str, s3: &AmazonS3Builder) -> Result<()> {
     let allow_http = ClientConfigKey::AllowHttp;
     let (endpoint, allowed, variable) = if url.starts_with("s3://") {
         let get = |key| s3.get_config_value(&key);
@@ -90,16 +90,18 @@ fn check_plain_http(url: &str, s3: &AmazonS3Builder) -> Result<()> {
     } else {
         return Ok(());
     };
-    match endpoint {
-        Some(endpoint)
-            if endpoint.starts_with("http://") && allowed.as_deref() == Some("false") =>
-        {
-            Err(Error::Misconfigured(format!(
-                "the store at {endpoint} has no TLS; use https, or set {variable}=true"
-            )))
-        }
-        _ => Ok(()),
-    }
+    let Some(endpoint) = endpoint else { return Ok(()) };
+    let why = match address::parse_whole(&endpoint) {
+        Err(why) => format!("cannot use `{endpoint}` as the store's address: {why}"),
+        Ok(parsed) => match parsed.scheme() {
+            "http" if allowed.as_deref() == Some("false") => {
+                format!("the store at {endpoint} has no TLS; use https, or set {variable}=true")
+            }
+            "http" | "https" => return Ok(()),
+            _ => format!("the store's address `{endpoint}` must start with https:// or http://"),
+        },
+    };
+    Err(Error::Misconfigured(why))
 }
 
 fn open(
@@ -129,7 +131,7 @@ fn open(
             Box::new(builder.build()?)
         }};
     }
-    let (scheme, prefix) = ObjectStoreScheme::parse(&Url::parse(url)?)?;
+    let (scheme, prefix) = ObjectStoreScheme::parse(&address::parse_bucket(url)?)?;
     let store: Box<dyn ObjectStore> = match scheme {
         ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey),
         ObjectStoreScheme::GoogleCloudStorage => {

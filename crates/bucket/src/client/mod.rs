@@ -16,6 +16,7 @@
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
+mod address;
 mod class;
 mod clock;
 mod connect;

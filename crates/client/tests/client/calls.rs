@@ -133,3 +133,10 @@ async fn a_value_with_the_name_that_serde_reserves_is_an_error_and_no_panic() ->
     assert!(read.registers["copy"].as_str() == text && read.counters.is_empty());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_url_with_a_query_or_a_fragment_is_refused() {
+    for url in ["http://127.0.0.1:7400/depot#1", "http://127.0.0.1:7400?pull=strong"] {
+        assert!(matches!(Client::new([url]), Err(Error::Usage(_))), "{url}");
+    }
+}

@@ -15,6 +15,7 @@ use tidemark_replica::{Replica, RequestKind, RequestOptions, Requester, Session}
 use tokio::time::Instant;
 
 use super::params::Params;
+use super::route::Route;
 use tidemark_http::{Budget, Peer, Permit, Problem, RequestBody, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
@@ -55,7 +56,8 @@ pub struct Input<'a> {
 impl<'a> Input<'a> {
     /// The query string.
     pub fn params(&self) -> Result<Params<'a>, Problem> {
-        Params::parse(self.head.uri.query().unwrap_or_default())
+        let uri = &self.head.uri;
+        Params::parse(uri.query().unwrap_or_default(), Route::of(uri.path()).endpoint.parameters())
     }
 
     /// Admission control: waits until the replica has CPU for a request of this `kind`. Returns the

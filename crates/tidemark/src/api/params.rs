@@ -22,9 +22,13 @@ pub enum Vector {
     Short,
 }
 
-/// Every parameter that the API has. A call ignores those that mean nothing to it, so that a client
-/// can send the same ones everywhere, but an unknown parameter is an error, since it may be a
-/// mistyped `pull=strong`.
+/// The parameters that every call accepts, so that a client can send the same ones everywhere.
+const COMMON: [&str; 3] = ["timeout_ms", "pull", "vector"];
+/// The number of fields in [`Params`].
+const MAX_PARAMETERS: usize = 8;
+
+/// Every parameter that the API has. No part of a query is ignored, since it may be a mistyped
+/// `pull=strong`, or may be meant to select other rows.
 #[derive(Debug)]
 pub struct Params<'a> {
     pub timeout: Duration,
@@ -38,8 +42,8 @@ pub struct Params<'a> {
 }
 
 impl<'a> Params<'a> {
-    /// Parses what follows the `?`. A parameter with an empty value keeps its default.
-    pub fn parse(query: &'a str) -> Result<Self, Problem> {
+    /// Parses what follows the `?`. The call takes its `own` parameters besides the common ones.
+    pub fn parse(query: &'a str, own: &[&str]) -> Result<Self, Problem> {
         let mut params = Self {
             timeout: Duration::from_secs(5),
             pull: Pull::Recent,
@@ -50,11 +54,22 @@ impl<'a> Params<'a> {
             after: None,
             limit: None,
         };
-        for pair in query.split('&') {
-            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-            if !value.is_empty() {
-                params.set(name, form_decode(value)?)?;
+        let (known, mut given) = (|| COMMON.iter().chain(own).copied(), [None; MAX_PARAMETERS]);
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            let name = pair.split_once('=').map_or(pair, |(name, _)| name);
+            let Some(index) = known().position(|it| it == name) else {
+                let known = Vec::from_iter(known()).join(", ");
+                return Err(Problem::invalid(format!(
+                    "there is no parameter `{name}` in this call; there are {known}"
+                )));
+            };
+            let Some(value) = pair.get(name.len() + 1..) else {
+                return Err(Problem::invalid(format!("`{name}` needs a value, after a `=`")));
+            };
+            if given[index].replace(value).is_some_and(|earlier| earlier != value) {
+                return Err(Problem::invalid(format!("`{name}` is given two different values")));
             }
+            params.set(name, form_decode(value)?)?;
         }
         Ok(params)
     }
@@ -67,6 +82,8 @@ impl<'a> Params<'a> {
 
     fn set(&mut self, name: &str, value: Cow<'a, str>) -> Result<(), Problem> {
         match (name, &*value) {
+            // A loop over pages may send these empty for its first page.
+            ("after" | "limit", "") => {}
             ("timeout_ms", text) => {
                 self.timeout = Duration::from_millis(number(name, text, 1..=MAX_TIMEOUT_MS)?);
             }
@@ -84,12 +101,7 @@ impl<'a> Params<'a> {
             ("key", _) => self.key = value,
             ("prefix", _) => self.prefix = value,
             ("after", _) => self.after = Some(value),
-            _ => {
-                return Err(Problem::invalid(format!(
-                    "there is no parameter `{name}`; there are timeout_ms, pull, vector, key, \
-                     prefix, after, limit and rows"
-                )));
-            }
+            _ => unreachable!("a call takes `{name}`, which is not parsed"),
         }
         Ok(())
     }
@@ -126,21 +138,33 @@ pub fn percent_decode<'a>(what: &str, text: &'a str) -> Result<Cow<'a, str>, Pro
 mod tests {
     use super::*;
 
+    fn parse(query: &str) -> Result<Params<'_>, Problem> {
+        Params::parse(query, &["prefix", "after", "limit", "rows"])
+    }
+
     #[test]
     fn empty_values_keep_their_defaults() {
-        let params = Params::parse("prefix=&after=&limit=").unwrap();
+        let params = parse("prefix=&after=&limit=&").unwrap();
         assert_eq!((&*params.prefix, params.limit(1000).unwrap(), params.after), ("", 100, None));
     }
 
     #[test]
     fn plus_is_a_space_unless_it_is_encoded() {
-        assert_eq!(Params::parse("prefix=a+b%2Bc").unwrap().prefix, "a b+c");
+        assert_eq!(parse("prefix=a+b%2Bc").unwrap().prefix, "a b+c");
     }
 
     #[test]
     fn invalid_parameters_are_rejected() {
         for query in [
             "pul=strong",
+            "strong",
+            "strong=",
+            "=strong",
+            "pull",
+            "pull=",
+            "prefix",
+            "pull=strong&pull=none",
+            "key=of-another-call",
             "pull=STRONG",
             "rows=0",
             "limit=0",
@@ -150,7 +174,7 @@ mod tests {
             "after=%FF",
             "prefix=100%",
         ] {
-            assert!(Params::parse(query).and_then(|params| params.limit(1000)).is_err(), "{query}");
+            assert!(parse(query).and_then(|params| params.limit(1000)).is_err(), "{query}");
         }
     }
 }

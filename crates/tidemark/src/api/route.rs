@@ -33,6 +33,16 @@ impl Endpoint {
         if self.is_posted() { "POST" } else { "GET, HEAD" }
     }
 
+    /// The query parameters that the endpoint takes, besides those that every call does.
+    pub fn parameters(self) -> &'static [&'static str] {
+        match self {
+            Self::Scan => &["prefix", "after", "limit"],
+            Self::Fields => &["key", "after", "limit"],
+            Self::Watch => &["prefix", "rows"],
+            _ => &[],
+        }
+    }
+
     fn is_posted(self) -> bool {
         matches!(self, Self::Write | Self::Read)
     }

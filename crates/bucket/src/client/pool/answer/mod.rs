@@ -5,8 +5,11 @@
 //! form that S3, Azure or Google gives to that request. Any other is a failed request, whose
 //! outcome is unknown.
 
+mod stray_names;
 #[cfg(test)]
 mod tests;
+
+use std::borrow::Cow;
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, TryStreamExt};
@@ -76,6 +79,11 @@ pub async fn check(
     } else {
         Verdict::Foreign
     };
+    if (operation, verdict) == (Operation::List, Verdict::Served)
+        && let Cow::Owned(page) = stray_names::remove(&text)
+    {
+        return Ok(Checked { verdict, body: Some(page.into()) });
+    }
     Ok(Checked { verdict, body: Some(body.freeze()) })
 }
 

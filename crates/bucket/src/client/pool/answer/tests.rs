@@ -225,3 +225,23 @@ async fn an_empty_object_has_a_size() {
     .await;
     assert_eq!(bucket.head(KEY).await.unwrap(), Some(0));
 }
+
+#[tokio::test]
+async fn stray_names_are_left_out_of_listings() {
+    let strays = ["", "/", "//x", "../1", "./1", "a&#1;", "a&#x0;", "a\n", "2/", "2 ", "notes"];
+    let entries = strays.into_iter().chain(["1"]).map(|name| {
+        format!(
+            "<Contents><Key>db/scratch/{name}</Key><Size>0</Size>\
+             <LastModified>2027-01-15T08:00:00Z</LastModified></Contents>"
+        )
+    });
+    let folders = ["", "..", "0000000000000001"]
+        .map(|name| format!("<CommonPrefixes><Prefix>db/logs/{name}/</Prefix></CommonPrefixes>"));
+    let entries = String::from_iter(entries.chain(folders));
+    let page = listing(&format!("<Prefix></Prefix><IsTruncated>false</IsTruncated>{entries}"));
+    for bucket in serve(move |_| (200, String::new(), page.clone())).await {
+        let listed = bucket.list(Prefix::Scratch, 100).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.key)), [KEY]);
+        assert_eq!(Vec::from_iter(bucket.stored_databases().await.unwrap()), [Nonce(1)]);
+    }
+}

@@ -1,0 +1,74 @@
+//! Checking the URLs of a bucket and of its store.
+//!
+//! A URL parser drops or rewrites parts of its input, and `object_store` ignores further parts. Two
+//! URLs that differ only there would name one database, so a URL with such a part is refused.
+
+use percent_encoding::percent_decode_str;
+use url::Url;
+
+/// Parses a bucket's URL. The error says which part would be ignored.
+pub(super) fn parse_bucket(text: &str) -> Result<Url, String> {
+    let url = parse_whole(text)?;
+    // Azure's long form is `abfss://container@account.dfs.core.windows.net/prefix`.
+    let takes_user = matches!(url.scheme(), "az" | "abfs" | "abfss");
+    if url.password().is_some() || !(takes_user || url.username().is_empty()) {
+        return Err("credentials belong in the cloud's environment variables".into());
+    }
+    if url.port().is_some() {
+        return Err("the store's address belongs in a variable such as AWS_ENDPOINT_URL".into());
+    }
+    Ok(url)
+}
+
+/// Parses a URL to which paths will be appended.
+pub(super) fn parse_whole(text: &str) -> Result<Url, String> {
+    let text = text.trim_ascii();
+    let url = Url::parse(text).map_err(|error| error.to_string())?;
+    let is_misread = |&it: &char| {
+        matches!(it, '#' | '?') || it.is_ascii_control() || (it == '\\' && url.is_special())
+    };
+    if let Some(found) = text.chars().find(is_misread) {
+        return Err(format!("a {found:?} in a name must be written as %{:02X}", found as u32));
+    }
+    let is_relative = |part| matches!(&*percent_decode_str(part).decode_utf8_lossy(), "." | "..");
+    if text.split('/').any(is_relative) {
+        return Err("a path may not have `.` or `..` as a folder".into());
+    }
+    Ok(url)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Bucket, Env};
+
+    #[tokio::test]
+    async fn a_url_with_a_part_that_would_be_ignored_is_refused() {
+        for (gateway, url, why) in [
+            (None, "s3://b/depot#1/live", "%23"),
+            (None, "gs://b/depot?", "%3F"),
+            (None, "az://c/de\tpot", "%09"),
+            (None, "https://b.s3.amazonaws.com/a\\b", "%5C"),
+            (None, "s3://b/trial/../live", "`..`"),
+            (None, "s3://b/trial/%2E%2e/live", "`..`"),
+            (None, "s3://localhost:9000/b/live", "AWS_ENDPOINT_URL"),
+            (None, "s3://trial@b/live", "credentials"),
+            (Some("https://a.invalid/#b"), "s3://b/live", "%23"),
+            (Some("a.invalid"), "s3://b/live", "the store's address"),
+        ] {
+            let error = Bucket::connect_through(gateway, url, Env::system(0)).err().expect(url);
+            assert!(error.to_string().contains(why), "{url}: {error}");
+        }
+    }
+
+    #[test]
+    fn usual_urls_are_accepted() {
+        for url in [
+            "s3://b",
+            "s3://b/depot%231/v1.2/",
+            "s3://b/a@b:1\r\n",
+            "abfss://c@account.dfs.core.windows.net/live",
+        ] {
+            assert!(super::parse_bucket(url).is_ok(), "{url}");
+        }
+    }
+}
