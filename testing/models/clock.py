@@ -1,255 +1,385 @@
 #!/usr/bin/env python3
-"""The database's clock and the stamps of writes, under random schedules. See journal/clock.md.
+"""The rules for wrong clocks (T1 to T4 and K4), under random schedules. See journal/no-clock.md.
 
     python3 clock.py [RUNS]          the design, then every switch
     python3 clock.py SWITCH SEED     one history, with its trace
 
-Four machines ask the store for tides. Requests are late on either leg, timers drift, processes
-freeze and restart, alone or all together, and any of them may gather. Each history has one of three
-kinds of fault: any wall clocks are wrong (also all of them), or the store's is, or both are. Then
-comes a liveness phase, in which the store and one machine are right. Times are in ms. Tides are taken as
-protocol.py shows them to be, and once.py has what keyed writes do with their clock.
+There are three small worlds. In `registers`, machines with any clocks set one register. In `Expiry`,
+one clock is right, and all others jump, stand still or run up to twice as fast, timers included. In
+`Homes`, one dated key after another is sent to its home and to other replicas. Tides are taken as
+protocol.py shows them to be, and proposals as once.py does. Times are in seconds.
 """
 
-import random, sys
-from collections import Counter, namedtuple as nt
+import random
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 # Switches are off because they change the design. They gain nothing that was measured: name one on
 # the command line to see why its rule is needed. See journal/planted-bugs.md.
 MUST_FAIL = {
-    "latest_from_answer": "the upper bound runs from the answer, not from the request",
-    "last_answer_only": "each answer replaces the bounds",
-    "never_replace": "an answer that contradicts the bounds is ignored",
-    "store_alone": "the clock steps to the store's time",
-    "walls_alone": "it steps to the machines' time",
-    "by_upper_bound": "it takes the store's upper bound",
-    "own_wall_only": "the gatherer ignores the wall clocks in segments",
-    "may_fall": "a tide's clock is just the lesser of the two",
-    "stands_still": "the clock does not run between steps",
-    "full_rate": "it runs at the timer's full rate",
-    "any_wall": "a replica stamps by its wall clock, whatever the store says",
-    "clamp_wall": "a wall clock that is ahead is lowered to the limit",
-    "no_margin": "the limit is the upper bound itself",
-    "no_floor": "a stamp may be below the last tide's clock",
-    "keep_estimate": "a replica's estimate of that clock never falls",
-    "reap_by_tide": "the reaper goes by the tide's clock alone",
-    "majority": "OTHER: the clock steps to the median of the machines",
-    "stamp_by_store": "OTHER: a replica whose wall clock disagrees with the store takes the store's time",
+    "rank_all_values": "T1: timestamps also rank the values that a write has seen",
+    "drop_losers": "T1: a register keeps only the value that is winning",
+    "inherit_timestamps": "T1: a write is stamped above all that it has seen",
+    "trust_wall_clock": "T2: a timestamp is the wall clock, whatever the store says",
+    "expire_by_store": "T2: `expire` is taken although the wall clock and the store disagree",
+    "ignore_store": "T3: the store's clock does not count",
+    "ignore_gatherer": "T3: the gatherer's clock does not count",
+    "ignore_logs": "T3: the replicas' clocks do not count",
+    "ignore_joins": "T3: a log's clock counts only from its first segment",
+    "forget_ended_logs": "T3: a log's clock stops counting as soon as the log ends",
+    "keep_ended_logs": "T3: it counts for ever",
+    "timer_adds": "T3: the gatherer's timer is added to old readings",
+    "never_falls": "T3: the time of expiry never goes back",
+    "uptime_by_timer": "T4: no clock has to confirm the uptime",
+    "uptime_by_clocks": "T4: the clocks confirm time that the timer has not counted",
+    "uptime_by_slowest": "T4: only the slowest clock has to confirm it",
+    "new_log_confirms_all": "T4: a new log's clock has confirmed all of the uptime so far",
+    "closed_by_own_clock": "K4: a replica goes by its own clock, and not by the home's segments",
+    "home_reopens": "K4: a home whose clock falls opens keys again",
+    "close_unsent": "K4: a segment closes keys whose writes are in a later segment",
+    "new_log_is_open": "K4: a new log does not inherit what was closed for it",
 }
-Running = nt("Running", "ms at rate")
-EPOCH, STEP, FAULT_PHASE, CALM, SLOW, MARGIN = 10**12, 100, 90_000, 30_000, 0.99, 1000
-ERRORS = [sign * ms for sign in (1, -1) for ms in (4_000, 30_000, 600_000, 3 * 10**11)]
+REPORT_EVERY, RETIRE_AFTER, GRACE = 10, 60, 20
+REMEMBER, MARGIN, MAX_UNCONFIRMED, MAX_AHEAD_OF_STORE = 300, 30, 120, 3
+FAST_PATH, MAX_DISAGREEMENT = 3, 15
+ERRORS = [sign * seconds for sign in (1, -1) for seconds in (4, 30, 600, 3 * 10**8)]
 
 
 class Broken(Exception):
     pass
 
 
-class Process:
-    """One life of one machine. `timer` is its monotonic clock."""
+class Run(random.Random):
+    """The choices of one history, its switch and its trace."""
 
-    def __init__(s, w, machine, thaw):
-        s.w, s.machine, s.thaw, s.rate = w, machine, thaw, w.r.uniform(0.995, 1.005)
-        s.earliest = s.latest = s.tide = s.estimate = s.clock = None
-        s.flying, s.quick_at, s.store_was_right = (
-            [],
-            -(10**9),
-            True,
-        )  # the last two: for the checks only
+    switch, trace = "design", False
 
-    timer = property(lambda s: s.w.now * s.rate)
-    wall = property(lambda s: EPOCH + s.w.now + s.w.errors[s.machine] + s.w.noise[s.machine])
+    def chance(self, probability: float) -> bool:
+        return self.random() < probability
 
-    def read(s, c):
-        return c.ms + (s.timer - c.at) * c.rate
+    def say(self, *what: object) -> None:
+        if self.trace:
+            print(*what)
 
-    def run_from(s, ms):
-        return Running(ms, s.timer, {"full_rate": 1, "stands_still": 0}.get(s.w.sw, SLOW))
 
-    def advance(s, c, ms):
-        return c if c and s.read(c) >= ms else s.run_from(ms)
+def check(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise Broken(otherwise)
 
-    def observe(s, sent, date):  # rule 1
-        earliest = Running(date, s.timer, SLOW)
-        latest = Running(date + 1000, s.timer if s.w.sw == "latest_from_answer" else sent, 1 / SLOW)
-        if s.earliest and s.w.sw != "last_answer_only":
-            if s.read(s.earliest) <= s.read(latest) and date <= s.read(s.latest):
-                earliest, latest = (
-                    max(earliest, s.earliest, key=s.read),
-                    min(latest, s.latest, key=s.read),
-                )
-            elif s.w.sw == "never_replace":
-                return
-        s.earliest, s.latest = earliest, latest
 
-    def apply(s, n):
-        if s.tide is not None and n <= s.tide:
+class Set(NamedTuple):
+    timestamp: float
+    sent: float
+    past: frozenset[float]  # A write is named by when it was sent.
+    store_was_right: bool
+
+
+def timestamp(run: Run, wall: float, store: float) -> float:
+    """T2. The bounds are those of one answer that took up to 0.3 s."""
+    low = (store - run.uniform(0, 0.3)) // 1
+    return wall if low <= wall <= low + 1.3 or run.switch == "trust_wall_clock" else low
+
+
+def winner(run: Run, writes: list[Set]) -> Set:
+    """T1: joins `writes` one by one, as layers are joined."""
+    values: list[Set] = []
+    for write in writes:
+        values = [it for it in values if it.sent not in write.past or run.switch == "rank_all_values"]
+        values = [max([*values, write])] if run.switch == "drop_losers" else [*values, write]
+    return max(values)
+
+
+def registers(run: Run) -> None:
+    errors, store_error, now = [0, 0, 0], 0, 0.0
+    writes: list[Set] = []
+    known: list[frozenset[float]] = [frozenset()] * 3
+    for _ in range(40):
+        now += run.choice((0.1, 2, 3))
+        machine = run.randrange(3)
+        if run.chance(0.2):
+            errors[machine] = run.choice([*ERRORS, 0, 0, 0, 0])
+        if run.chance(0.2):
+            store_error = 0 if store_error else run.choice(ERRORS)
+        if run.chance(0.4):
+            known[machine] |= run.choice(known)  # by a tide or a session token
+        wall = now + errors[machine]
+        stamp = timestamp(run, wall, now + store_error)
+        takes_expire = abs(stamp - wall) < MAX_DISAGREEMENT or run.switch == "expire_by_store"
+        if takes_expire and 0 in (store_error, errors[machine]):
+            check(abs(stamp - now) < MAX_DISAGREEMENT, "one wrong clock has set a wrong deadline")
+        if run.switch == "inherit_timestamps":
+            stamp = max([stamp] + [it.timestamp + 0.001 for it in writes if it.sent in known[machine]])
+        writes.append(Set(stamp, now, known[machine], not store_error))
+        known[machine] |= {now}
+        run.say(f"{now:.1f}: machine {machine} sets a value at {stamp:.1f}")
+
+        won = winner(run, writes)
+        unseen = [it for it in writes if not any(it.sent in other.past for other in writes)]
+        check(won in unseen, "a write has lost to one that it has seen")
+        check(won == max(unseen), "the winner depends on the order of the joins")
+        if all(it.store_was_right for it in unseen):
+            check(now - won.sent <= 1.3, "a write has lost to a much earlier one")
+
+
+class Reading(NamedTuple):
+    time: int
+    uptime: int  # as much of the uptime as this clock has counted
+
+
+@dataclass
+class Clock:
+    time: float
+    rate: float = 1
+    # The rest is for the clock of a replica.
+    log: int | None = None
+    silent_until: float = 0
+    reported: float = 0
+
+
+class Expiry:
+    """The clocks in the tides' headers. A takeover changes nothing, since the header has them all."""
+
+    def __init__(self, run: Run) -> None:
+        self.run, self.now, self.worked = run, 10.0**9, 0.0
+        self.store, self.gatherer, *self.replicas = self.clocks = [Clock(self.now) for _ in range(5)]
+        self.right = run.choice(self.clocks)
+        first = Reading(int(self.now), 0)
+        self.own = {"store": first, "gatherer": first}
+        self.live: dict[int, Reading] = {}
+        self.heard: dict[int, float] = {}  # the timer at each log's last reading
+        self.unheard: set[int] = set()  # the logs without a segment
+        self.ended: list[tuple[Reading, float]] = []
+        self.timer, self.uptime, self.confirmed, self.slowest = 0.0, 0.0, 0.0, first
+        self.receipts: list[tuple[float, float, float]] = []  # until, `now` and `worked`
+        self.timer_was_right = True
+
+    def after(self, last: Reading, time: float) -> Reading:
+        counted = last.uptime + max(0, int(time) - last.time)
+        limit = counted if self.run.switch == "uptime_by_clocks" else int(self.uptime)
+        return Reading(int(time), min(counted, limit))
+
+    def readings(self) -> list[Reading]:
+        switch = self.run.switch
+        own = [it for name, it in self.own.items() if switch != f"ignore_{name}"]
+        live = [
+            self.after(it, it.time + (self.timer - self.heard[log]) * (switch == "timer_adds"))
+            for log, it in self.live.items()
+            if log not in self.unheard or switch != "ignore_joins"
+        ]
+        return own if switch == "ignore_logs" else own + live + [it for it, _ in self.ended]
+
+    def admit(self, replica: Clock) -> None:
+        """A new log may be on the machine of any clock that is not ahead of it."""
+        earlier = [it for it in self.readings() if it.time <= replica.time]
+        if self.run.switch == "new_log_confirms_all":
+            earlier = []
+        whole = Reading(int(replica.time), int(self.uptime))
+        log = replica.log = len(self.heard)
+        self.live[log] = min((self.after(it, replica.time) for it in earlier), default=whole)
+        self.heard[log], replica.reported = self.timer, self.now
+        self.unheard.add(log)
+
+    def retire(self, log: int) -> None:
+        grace = {"forget_ended_logs": 0, "keep_ended_logs": 10**9}.get(self.run.switch, GRACE)
+        self.ended.append((self.live.pop(log), self.timer + grace))
+
+    def report(self, replica: Clock) -> None:
+        if replica.log is None or replica.log not in self.live:
+            self.admit(replica)
+        elif self.now - replica.reported >= REPORT_EVERY:
+            self.live[replica.log] = self.after(self.live[replica.log], replica.time)
+            self.heard[replica.log], replica.reported = self.timer, self.now
+            self.unheard.discard(replica.log)
+
+    def cut(self) -> None:
+        """T3 and T4, a second after the last tide."""
+        switch, elapsed = self.run.switch, max(self.gatherer.rate, 1)
+        self.timer, self.worked = self.timer + elapsed, self.worked + 1
+        self.timer_was_right &= elapsed == 1
+        limit = self.confirmed + MAX_UNCONFIRMED
+        if switch != "uptime_by_timer":
+            limit = min(limit, self.own["store"].uptime + MAX_AHEAD_OF_STORE)
+        self.uptime = max(self.uptime, min(self.uptime + 0.99 * elapsed, limit))
+        for log in [log for log in self.live if self.timer - self.heard[log] >= RETIRE_AFTER]:
+            self.retire(log)
+        for replica in self.replicas:
+            if self.now >= replica.silent_until:
+                self.report(replica)
+        self.ended = [(it, until) for it, until in self.ended if self.timer < until]
+        for name, clock in ("store", self.store), ("gatherer", self.gatherer):
+            self.own[name] = self.after(self.own[name], clock.time)
+        slowest = min(it.time for it in self.readings())
+        self.slowest = self.after(self.slowest, max(slowest, self.slowest.time * (switch == "never_falls")))
+        others = {"uptime_by_timer": self.uptime, "uptime_by_slowest": self.slowest.uptime}
+        counted = others.get(switch, min(it.uptime for it in self.readings()))
+        self.confirmed = max(self.confirmed, min(counted, self.confirmed + 2 * elapsed))
+
+    def wait(self, seconds: float) -> None:
+        self.now += seconds
+        for clock in self.clocks:
+            clock.time += clock.rate * seconds
+
+    def second(self) -> None:
+        self.wait(1)
+        self.cut()
+        self.run.say(f"{self.worked}: off by {self.slowest.time - self.now}", self.confirmed, self.readings())
+        check(self.slowest.time <= self.now, "a row or a dated key has expired early")
+        self.receipts.append((self.uptime + REMEMBER + MARGIN, self.now, self.worked))
+        while self.receipts and self.receipts[0][0] <= self.confirmed:
+            _, accepted, worked = self.receipts.pop(0)
+            check(self.now - accepted >= REMEMBER, "a plain key was forgotten early")
+            check(self.worked - worked >= REMEMBER or not self.timer_was_right, "an outage has used up a key")
+
+    def faults(self) -> None:
+        run, wrong = self.run, [it for it in self.clocks if it is not self.right]
+        if run.chance(0.01):
+            rate = run.choice((0, 1, 1.1, 2, 2, 2))
+            for clock in wrong if run.chance(0.7) else [run.choice(wrong)]:
+                clock.rate = rate
+        if run.chance(0.01):
+            error = run.choice(ERRORS)
+            for clock in wrong if run.chance(0.5) else [run.choice(wrong)]:
+                clock.time = self.now + error
+        replica = run.choice(self.replicas)
+        if run.chance(0.05) and replica.silent_until <= replica.reported:
+            # The right replica stays within the promise, even by a timer that runs twice as fast.
+            restarts = run.chance(0.5)
+            longest = 100 if replica is not self.right else 9 if restarts else 28
+            replica.silent_until = self.now + run.randint(1, longest)
+            if restarts and replica.log is not None and replica.log in self.live:
+                self.retire(replica.log)
+        if run.chance(0.002):
+            self.wait(1000)
+
+    def set_all(self, error: float, seconds: int) -> None:
+        for clock in self.clocks:
+            clock.time, clock.rate = self.now + error, 1
+        for _ in range(seconds):
+            self.wait(1)
+            self.cut()
+
+    def history(self) -> None:
+        # Even if all clocks were ahead once, nothing more expires early after they are corrected.
+        self.set_all(self.run.choice((0, 600)), 2 * REPORT_EVERY)
+        self.set_all(0, REPORT_EVERY)
+        for _ in range(600):
+            self.faults()
+            self.second()
+        self.set_all(0, 0)
+        healed = self.now
+        for _ in range(REMEMBER + MARGIN + MAX_UNCONFIRMED + RETIRE_AFTER + GRACE):
+            self.second()
+        check(self.now - self.slowest.time <= REPORT_EVERY, "rows stay although all clocks are right")
+        check(self.receipts[0][1] > healed, "plain keys stay although all clocks are right")
+
+
+@dataclass
+class Home:
+    open_from: int
+    error: int = 0
+    unsent: list[int] = field(default_factory=list)  # A key is its home and its BORN.
+    taken: set[int] = field(default_factory=set)
+    segments: list[tuple[list[int], int]] = field(default_factory=list)
+
+
+class Homes:
+    """K4. A proposal counts at once if there is no receipt, since the gatherer would drop it otherwise."""
+
+    def __init__(self, run: Run) -> None:
+        self.run, self.now = run, 1000
+        self.homes = [Home(0), Home(0)]
+        self.gathered = [0, 0]  # `open_from` of each log in the header
+        self.future_logs_open_from = 0
+        self.receipts: set[tuple[int, int]] = set()
+
+    def close(self, home: Home) -> None:
+        by_clock = self.now + home.error - FAST_PATH + 1
+        home.open_from = by_clock if self.run.switch == "home_reopens" else max(home.open_from, by_clock)
+        home.taken = {born for born in home.taken if born >= home.open_from}
+
+    def attempt(self, replica: Home, log: int, born: int) -> None:
+        is_admitted = log < len(self.homes)
+        if is_admitted and replica is self.homes[log] and born >= replica.open_from:
+            if born not in replica.taken:
+                replica.taken.add(born)
+                replica.unsent.append(born)
             return
-        s.tide, clock = n, s.w.tides[n]
-        s.estimate = (
-            s.advance(s.estimate, clock) if s.w.sw == "keep_estimate" else s.run_from(clock)
-        )
-        s.clock = s.advance(s.clock, clock)
+        if not is_admitted:
+            self.future_logs_open_from = max(self.future_logs_open_from, replica.open_from)
+        open_from = self.gathered[log] if is_admitted else self.future_logs_open_from
+        if born < (replica.open_from if self.run.switch == "closed_by_own_clock" else open_from):
+            self.receipts.add((log, born))
 
-    def cut(s, reports):  # rule 2
-        sw, store = s.w.sw, s.read(s.latest if s.w.sw == "by_upper_bound" else s.earliest)
-        machine = s.wall if sw == "own_wall_only" else max([s.wall, *reports])
-        median = sorted(p.wall for p in s.w.processes)[1]
-        to = {"store_alone": store, "walls_alone": machine, "majority": median}.get(
-            sw, min(store, machine)
-        )
-        s.clock = s.run_from(to) if sw == "may_fall" else s.advance(s.clock, to)
-        return s.read(s.clock)
+    def push(self, home: Home) -> None:
+        fits = self.run.randint(0, 3)
+        writes, home.unsent = home.unsent[:fits], home.unsent[fits:]
+        later = [] if self.run.switch == "close_unsent" else home.unsent
+        home.segments.append((writes, min([home.open_from, *later])))
 
-    def stamp(s):  # rule 3, before the hybrid clock lifts it above all that the replica has seen
-        sw, limit = s.w.sw, s.read(s.latest) + MARGIN * (s.w.sw != "no_margin")
-        if sw == "stamp_by_store" and not s.read(s.earliest) - MARGIN <= s.wall <= limit:
-            return s.read(s.earliest)
-        wall = s.wall if s.wall <= limit or sw == "any_wall" else limit if sw == "clamp_wall" else 0
-        return wall if sw == "no_floor" and wall else max(wall, s.read(s.estimate))
+    def gather(self, log: int) -> None:
+        writes, open_from = self.homes[log].segments.pop(0)
+        self.gathered[log] = max(self.gathered[log], open_from)
+        for born in writes:
+            check((log, born) not in self.receipts, "a dated key has counted twice")
+            self.receipts.add((log, born))
 
-    def due_by(s):  # rule 4
-        clock = s.w.tides[s.tide]
-        return clock if s.w.sw == "reap_by_tide" else min(clock, s.read(s.earliest))
-
-
-class World:
-    def __init__(s, seed, switch, trace=False):
-        s.r, s.sw, s.trace, s.now, s.tally = random.Random(seed), switch, trace, 0, Counter()
-        s.wrong = s.r.choice(("walls", "store", "both"))
-        s.errors, s.store_error = [0] * 4, 0
-        s.noise, s.store_noise = [s.r.randint(-20, 20) for _ in range(4)], s.r.choice((0, -400))
-        s.tides, s.reports, s.gatherer = [0], [], 0  # a tide is just its clock
-        s.processes = [Process(s, i, 0) for i in range(4)]
-
-    true = property(lambda s: EPOCH + s.now)
-
-    def chance(s, p):
-        return s.now < FAULT_PHASE and s.r.random() < p
-
-    def say(s, *what):
-        s.trace and print(f"{s.now:6}", *what)
-
-    def delay(s):
-        return s.r.choice((2_000, 8_000)) if s.chance(0.03) else s.r.choice((0, 100, 200))
-
-    def check(s, ok, why):
-        if not ok:
-            raise Broken(why)
-
-    def faults(s):
-        i, error = s.r.randrange(4), s.r.choice(ERRORS + [0] * 4)
-        before = s.errors[:], s.store_error
-        if s.wrong != "store" and s.chance(0.01):
-            s.errors[i] = error
-        if s.wrong != "store" and s.chance(0.003):
-            s.errors = [error] * 4
-        if s.wrong != "walls" and s.chance(0.005):
-            s.store_error = error
-        if s.now == FAULT_PHASE:
-            s.errors[i], s.store_error = 0, 0
-        if before != (s.errors, s.store_error):
-            s.say("walls are off by", s.errors, "and the store by", s.store_error)
-        if s.chance(0.005):
-            s.processes[i].thaw = s.now + s.r.choice((1_000, 10_000))
-        if s.chance(0.005):
-            s.processes[i] = Process(s, i, s.now + 1_000)
-        if s.chance(0.001):
-            s.processes = [Process(s, i, s.now + 10_000) for i in range(4)]
-        if s.chance(0.01):
-            s.gatherer = i
-
-    def exchange(s, p):
-        """Each request is [sent by the timer, sent, lands, returns, what the store answered]."""
-        for q in p.flying:
-            if not q[4] and s.now >= q[2]:
-                date = (s.true + s.store_error + s.store_noise) // 1000 * 1000
-                q[4] = date, len(s.tides) - 1, not s.store_error
-        if s.now < p.thaw:
-            return
-        for q in [q for q in p.flying if q[4] and s.now >= q[3]]:
-            p.flying.remove(q)
-            p.observe(q[0], q[4][0])
-            p.apply(q[4][1])
-            p.store_was_right = q[4][2]
-            if s.now - q[1] <= 500:
-                p.quick_at = s.now
-        lands = s.now + s.delay()
-        if s.r.random() < 0.5:
-            p.flying.append([p.timer, s.now, lands, lands + s.delay(), None])
-
-    def gather(s, p):
-        p.apply(len(s.tides) - 1)
-        tide, s.reports = p.cut(s.reports), []
-        s.say("tide", len(s.tides), "by", p.machine, "is off by", round(tide - s.true))
-        s.check(tide >= s.tides[-1], "the clock fell, so a key could count twice")
-        s.check(s.wrong == "both" or tide <= s.true + 20, "the clock is ahead")
-        s.tides.append(tide)
-        p.apply(len(s.tides) - 1)
-
-    def write(s, p):
-        stamp, error = p.stamp(), s.errors[p.machine]
-        s.reports.append(p.wall)
-        s.tally["stamps"] += 1
-        if s.wrong == "store":
-            s.check(stamp <= s.true + 20, "the store alone carried a stamp ahead")
-        if s.wrong != "walls":
-            return
-        s.check(error or stamp >= p.wall, "a correct wall clock was given up")
-        s.check(error < 600_000 or stamp <= s.true + 20, "a wrong wall clock carried a stamp ahead")
-        s.check(
-            s.now - p.quick_at > 10_000 or stamp <= s.true + 3_000,
-            "a slow answer let a wrong clock pass",
-        )
-
-    def reap(s, p):
-        early = p.due_by() - s.true
-        s.check(early <= 20 or s.wrong == "both", "a row was deleted early")
-        s.check(early <= 30_000 or not p.store_was_right, "rows are deleted early for good")
-
-    def run(s):
-        for s.now in range(0, FAULT_PHASE + CALM, STEP):
-            s.faults()
-            for p in s.processes:
-                s.exchange(p)
-                if s.now < p.thaw or p.tide is None:
-                    continue
-                if p.machine == s.gatherer:
-                    s.gather(p)
-                if s.r.random() < 0.2:
-                    s.write(p)
-                    s.reap(p)
-            if s.now == FAULT_PHASE + CALM - 5_000:
-                before = s.tides[-1]
-        clock, stamps = s.tides[-1], [p.stamp() for p in s.processes]
-        s.check(clock - before > 4_000, "the clock stands still, so a resent write waits for ever")
-        s.check(clock > s.true - 1_500, "the clock stays behind")
-        s.check(max(stamps) - min(stamps) < 2_500, "the replicas do not agree on the time")
-        s.tally["ahead for good"] += clock > s.true + 20
+    def history(self) -> None:
+        run = self.run
+        for _ in range(400):
+            self.now += run.chance(0.1)
+            log = run.randrange(len(self.homes))
+            replica = self.homes[log]
+            if run.chance(0.03):
+                replica.error = run.choice((-30, -4, 0, 0, 4))
+            self.close(replica)
+            key = run.randrange(len(self.homes) + 1), self.now - run.randrange(6)
+            run.say(f"{self.now}: log {log}, which is open from {replica.open_from}, gets the key {key}")
+            self.attempt(replica, *key)
+            if run.chance(0.3):
+                self.push(replica)
+            if replica.segments and run.chance(0.5):
+                self.gather(log)
+            if run.chance(0.01):
+                self.gathered.append(self.future_logs_open_from * (run.switch != "new_log_is_open"))
+                self.homes.append(Home(self.gathered[-1], run.choice((-30, 0))))
 
 
-def explore(switch, seeds):
-    tally = Counter()
-    for seed in seeds:
-        w = World(seed, switch)
+def play(switch: str, seed: int, trace: bool = False) -> None:
+    run = Run(seed)
+    run.switch, run.trace = switch, trace
+    worlds: dict[str, Callable[[], None]] = {
+        "T1 T2": lambda: registers(run),
+        "T3 T4": lambda: Expiry(run).history(),
+        "K4": lambda: Homes(run).history(),
+    }
+    for rules, history in worlds.items():
+        if switch == "design" or MUST_FAIL[switch][:2] in rules:
+            history()
+
+
+def explore(switch: str, runs: int) -> str:
+    for seed in range(runs):
         try:
-            w.run()
-        except Broken as e:
-            return f"FAILS at seed {seed}: {e}"
-        tally += w.tally
-    return f"passes: {len(seeds)} histories, " + ", ".join(
-        f"{n} {k}" for k, n in sorted(tally.items())
-    )
+            play(switch, seed)
+        except Broken as why:
+            return f"FAILS at seed {seed}: {why}"
+    return f"passes: {runs} histories"
+
+
+def main() -> None:
+    if len(sys.argv) == 3:
+        play(sys.argv[1], int(sys.argv[2]), trace=True)
+        return
+    runs, unexpected = int(sys.argv[1]) if sys.argv[1:] else 200, 0
+    for switch in ("design", *MUST_FAIL):
+        result = explore(switch, runs if switch == "design" else max(runs, 500))
+        is_wrong = result.startswith("FAILS") != (switch in MUST_FAIL)
+        unexpected += is_wrong
+        print(f"{switch:22} {result}{'   <-- UNEXPECTED' * is_wrong}", flush=True)
+    sys.exit(unexpected > 0)
 
 
 if __name__ == "__main__":
-    if len(sys.argv) == 3:
-        World(int(sys.argv[2]), sys.argv[1], trace=True).run()
-        sys.exit()
-    runs, bad = int(sys.argv[1]) if sys.argv[1:] else 500, 0
-    for sw in ("design", *MUST_FAIL):
-        result = explore(sw, range(runs if sw == "design" else max(runs, 500)))
-        wrong = result.startswith("FAILS") != (sw in MUST_FAIL)
-        bad += wrong
-        print(f"{sw:20} {result}{'   <-- UNEXPECTED' * wrong}", flush=True)
-    sys.exit(bad > 0)
+    main()

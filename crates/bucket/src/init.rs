@@ -76,9 +76,7 @@ pub async fn init_with_gateways(
     cleaned_up?;
 
     let nonce = || Nonce(bucket.env().random());
-    // If the clock began at 0, a first machine that is behind could keep it from the true time.
-    let clock_ms = bucket.env().wall_clock_ms().min(*bucket.store_time_ms().start());
-    let manifest = Manifest::new(nonce(), nonce(), settings).with_clock(clock_ms);
+    let manifest = Manifest::new(nonce(), nonce(), settings);
     let bytes = manifest.encode();
     // "Already exists" may be caused by an earlier attempt of this same request.
     if bucket.create(ObjectKey::Manifest, bytes.clone()).await?

@@ -112,9 +112,6 @@ pub fn surely_elapsed(by_timer: Duration) -> Duration {
     let is_jump = by_timer >= MAX_AGE_FOR_WRITES + HEARTBEAT_TIDE_INTERVAL;
     if is_jump { Duration::ZERO } else { by_timer / 2 }
 }
-/// The database's clock makes a step up to this size on the word of the store and one machine. It
-/// covers the time that a takeover loses, so a takeover waits for no replica's report.
-pub const MAX_SMALL_CLOCK_STEP: Duration = Duration::from_secs(12);
 
 // Join requests.
 

@@ -1,6 +1,6 @@
 //! Making idempotency keys. No I/O.
 //!
-//! A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log
+//! A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log
 //! of the replica that gets the first attempt. Both are learned from `/readyz` or from earlier
 //! writes. A key with no home, or with a wrong one, is just as safe, and its write takes longer.
 //! See rule K4 in `docs/protocol.md`.
@@ -28,7 +28,7 @@ pub(crate) struct Keys(Mutex<State>);
 struct State {
     nonce: u64,
     counter: u64,
-    /// The database's clock, and when that reading arrived.
+    /// A replica's `clock`, and when that reading arrived.
     clock: Option<(Duration, Instant)>,
     homes: Vec<Home>,
 }

@@ -9,7 +9,7 @@ use crate::{Invalid, LogId, RowKey, limits};
 /// `docs/protocol.md`).
 pub const FAST_PATH_MS: u64 = 3000;
 /// A key with this prefix must be a valid dated key.
-const DATED_PREFIX: &str = "tidemark:";
+pub(crate) const DATED_PREFIX: &str = "tidemark:";
 /// `BORN` is stored with this many digits, so that receipts sort by it.
 const BORN_DIGITS: usize = 10;
 const MAX_BORN: u64 = 10u64.pow(BORN_DIGITS as u32) - 1;
@@ -98,9 +98,9 @@ impl WriteKey {
         self.home
     }
 
-    /// The time on the database's clock from which every replica must use a proposal.
-    pub fn fast_until_ms(&self) -> u64 {
-        self.born.map_or(0, |born| born * 1000 + FAST_PATH_MS)
+    /// The earliest `BORN` whose fast path has not ended at `now_ms`.
+    pub fn open_from(now_ms: u64) -> u64 {
+        now_ms.checked_sub(FAST_PATH_MS).map_or(0, |ms| ms / 1000 + 1)
     }
 
     /// The hidden row that records the write's outcome.
@@ -138,7 +138,7 @@ fn spelling(row: &RowKey) -> Option<Vec<u8>> {
     })
 }
 
-fn decimal(text: &str) -> Option<u64> {
+pub(crate) fn decimal(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| text.bytes().all(|byte| byte.is_ascii_digit()))
 }
 

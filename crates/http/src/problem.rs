@@ -40,7 +40,7 @@ pub struct KeyedFields {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub replayed: bool,
-    /// For a keyed write: the database's clock in Unix seconds, by which to date the next key.
+    /// For a keyed write: the time in Unix seconds, by which to date the next key.
     #[schema(required = false)]
     pub clock: f64,
     /// For a keyed write: this replica's log, which client libraries name in their next key.

@@ -747,7 +747,6 @@ impl TideReader {
         current_at: Option<Instant>,
     ) {
         self.bucket.set_fleet_throttled(send_timing.pressure & SendTiming::THROTTLED != 0);
-        self.bucket.observe_tide_clock(header.confirmed_clock_ms());
         self.bucket.retired_logs().on_tide(&self.progress.borrow().header.vector, &header.vector);
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));

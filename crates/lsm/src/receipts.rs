@@ -21,7 +21,7 @@ impl ExpiredReceipts {
     /// For a tree whose last tide has `header`.
     pub fn at(header: &TideHeader) -> Self {
         let window = header.keys;
-        Self { window, horizon: WriteKey::first_receipt_born_at(window.horizon) }
+        Self { window, horizon: WriteKey::first_receipt_born_at(window.first_kept_born()) }
     }
 
     /// Whether `versions` is an expired receipt. A plain key's receipt replaces only one that has

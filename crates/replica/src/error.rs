@@ -44,6 +44,12 @@ pub enum Error {
     /// The replica is starting, catching up or stopping.
     #[error("this replica is starting, catching up or stopping; use another, or retry shortly")]
     NotReady,
+    /// The write has an `expire`, and the replica cannot tell what time it is.
+    #[error(
+        "`expire` needs the time, but this replica's clock and the store's are over 15 s apart; \
+         use another replica, or have the wrong clock corrected"
+    )]
+    ClocksDisagree,
     /// The replica has not seen all that the session has.
     #[error("this replica has not caught up with the session yet; use another, or retry")]
     BehindSession,
@@ -113,7 +119,7 @@ impl ApiError for Error {
             Self::KeyReused => Code::KeyReused,
             Self::Overloaded => Code::Overloaded,
             Self::BucketUnreachable => Code::BucketUnreachable,
-            Self::NotReady => Code::NotReady,
+            Self::NotReady | Self::ClocksDisagree => Code::NotReady,
             Self::BehindSession => Code::BehindSession,
             Self::Unavailable(_) => Code::Unavailable,
             Self::Corrupt(_) => Code::Corrupt,

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Serialize, Serializer};
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::TideId;
-use tidemark_crdt::{Position, Timestamp};
+use tidemark_crdt::Position;
 
 use crate::{Error, Replica, RequestOptions};
 
@@ -31,9 +31,6 @@ pub struct Session {
     /// The last segment shown that the tide does not cover. It is in the own log of the replica
     /// that gave out the token, which need not be the replica that receives it.
     pub(crate) own_segment: Option<Position>,
-    /// The highest timestamp in that segment, or 0 if there is none. A write of the same log with a
-    /// higher one is not covered, although a tide may join it with those that are (rule W8).
-    pub(crate) own_timestamp: Timestamp,
 }
 
 impl Replica {
@@ -51,8 +48,7 @@ impl Replica {
 impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [0; MAX_BYTES];
-        let fields =
-            (self.database, self.tide, self.own_segment.map(|at| (at, self.own_timestamp)));
+        let fields = (self.database, self.tide, self.own_segment);
         let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
         let checksum = crc32fast::hash(&bytes[..length]);
         bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
@@ -70,10 +66,10 @@ impl FromStr for Session {
             let mut bytes = [0; MAX_BYTES];
             let length = URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
             let (fields, checksum) = bytes[..length].split_last_chunk()?;
-            let (database, tide, own): (_, _, Option<_>) = postcard::from_bytes(fields).ok()?;
-            let (own_segment, own_timestamp) = own.map_or((None, 0), |(at, end)| (Some(at), end));
+            // Any further bytes are ignored. A token of format 3 has a timestamp there.
+            let (database, tide, own_segment) = postcard::from_bytes(fields).ok()?;
             let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
-            intact.then_some(Self { database, tide, own_segment, own_timestamp })
+            intact.then_some(Self { database, tide, own_segment })
         };
         let advice =
             "this is not a session token; send the `session` of the latest answer, unchanged";
@@ -95,8 +91,7 @@ mod tests {
     fn a_token_survives_a_round_trip_and_notices_tampering() {
         let own_segment = Some(Position { log: u32::MAX, seq: u64::MAX });
         let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };
-        let session =
-            Session { database: Nonce(u64::MAX), tide, own_segment, own_timestamp: u64::MAX };
+        let session = Session { database: Nonce(u64::MAX), tide, own_segment };
         let text = session.to_string();
         assert_eq!(text.parse(), Ok(session));
         for at in 0..text.len() {

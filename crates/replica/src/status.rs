@@ -89,6 +89,9 @@ pub struct LogStatus {
     /// How far the log's floor is behind the last tide. An idle replica raises its floor only now
     /// and then.
     pub lag_tides: u64,
+    /// How far the last reading of the replica's clock is behind the store's clock. Rows and keys
+    /// expire that much later.
+    pub clock_lag_s: u64,
     /// Whether the log's next segment is lost or damaged, so that its later writes reach nobody.
     pub damaged: bool,
 }
@@ -125,6 +128,7 @@ impl Replica {
                     region,
                     seq,
                     lag_tides: header.tide.saturating_sub(owner.floor),
+                    clock_lag_s: header.clocks.store.time_s.saturating_sub(owner.clock.time_s),
                     damaged: header.damaged_logs.contains(&log),
                 }
             });
@@ -178,6 +182,8 @@ fn publish_metrics(shared: &Shared) {
     metrics::gauge!("tidemark_pull_age_seconds").set(age);
     metrics::gauge!("tidemark_tide").set(header.tide as f64);
     metrics::gauge!("tidemark_tidemark_lag_tides").set((header.tide - header.tidemark) as f64);
+    let clock_lag_s = header.clocks.store.time_s.saturating_sub(header.clocks.slowest_s);
+    metrics::gauge!("tidemark_slowest_clock_lag_seconds").set(clock_lag_s as f64);
     metrics::gauge!("tidemark_live_logs").set(header.vector.logs.len() as f64);
     metrics::gauge!("tidemark_cached_rows").set(state.row_cache().len() as f64);
     metrics::gauge!("tidemark_scheduling_delay_seconds").set(shared.cpu.delay());

@@ -1,6 +1,6 @@
 """Making idempotency keys, and deciding when a write must keep its key. No I/O.
 
-A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log of
+A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log of
 the replica that gets the first attempt. Both come from `/readyz` or from earlier writes. A key
 with no home, or with a wrong one, is just as safe, and its write takes longer.
 """
@@ -49,7 +49,7 @@ class Keys:
         self._homes = [_Home() for _ in range(replicas)]
         self._nonce = PerProcess(lambda: secrets.token_hex(6))
         self._counter = itertools.count(1)
-        # The database's clock minus the monotonic one.
+        # A replica's `clock` minus the monotonic one.
         self._offset: float | None = None
 
     def make(self, replica: int) -> str:

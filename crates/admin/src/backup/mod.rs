@@ -99,11 +99,8 @@ impl KeySettings {
 
     /// The window of the imported database, which was created with the setting `remember`.
     pub fn window(&self, remember: Duration) -> KeyWindow {
-        KeyWindow {
-            remember: self.remember().unwrap_or(remember),
-            uptime: Duration::from_millis(self.uptime_ms.unwrap_or(0)),
-            horizon: self.horizon(),
-        }
+        let uptime = Duration::from_millis(self.uptime_ms.unwrap_or(0));
+        KeyWindow::resumed(self.remember().unwrap_or(remember), uptime, self.horizon())
     }
 }
 

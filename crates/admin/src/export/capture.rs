@@ -29,7 +29,7 @@ pub(super) struct Version {
     pub keys: KeyWindow,
     /// The last tide in this version.
     pub tide: TideNo,
-    /// The database's clock when the last keyed write in this version was stamped, or later.
+    /// A time by which nearly all dated keys in this version were born.
     pub clock_ms: u64,
     /// The segments in this version, some of which may be in no tide.
     pub vector: VersionVector,

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{SavedMark, Seal, Segment, Slot, TideHeader};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
-use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write};
+use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write, WriteKey};
 use tidemark_log::{Witness, last_stored, read_slot};
 
 use super::later::LaterObjects;
@@ -35,13 +35,16 @@ pub(super) struct Listing {
     marks: BTreeMap<LogId, SavedMark>,
 }
 
+/// The slowest clock may only seem this far behind, because its log is idle or dead.
+const MAX_READING_AGE_S: u64 = 30;
+
 /// What a gatherer would put in the tide after the last one.
 pub(super) struct Ungathered {
     /// Each log's writes are in order.
     pub writes: Vec<(LogId, Arc<Write>)>,
     /// The vector of the last tide, extended by the segments of those writes.
     pub vector: VersionVector,
-    /// The clock of the last tide, or the timestamp of the last keyed write among `writes`.
+    /// The end of the second of the last tide, or of the last dated key among `writes`.
     pub clock_ms: u64,
     /// The key window of the last tide.
     pub keys: KeyWindow,
@@ -61,14 +64,25 @@ enum Found {
 impl Ungathered {
     /// Nothing beyond the tide with this `header`.
     pub fn none(header: &TideHeader) -> Self {
+        // Any time is safe, since a backup has the receipts of all later keys. But one that is ahead
+        // would make the imported database reject new keys.
+        let clocks = &header.clocks;
+        let limit_s =
+            clocks.fastest_machine_s.min(clocks.slowest_s.saturating_add(MAX_READING_AGE_S));
         Self {
             writes: Vec::new(),
             vector: header.vector.clone(),
-            clock_ms: header.clock_ms,
+            clock_ms: clocks.store.time_s.min(limit_s).saturating_mul(1000).saturating_add(999),
             keys: header.keys,
             damage: Vec::new(),
         }
     }
+}
+
+/// If `write` has a dated key, a time that both its key and its timestamp have reached.
+fn dated_at_ms(write: &Write) -> Option<u64> {
+    let born = WriteKey::of_receipt(&write.commit_mode.receipt.as_ref()?.0)?.born()?;
+    Some(write.timestamp.min(born * 1000 + 999))
 }
 
 impl Listing {
@@ -145,10 +159,8 @@ impl Listing {
                     Ancestry::Shared => {
                         // A proposal is saved only once a tide has accepted it.
                         let saved = segment.writes.iter().filter(|write| !write.is_proposal());
-                        let keyed =
-                            saved.clone().filter(|write| write.commit_mode.receipt.is_some());
-                        ungathered.clock_ms =
-                            keyed.map(|it| it.timestamp).fold(ungathered.clock_ms, u64::max);
+                        let dates = saved.clone().filter_map(|write| dated_at_ms(write));
+                        ungathered.clock_ms = dates.fold(ungathered.clock_ms, u64::max);
                         ungathered.writes.extend(saved.map(|it| (log, it.clone())));
                         ungathered.vector.logs.insert(log, position.seq);
                         continue;

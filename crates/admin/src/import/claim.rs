@@ -83,8 +83,6 @@ impl<'a> Claim<'a> {
         new.settings.remember = keys.remember;
         let header = Arc::make_mut(&mut new.header);
         (header.keys, header.vector) = (keys, backup.vector());
-        // Client libraries date their keys by this clock, so it must not be behind the horizon.
-        header.clock_ms = header.clock_ms.max(keys.horizon.saturating_mul(1000));
         for _ in 0..MAX_ATTEMPTS {
             if let Ok(Some(_)) = self.bucket.swap_manifest(&self.manifest, new.clone()).await {
                 return Ok(());

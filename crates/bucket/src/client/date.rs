@@ -4,34 +4,33 @@
 //! late answer gives wider bounds, and never wrong ones. `Date` has whole seconds, but the
 //! intersection of many answers' bounds is about as narrow as a round trip.
 //!
-//! A bound that is too late can do lasting harm, so neither this machine's timer nor one answer is
+//! A bound that is too late can delete rows, so neither this machine's timer nor one answer is
 //! trusted to raise it by much. The lower bound never passes the second of the newest date, and a
 //! jump forward counts only once every answer has shown it for a few seconds.
 
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Env;
-use crate::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT, surely_elapsed};
+use crate::timing::{MAX_TIMER_DRIFT, surely_elapsed};
 
 /// An answer that is further ahead of the bounds shows a jump, or has a wrong date.
 const MAX_CORRECTION_MS: u64 = 1000;
 /// A jump forward is believed once the dates that agree with it span this much.
 const JUMP_CONFIRMATION_MS: u64 = 3000;
+/// A replica that takes writes has had a recent answer. So if its bounds are wider than this, its
+/// timer has jumped, and the upper one excuses no wall clock.
+const MAX_WIDTH_MS: u64 = 5000;
 
 /// What the store's answers have shown of its clock. Clones share their state.
 #[derive(Clone)]
 pub struct StoreClock {
     state: Arc<Mutex<Option<State>>>,
-    /// Whether a tide has shown this machine's wall clock to be far behind.
-    wall_was_behind: Arc<AtomicBool>,
     env: Env,
     skew: Gauge,
 }
@@ -41,7 +40,7 @@ impl StoreClock {
     /// of `env` against it.
     pub fn new(env: Env) -> Self {
         let skew = metrics::gauge!("tidemark_clock_skew_seconds");
-        Self { state: Arc::default(), wall_was_behind: Arc::default(), env, skew }
+        Self { state: Arc::default(), env, skew }
     }
 
     /// Records the answer to a request that was sent at `sent`, by [`Env::timer`]. Its `Date` is
@@ -65,37 +64,27 @@ impl StoreClock {
         self.state.lock().map(|state| state.range_ms(self.env.timer()))
     }
 
-    /// See [`crate::Bucket::sure_store_time_ms`].
-    pub(super) fn sure_ms(&self) -> Option<u64> {
-        self.state.lock().map(|state| state.believed.sure_ms(self.env.timer()))
+    /// See [`crate::Bucket::store_date_ms`].
+    pub(super) fn date_ms(&self) -> Option<u64> {
+        self.state.lock().map(|state| state.believed.date_ms)
     }
 
-    /// See [`crate::Bucket::store_time_during_jump_ms`].
-    pub(super) fn during_jump_ms(&self) -> Option<u64> {
-        let State { believed, jump } = (*self.state.lock())?;
-        // A wall clock that has been set back says nothing about the time that has passed.
-        let passed_ms = self.env.wall_clock_ms().checked_sub(believed.wall_ms);
-        let date_ms = jump?.1.date_ms.min(passed_ms.map_or(u64::MAX, |it| believed.date_ms + it));
-        Some(believed.earliest_ms(self.env.timer()).min(date_ms + 1000))
-    }
-
-    /// See [`crate::Bucket::credible_wall_clock_ms`].
-    pub(super) fn credible_wall_clock_ms(&self) -> u64 {
-        let wall_clock_ms = self.env.wall_clock_ms();
-        if self.now_ms().is_some_and(|store| !is_far_behind(wall_clock_ms, *store.end())) {
-            self.wall_was_behind.store(false, Relaxed);
+    /// See [`crate::Bucket::corrected_time_ms`].
+    pub(super) fn correct(&self, wall_ms: u64, date_in_tide_ms: u64) -> Option<u64> {
+        let (mut state, now) = ((*self.state.lock())?, self.env.timer());
+        // The gatherer is a second witness for a jump, as after a suspension of this machine.
+        if let Some((_, jumped)) = state.jump
+            && date_in_tide_ms > state.believed.latest_ms(now)
+        {
+            state = State::believing(jumped);
         }
-        if self.wall_was_behind.load(Relaxed) { 0 } else { wall_clock_ms }
+        let (earliest_ms, latest_ms) = state.range_ms(now).into_inner();
+        // While the dates have jumped, the lower bound may be old although answers are recent.
+        let reached_ms = earliest_ms.max(state.during_jump_ms(now, wall_ms).unwrap_or(0));
+        let is_possible =
+            (earliest_ms..=latest_ms.min(reached_ms + MAX_WIDTH_MS)).contains(&wall_ms);
+        Some(if is_possible { wall_ms } else { earliest_ms })
     }
-
-    /// Compares this machine's wall clock with the clock of a tide.
-    pub(super) fn observe_tide(&self, clock_ms: u64) {
-        self.wall_was_behind.fetch_or(is_far_behind(self.env.wall_clock_ms(), clock_ms), Relaxed);
-    }
-}
-
-fn is_far_behind(wall_clock_ms: u64, other_ms: u64) -> bool {
-    u128::from(other_ms.saturating_sub(wall_clock_ms)) > MAX_SMALL_CLOCK_STEP.as_millis()
 }
 
 impl fmt::Debug for StoreClock {
@@ -134,6 +123,16 @@ impl State {
             Some((from_ms, bounds)) if bounds.date_ms >= from_ms => Self::believing(bounds),
             jump => Self { jump: jump.or(restarted).or(self.jump), ..self },
         }
+    }
+
+    /// While the dates have jumped and are not believed yet, the store's time by this machine's timer
+    /// and wall clock. This is no bound, since both may be wrong.
+    fn during_jump_ms(&self, now: Instant, wall_ms: u64) -> Option<u64> {
+        let Self { believed, jump } = *self;
+        // A wall clock that has been set back says nothing about the time that has passed.
+        let passed_ms = wall_ms.checked_sub(believed.wall_ms);
+        let date_ms = jump?.1.date_ms.min(passed_ms.map_or(u64::MAX, |it| believed.date_ms + it));
+        Some(believed.earliest_ms(now).min(date_ms + 1000))
     }
 
     fn range_ms(&self, now: Instant) -> RangeInclusive<u64> {
@@ -316,7 +315,26 @@ mod tests {
         clock.state.lock().as_mut().unwrap().believed.wall_ms += 86_400_000;
         sleep(Duration::from_secs(9)).await;
         clock.observe(Instant::now(), 1_009 + 55);
-        assert!((1_008_000..=1_009_000).contains(&clock.during_jump_ms().unwrap()));
+        assert_eq!(clock.correct(1_009_000, 0), Some(1_009_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wall_clock_outside_the_bounds_gives_way_to_the_lower_one() {
+        let clock = StoreClock::new(Env::system(0));
+        clock.observe(Instant::now(), 1_000);
+        let corrected = [5, 1_000_700, 1_001_500].map(|wall_ms| clock.correct(wall_ms, 0).unwrap());
+        assert_eq!(corrected, [1_000_000, 1_000_700, 1_000_000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_date_in_a_tide_decides_between_dates_that_disagree() {
+        for dates in [[1_000, 2_000], [2_000, 1_000]] {
+            let clock = StoreClock::new(Env::system(0));
+            dates.into_iter().for_each(|date| clock.observe(Instant::now(), date));
+            for date_ms in [1_000_000, 2_000_000] {
+                assert_eq!(clock.correct(0, date_ms), Some(date_ms));
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -182,29 +182,17 @@ impl Bucket {
         clock.now_ms().unwrap_or(0..=u64::MAX)
     }
 
-    /// A time that the store's clock has reached, even if this machine's timer is wrong.
-    pub fn sure_store_time_ms(&self) -> u64 {
+    /// The newest `Date` that is believed, in milliseconds since 1970. No timer has added to it.
+    pub fn store_date_ms(&self) -> u64 {
         let clock = self.shared.clock.as_ref();
-        clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.sure_ms().unwrap_or(0))
+        clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.date_ms().unwrap_or(0))
     }
 
-    /// While the store's dates have jumped and are not believed yet, its time by this machine's timer
-    /// and wall clock. This is no bound, since both may be wrong.
-    pub fn store_time_during_jump_ms(&self) -> Option<u64> {
-        self.shared.clock.as_ref()?.during_jump_ms()
-    }
-
-    /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when
-    /// a tide shows it to be far behind until it agrees with the store. After an outage, the
-    /// gatherer could not tell such a clock from the only correct one.
-    pub fn credible_wall_clock_ms(&self) -> u64 {
+    /// The store's time (rule T2 in `docs/protocol.md`): this machine's `wall_ms` if that lies within
+    /// the bounds, and otherwise the lower bound. `date_in_tide_ms` is the gatherer's last `Date`.
+    pub fn corrected_time_ms(&self, wall_ms: u64, date_in_tide_ms: u64) -> u64 {
         let clock = self.shared.clock.as_ref();
-        clock.map_or_else(|| self.env().wall_clock_ms(), StoreClock::credible_wall_clock_ms)
-    }
-
-    /// Notes the database's clock in a tide that was just read.
-    pub fn observe_tide_clock(&self, clock_ms: u64) {
-        self.shared.clock.iter().for_each(|clock| clock.observe_tide(clock_ms));
+        clock.and_then(|it| it.correct(wall_ms, date_in_tide_ms)).unwrap_or(wall_ms)
     }
 
     /// Fails if no answer so far has had a date. Every process begins with a GET, so it fails

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidemark_crdt::{KeyWindow, LogId, Op, Seq, TideNo, Timestamp, VersionVector, Write};
+use tidemark_crdt::{KeyWindow, LogId, Op, Seq, TideNo, Timestamp, VersionVector, Write, WriteKey};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
 use super::tide::EnvelopeValue;
 use super::{
-    Features, GathererInfo, Manifest, Owners, Run, Segment, SendTiming, Settings, TideHeader,
-    TideId,
+    Clocks, Features, GathererInfo, Manifest, Owners, Reading, Run, Segment, SendTiming, Settings,
+    TideHeader, TideId,
 };
 use crate::{Error, Nonce, ObjectKey, Result};
 
@@ -66,9 +66,9 @@ pub(super) struct OldHeader {
     next_may_be_large: bool,
     clock_ms: u64,
     clock_unconfirmed_ms: u64,
-    clock_is_current: bool,
-    clock_step_ms: u64,
-    excess_uptime_ms: u64,
+    _clock_is_current: bool,
+    _clock_step_ms: u64,
+    _excess_uptime_ms: u64,
     remember: Duration,
     uptime: Duration,
     horizon: u64,
@@ -76,14 +76,18 @@ pub(super) struct OldHeader {
     vector: VersionVector,
     owners: Owners,
     tidemark: TideNo,
-    max_timestamp: Timestamp,
+    _max_timestamp: Timestamp,
     drain_asked: TideNo,
     drained: TideNo,
     caught_up: TideNo,
     damaged_logs: BTreeSet<LogId>,
 }
 
-fn header(old: OldHeader) -> TideHeader {
+fn header(mut old: OldHeader) -> TideHeader {
+    // Rows and keys expired by this time.
+    let time_s = old.clock_ms.saturating_sub(old.clock_unconfirmed_ms) / 1000;
+    let reading = Reading { time_s, uptime_s: old.uptime.as_secs() };
+    old.owners.values_mut().for_each(|owner| owner.clock = reading);
     TideHeader {
         term: old.term,
         gatherer: old.gatherer,
@@ -91,16 +95,12 @@ fn header(old: OldHeader) -> TideHeader {
         lineage: old.lineage,
         acknowledged: old.acknowledged,
         next_may_be_large: old.next_may_be_large,
-        clock_ms: old.clock_ms,
-        clock_unconfirmed_ms: old.clock_unconfirmed_ms,
-        clock_is_current: old.clock_is_current,
-        clock_step_ms: old.clock_step_ms,
-        excess_uptime_ms: old.excess_uptime_ms,
-        keys: KeyWindow { remember: old.remember, uptime: old.uptime, horizon: old.horizon },
+        clocks: Clocks::at(reading),
+        keys: KeyWindow::of_format_3(old.remember, old.uptime, old.horizon, old.vector.next_log),
         vector: old.vector,
         owners: old.owners,
         tidemark: old.tidemark,
-        max_timestamp: old.max_timestamp,
+        open_from: WriteKey::open_from(old.clock_ms),
         drain_asked: old.drain_asked,
         drained: old.drained,
         caught_up: old.caught_up,

@@ -150,12 +150,6 @@ impl Manifest {
         }
     }
 
-    /// Sets the clock with which a new database begins.
-    pub fn with_clock(mut self, clock_ms: u64) -> Self {
-        Arc::make_mut(&mut self.header).clock_ms = clock_ms;
-        self
-    }
-
     /// Whether no compactor holds the current epoch, so that a standby need not wait.
     pub fn is_vacant(&self) -> bool {
         self.compactor.is_empty() || self.compactor == Self::IMPORTER

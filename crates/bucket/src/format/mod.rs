@@ -4,6 +4,7 @@
 //! [`Error::Corrupt`](crate::Error::Corrupt) for anything malformed, and never panics.
 //! `tests/fixtures` holds one of each object, so a change to a format fails a test.
 
+mod clocks;
 pub(crate) mod column;
 mod features;
 mod format3;
@@ -21,6 +22,7 @@ mod slot;
 mod tide;
 mod tide_encoder;
 
+pub use clocks::{Clocks, Reading};
 pub use features::Features;
 pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};
 pub use manifest::{Ages, File, Manifest, Run, Settings};

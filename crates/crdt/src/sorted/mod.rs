@@ -20,6 +20,8 @@ pub(crate) use self::tree::{NODE_CAPACITY, SortedList};
 /// An item of a sorted list. No two items of one list have the same key.
 pub(crate) trait Keyed: Clone {
     type Key: Ord;
+    /// Whether format 3 stored such items in another order, so that they are sorted when read.
+    const HAD_OTHER_ORDER: bool = false;
 
     fn key(&self) -> impl Borrow<Self::Key>;
 }

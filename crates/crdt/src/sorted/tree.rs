@@ -205,7 +205,10 @@ impl<T: Keyed> SortedList<T> {
     }
 
     /// As [`Self::from_sorted`], for items that come from stored bytes.
-    pub(super) fn from_stored<E: de::Error>(items: Vec<T>) -> Result<Self, E> {
+    pub(super) fn from_stored<E: de::Error>(mut items: Vec<T>) -> Result<Self, E> {
+        if T::HAD_OTHER_ORDER {
+            items.sort_unstable_by(|a, b| a.key().borrow().cmp(b.key().borrow()));
+        }
         if !items.is_sorted_by(|a, b| a.key().borrow() < b.key().borrow()) {
             return Err(E::custom("the items are not in key order"));
         }

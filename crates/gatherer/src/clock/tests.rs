@@ -1,63 +1,93 @@
 use tidemark_bucket::Nonce;
+use tidemark_bucket::format::{Clocks, GathererInfo, JoinRequest, Role, Segment, Settings};
+use tidemark_crdt::LogId;
 
 use super::*;
+use crate::Config;
+use crate::header_builder::HeaderBuilder;
 
-const START_MS: u64 = 1_800_000_000_000;
-const TEN_YEARS_MS: u64 = 315_360_000_000;
+const START_S: u64 = 1_800_000_000;
 
-/// The readings of a correct machine, `ms` after `began`.
-fn readings(began: Instant, ms: u64, store_ms: u64) -> Readings {
-    let timer = began + Duration::from_millis(ms);
-    Readings { timer, wall_ms: START_MS + ms, store_ms, store_latest_ms: store_ms + 2_000 }
+/// Gatherers that each cut one tide a second, by clocks and timers that agree with the store.
+struct Gatherers {
+    builder: HeaderBuilder,
+    last: TideHeader,
 }
 
-fn header_at(clock_ms: u64) -> TideHeader {
-    TideHeader { clock_ms, ..TideHeader::first(Nonce(1)) }
-}
-
-/// A replica adds the announced step to its timestamps, and a store that is ahead does not limit it.
-#[test]
-fn an_announced_step_does_not_grow_by_earlier_time_that_the_store_confirms_late() {
-    let (began, store_ms) = (Instant::now(), START_MS + TEN_YEARS_MS);
-    let mut header = header_at(START_MS - 60_000);
-    let mut clock = DatabaseClock::new(&header, readings(began, 0, store_ms));
-    // No log reports, so the step waits. The store's lower bound rises only every two seconds.
-    for ms in (100..=4_500).step_by(100) {
-        header.tide += 1;
-        clock.advance(readings(began, ms, store_ms + ms / 2_000 * 2_000), &mut header);
-        let lead_ms = (header.clock_ms + header.clock_step_ms) as i64 - (START_MS + ms) as i64;
-        assert!((-100..=0).contains(&lead_ms), "the step ends {lead_ms} ms ahead");
+impl Gatherers {
+    fn new() -> Self {
+        let clocks = Clocks::at(Reading { time_s: START_S, uptime_s: 0 });
+        Self::after(TideHeader { clocks, ..TideHeader::first(Nonce(0)) })
     }
-}
 
-#[test]
-fn a_new_gatherer_takes_from_the_uptime_what_the_last_one_found_it_to_have_gained() {
-    let (began, mut header) = (Instant::now(), header_at(START_MS));
-    let mut clock = DatabaseClock::new(&header, readings(began, 0, START_MS));
-    clock.report(1, START_MS - 5_000, header.tide);
-    header.tide += 1;
-    clock.advance(readings(began, 0, START_MS), &mut header);
-    assert_eq!(header.confirmed_clock_ms(), START_MS - 5_000);
+    fn after(last: TideHeader) -> Self {
+        let gatherer = GathererInfo::new(Role::Compactor, "c");
+        let config = Config { gatherer, settings: Settings::default(), tide_gap: None };
+        Self { builder: HeaderBuilder::new(&last, Nonce(last.tide), &config), last }
+    }
 
-    let mut next = DatabaseClock::new(&header, readings(began, 0, START_MS));
-    assert_eq!(next.agreed.uptime_in(Duration::from_secs(20)), Duration::from_secs(15));
-}
+    fn admit(&mut self, time_s: u64) -> LogId {
+        self.builder.admit(Nonce(time_s), JoinRequest::default(), time_s * 1000).unwrap()
+    }
 
-/// Found by the random run `clocks` 1000005572. A replica whose wall clock is behind stamps by the
-/// clock and the announced step.
-#[test]
-fn a_step_stays_announced_while_the_clock_falls_further_behind() {
-    let began = Instant::now();
-    let at = |ms| Readings { store_latest_ms: START_MS + ms, ..readings(began, ms, START_MS + ms) };
-    for lag_ms in (11_000..13_000).step_by(50) {
-        let mut header = TideHeader { clock_unconfirmed_ms: 1_500, ..header_at(START_MS - lag_ms) };
-        let mut clock = DatabaseClock::new(&header, at(0));
-        // No log reports, so the step waits.
-        for ms in (0..19_000).step_by(100) {
-            header.tide += 1;
-            clock.advance(at(ms), &mut header);
-            let behind_ms = (START_MS + ms).saturating_sub(header.clock_ms + header.clock_step_ms);
-            assert!(behind_ms < 500, "{behind_ms} ms behind at {ms} ms, from {lag_ms} ms");
+    fn report(&mut self, log: LogId, time_s: u64) {
+        let segment = Segment { wall_clock_ms: time_s * 1000, ..Segment::empty(self.last.id()) };
+        self.builder.include(log, &segment);
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            let now_ms = (self.last.clocks.store.time_s + 1) * 1000;
+            self.builder.tide_stored(Duration::from_secs(1));
+            let now = OwnClocks { wall_ms: now_ms, store_ms: now_ms };
+            *self = Self::after(self.builder.cut(now, false));
         }
     }
+}
+
+#[test]
+fn a_log_holds_expiry_at_its_last_reading_until_twenty_seconds_after_its_end() {
+    let mut fleet = Gatherers::new();
+    let log = fleet.admit(START_S);
+    fleet.run_for(30);
+    assert_eq!(fleet.last.clocks.slowest_s, START_S);
+    fleet.report(log, START_S + 30);
+    // A segment that `repair` has made has no time.
+    fleet.report(log, 0);
+    fleet.builder.retire(log);
+    fleet.run_for(19);
+    assert_eq!(fleet.last.clocks.slowest_s, START_S + 30);
+    assert_eq!(fleet.last.keys.confirmed_uptime.as_secs(), 29);
+    fleet.run_for(1);
+    assert_eq!(fleet.last.clocks.slowest_s, START_S + 50);
+    assert_eq!(fleet.last.keys.confirmed_uptime.as_secs(), 31);
+}
+
+#[test]
+fn the_only_right_clock_limits_the_uptime_although_it_is_not_the_slowest_and_restarts() {
+    let mut fleet = Gatherers::new();
+    let (mut right, behind) = (fleet.admit(START_S), fleet.admit(START_S - 100_000));
+    for second in 1..1000 {
+        fleet.run_for(2);
+        fleet.report(behind, START_S - 100_000 + 2 * second);
+        if second % 100 == 0 {
+            fleet.builder.retire(right);
+            right = fleet.admit(START_S + second);
+        }
+        fleet.report(right, START_S + second);
+        let keys = fleet.last.keys;
+        assert!((second.saturating_sub(3)..=second).contains(&keys.confirmed_uptime.as_secs()));
+        assert!(keys.uptime <= keys.confirmed_uptime + MAX_UNCONFIRMED);
+    }
+}
+
+#[test]
+fn a_replica_that_keeps_dying_delays_the_uptime_but_does_not_slow_it() {
+    let mut fleet = Gatherers::new();
+    for minute in 0..60 {
+        let log = fleet.admit(START_S + 60 * minute);
+        fleet.run_for(60);
+        fleet.builder.retire(log);
+    }
+    assert!(fleet.last.keys.confirmed_uptime.as_secs() >= 3600 * 99 / 100 - 80);
 }

@@ -26,8 +26,6 @@ pub(super) struct Health {
     last_tick: Instant,
     /// The wall clock at the last tick.
     last_wall_ms: Option<u64>,
-    /// When the machine was last suspended, by the timer, which stood still meanwhile.
-    suspended_at: Option<Instant>,
     /// The time that the timer has missed since `current_at` was recorded.
     missed: Duration,
     /// When the last pause ended.
@@ -42,7 +40,6 @@ impl Health {
             started: now,
             last_tick: now,
             last_wall_ms: None,
-            suspended_at: None,
             missed: Duration::ZERO,
             resumed_at: None,
         }
@@ -89,11 +86,6 @@ impl Health {
         self.resumed_at
     }
 
-    /// When the machine was last suspended. Earlier instants are older than they seem.
-    pub fn suspended_at(&self) -> Option<Instant> {
-        self.suspended_at
-    }
-
     /// Records that the process is running. This must come before every check above.
     pub fn tick(&mut self, now: Instant, wall_ms: u64) {
         let mut since_last = now - std::mem::replace(&mut self.last_tick, now);
@@ -101,7 +93,7 @@ impl Health {
         let by_wall = Duration::from_millis(wall_ms.saturating_sub(last_wall_ms));
         if by_wall > since_last + SUSPEND_THRESHOLD {
             self.missed = self.missed.saturating_add(by_wall - since_last);
-            (self.suspended_at, since_last) = (Some(now), by_wall);
+            since_last = by_wall;
         }
         if since_last > PAUSE_THRESHOLD {
             tracing::warn!(paused_for = ?since_last, "this process was paused");

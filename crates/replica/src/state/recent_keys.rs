@@ -1,71 +1,117 @@
-//! What a replica remembers of keyed writes, besides the receipts in the tides.
+//! What a log remembers of keyed writes, besides the receipts in the tides (rule K4 in
+//! `docs/protocol.md`).
+//!
+//! A home takes a key by the fast path only while the key's `BORN` is *open*. Its segments say how
+//! far it has closed. The clocks decide when it closes, but safety needs only that it never reopens.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
-use tidemark_crdt::{LogId, Position, Receipt, RowKey, WriteKey};
+use tidemark_bucket::timing::MAX_TIMER_DRIFT;
+use tidemark_crdt::{GATHERER_LOG, LogId, Position, Receipt, RowKey, WriteKey};
 use tokio::time::Instant;
+
+use super::times::Times;
 
 /// A home is named again after this long, since a new gatherer knows of no earlier request.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct RecentKeys {
-    /// The keys that took the fast path here, by the time at which that ends.
-    fast: BTreeMap<u64, BTreeMap<RowKey, (Position, Receipt, Instant)>>,
-    /// When each live home was last named in a segment.
+    /// The earliest `BORN` that is open.
+    open_from: u64,
+    /// The time by which keys are closed. It goes on if the clocks are set back, since resent writes
+    /// may be waiting for the keys that were made before that.
+    closing_time: Duration,
+    /// The timer and the store's time when that last advanced.
+    advanced_at: Option<(Instant, u64)>,
+    /// The open keys that took the fast path here, by their `BORN`.
+    fast: BTreeMap<Option<u64>, BTreeMap<RowKey, (Position, Receipt, Instant)>>,
+    /// When each home was last named in a segment.
     asked: BTreeMap<LogId, Instant>,
 }
 
 impl RecentKeys {
+    /// For a log that was admitted with `open_from`.
+    pub fn new(open_from: u64) -> Self {
+        Self { open_from, ..Self::default() }
+    }
+
+    pub fn open_from(&self) -> u64 {
+        self.open_from
+    }
+
     /// The segment, the receipt and the time with which `key` took the fast path, if it did and that
     /// path is still open.
     pub fn in_own_log(&self, key: &WriteKey) -> Option<(Position, Receipt, Instant)> {
-        self.fast.get(&key.fast_until_ms())?.get(key.receipt_row()).copied()
+        self.fast.get(&key.born())?.get(key.receipt_row()).copied()
     }
 
     pub fn add_to_own_log(&mut self, key: &WriteKey, position: Position, receipt: Receipt) {
-        let keys = self.fast.entry(key.fast_until_ms()).or_default();
+        let keys = self.fast.entry(key.born()).or_default();
         keys.insert(key.receipt_row().clone(), (position, receipt, Instant::now()));
     }
 
-    /// Whether to name `home` in the next segment. If so, records the time. A client can invent any
-    /// number of homes, so only those that are live in `header` are named.
-    pub fn may_request(&mut self, home: LogId, header: &TideHeader, now: Instant) -> bool {
-        let is_due = header.owners.contains_key(&home)
-            && self.asked.get(&home).is_none_or(|at| now - *at >= REQUEST_INTERVAL);
+    /// The log for the next segment to name, because a write waits for `home`, unless that was done
+    /// recently. A client can invent any number of homes, so the gatherer's log stands for all that
+    /// are not live in `header`.
+    pub fn name_for(&mut self, home: LogId, header: &TideHeader, now: Instant) -> Option<LogId> {
+        let log = if header.vector.logs.contains_key(&home) { home } else { GATHERER_LOG };
+        let is_due = self.asked.get(&log).is_none_or(|at| now - *at >= REQUEST_INTERVAL);
         if is_due {
-            self.asked.insert(home, now);
+            self.asked.insert(log, now);
         }
-        is_due
+        is_due.then_some(log)
     }
 
-    /// Forgets the keys whose fast path has ended at the tide with `header`, and the old requests
-    /// for homes.
-    pub fn advance_to(&mut self, header: &TideHeader, now: Instant) {
-        self.fast.retain(|&fast_until_ms, _| header.clock_ms < fast_until_ms);
+    pub fn forget_old_requests(&mut self, now: Instant) {
         self.asked.retain(|_, at| now - *at < REQUEST_INTERVAL);
+    }
+
+    /// Closes and forgets the keys whose fast path has ended by `times`.
+    pub fn close_old_keys(&mut self, times: Times, header: &TideHeader, now: Instant) {
+        if let Some((at, store_ms)) = self.advanced_at.replace((now, times.store_ms)) {
+            // It runs slow, so that a lead over the clocks ends.
+            let by_store = Duration::from_millis(times.store_ms.saturating_sub(store_ms));
+            self.closing_time += by_store.min(now - at).mul_f64(1.0 - MAX_TIMER_DRIFT);
+        }
+        self.closing_time = self.closing_time.max(Duration::from_millis(times.for_keys_ms(header)));
+        let by_clocks = WriteKey::open_from(self.closing_time.as_millis() as u64);
+        self.open_from = self.open_from.max(by_clocks);
+        self.fast.retain(|&born, _| born >= Some(self.open_from));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use tidemark_bucket::Nonce;
-    use tidemark_bucket::format::{JoinRequest, Owner};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_live_homes_are_named_and_remembered() {
+    async fn only_live_homes_and_the_gatherer_are_named_and_remembered() {
         let (mut keys, mut header) = (RecentKeys::default(), TideHeader::first(Nonce(1)));
-        header.owners.insert(7, Owner::new(1, Nonce(7), JoinRequest::default()));
+        header.vector.logs.insert(7, 0);
         for _ in 0..2 {
             let homes = (1..1000).chain(1..1000);
             let named: Vec<_> =
-                homes.filter(|&home| keys.may_request(home, &header, Instant::now())).collect();
-            assert_eq!((named, keys.asked.len()), (vec![7], 1));
+                homes.filter_map(|home| keys.name_for(home, &header, Instant::now())).collect();
+            assert_eq!((named, keys.asked.len()), (vec![GATHERER_LOG, 7], 2));
             tokio::time::advance(REQUEST_INTERVAL).await;
         }
+    }
+
+    #[test]
+    fn keys_go_on_closing_at_their_pace_whether_the_store_jumps_forward_or_back() {
+        let (mut keys, header) = (RecentKeys::default(), TideHeader::first(Nonce(1)));
+        let began = Instant::now();
+        let closed =
+            [(0, 1000), (10, 9010), (20, 1020), (21, 21), (31, 31)].map(|(second, store_s)| {
+                let times = Times { wall_ms: (1000 + second) * 1000, store_ms: store_s * 1000 };
+                keys.close_old_keys(times, &header, began + Duration::from_secs(second));
+                keys.open_from()
+            });
+        assert_eq!(closed, [998, 1008, 1018, 1018, 1027]);
     }
 }

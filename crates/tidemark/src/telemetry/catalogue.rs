@@ -15,6 +15,10 @@ const GAUGES: &[(&str, &str)] = &[
         "clock_skew_seconds",
         "How far this machine's wall clock is at least ahead of the store's. Negative if it is behind.",
     ),
+    (
+        "slowest_clock_lag_seconds",
+        "How far the slowest clock, by which rows and keys expire, is behind the store's.",
+    ),
     ("tide", "The last tide that the replica has applied."),
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),

@@ -290,12 +290,13 @@ impl Oracle {
     fn record_tide(&mut self, header: Arc<TideHeader>, dropped: &[Dot]) -> Result<(), Violation> {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
-        ensure!(header.clock_ms >= last.clock_ms, Tides, "tide {tide} sets the clock back");
         let (keys, before) = (header.keys, last.keys);
-        ensure!(keys.uptime >= before.uptime, Tides, "tide {tide} sets the uptime back");
+        let runs_on = keys.uptime >= before.uptime && keys.confirmed_uptime >= before.confirmed_uptime;
+        ensure!(runs_on, Tides, "tide {tide} sets the uptime back");
         ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
         self.tally.remember_changes += u64::from(keys.remember != before.remember);
-        self.clocks.check_tide(&self.tides[0].header, &last, &header)?;
+        let cut_after = self.tide(header.acknowledged).unwrap_or(&self.tides[0]).stored;
+        self.clocks.check_tide(&self.tides[0].header, &header, cut_after)?;
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),
@@ -313,7 +314,7 @@ impl Oracle {
             let upto = header.vector.logs.get(&id).map_or(log.end() - 1, |&seq| seq) as usize;
             ensure!(upto <= log.segments.len(), Tides, "tide {tide} passes a gap in log {id}");
             for write in log.segments[from..upto].concat() {
-                self.gathered(write, &last, &header)?;
+                self.gathered(write, &last)?;
             }
             self.decide_proposals(id, dropped, &last, &header)?;
         }

@@ -1,11 +1,11 @@
 //! Checks of TTL expiry.
 //!
-//! A delete by the reaper may count only if its row was due, both by the database's clock and by
+//! A delete by the reaper may count only if its row was due, both by the slowest clock and by
 //! the true time, and nobody has touched it since. The delete may overrule a write only if that
-//! write arrived after the database's clock had reached the deadline.
+//! write arrived after the slowest clock had reached the deadline.
 
 use tidemark_bucket::format::TideHeader;
-use tidemark_crdt::{Change, DEADLINE_FIELD, Op, RowKey, Write};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Op, RowKey, TideNo, Write};
 
 use super::writes::Counted;
 use super::{Oracle, Violation, WriteId, WriteSet, bail, ensure};
@@ -32,9 +32,15 @@ impl Oracle {
         seconds.as_str().parse::<u64>().ok().map(|seconds| seconds * 1000)
     }
 
+    /// Whether the slowest clock of `tide`, or of an earlier one, has reached `time_ms`.
+    fn was_reached(&self, time_ms: u64, tide: TideNo) -> bool {
+        let so_far = self.tides.iter().take(tide as usize);
+        so_far.rev().any(|it| it.header.clocks.slowest_ms() >= time_ms)
+    }
+
     /// A row that is due, or will be within `margin_ms`.
     pub fn row_due_within(&self, margin_ms: u64) -> Option<&RowKey> {
-        let now_ms = self.newest_tide().clock_ms.min(self.clocks.true_ms());
+        let now_ms = self.clocks.true_ms();
         let (all, limit_ms) = (self.counted(), now_ms + margin_ms);
         self.row_keys().find(|row| self.deadline_ms(row, &all).is_some_and(|ms| ms <= limit_ms))
     }
@@ -51,7 +57,7 @@ impl Oracle {
             return self.purges.iter().try_for_each(|purge| self.check_overruled(purge, &it));
         };
         let before = self.writes_where(|other| other.id != id && self.is_in(&last.vector, other));
-        let deadline_ms = self.deadline_ms(row, &before).filter(|&ms| ms <= last.clock_ms);
+        let deadline_ms = self.deadline_ms(row, &before).filter(|&ms| self.was_reached(ms, it.write.past.seen));
         let Some(deadline_ms) = deadline_ms else {
             bail!(Expiry, "{row:?} was deleted after tide {}, when it was not due", last.tide);
         };
@@ -73,9 +79,8 @@ impl Oracle {
     /// before the tide of `purge`.
     fn check_overruled(&self, purge: &Purge, write: &Counted) -> Result<(), Violation> {
         let Purge { id, row, deadline_ms } = purge;
-        let seen = self.tide(write.write.past.seen).expect("its stamp was checked");
         let is_overruled = write.write.rows().any(|it| it == row) && !write.past.contains(*id);
-        let is_allowed = !is_overruled || seen.header.clock_ms >= *deadline_ms;
+        let is_allowed = !is_overruled || self.was_reached(*deadline_ms, write.write.past.seen);
         ensure!(is_allowed, Expiry, "write {} came in time, but {row:?} was deleted", write.id);
         Ok(())
     }

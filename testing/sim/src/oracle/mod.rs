@@ -37,6 +37,7 @@ use tokio::sync::Notify;
 
 use self::bucket::{Log, TideSlot, TrueTide};
 use self::clocks::Clocks;
+pub(crate) use self::clocks::ENDED_LOG_TTL;
 use self::expiry::Purge;
 use self::history::History;
 pub(crate) use self::history::Token;

@@ -9,7 +9,7 @@ use tidemark_replica::{Error, KeyedAnswer, Outcome, Pull, WriteError};
 use tokio::time::{Instant, sleep};
 
 use super::{Client, Node, World};
-use crate::oracle::{Arrival, SharedOracle, Token, WriteId, WriteSet, ensure};
+use crate::oracle::{ENDED_LOG_TTL, Arrival, SharedOracle, Token, WriteId, WriteSet, ensure};
 use crate::{Promise, Violation};
 
 /// With no faults, a key whose home is dead gets its answer within this time.
@@ -31,9 +31,11 @@ pub struct KeyedWrite {
 }
 
 impl World {
-    /// A new key with this `home`, which was born `age` seconds ago by the database's clock.
+    /// A new key with this `home`, which was born `age` seconds ago.
     pub fn new_key(&self, age: i64, home: Option<LogId>) -> WriteKey {
-        let born = (self.newest_tide().clock_ms / 1000).saturating_add_signed(-age);
+        // As a client's key does, it follows a horizon that wrong clocks have carried ahead.
+        let now = (self.true_time_ms() / 1000).max(self.newest_tide().keys.horizon);
+        let born = now.saturating_add_signed(-age);
         let home = home.map(|log| format!("@{log}")).unwrap_or_default();
         WriteKey::new(born, &format!("{:x}{home}", self.rng().bits())).expect("it is a good key")
     }
@@ -53,12 +55,15 @@ impl World {
     /// Waits until no receipt of a plain key is needed, and checks that the uptime keeps pace.
     pub(super) async fn outlive_plain_keys(&self) -> Result<(), Violation> {
         let until = self.context.oracle.lock().plain_receipts_needed_until();
-        let has_passed = || match self.newest_tide().keys.uptime {
+        let has_passed = || match self.newest_tide().keys.confirmed_uptime {
             uptime if uptime >= until => Ok(()),
             uptime => Err(format!("the uptime is only {uptime:?}")),
         };
-        let left = until.saturating_sub(self.newest_tide().keys.uptime);
-        self.within(left.mul_f64(1.05) + TAKEOVER_TIMEOUT, Promise::Bounded, has_passed).await
+        let left = until.saturating_sub(self.newest_tide().keys.confirmed_uptime);
+        // An idle log confirms it only now and then. After a dead log, it catches up at double speed.
+        let retire_after = self.plan().settings.retire_after;
+        let limit = (left.mul_f64(1.05) + retire_after / 6).max(retire_after + ENDED_LOG_TTL + left / 2);
+        self.within(limit + TAKEOVER_TIMEOUT, Promise::Bounded, has_passed).await
     }
 
     /// Prepares the next write of `client`, and sends nothing yet.

@@ -117,6 +117,11 @@ impl World {
         if self.compactors.iter().all(|node| node.compactor_status().is_none()) {
             self.compactors.iter().take(1).for_each(Node::start);
         }
+        // A clock that is behind delays expiry by its whole lag. All other clocks stay as they are.
+        if self.plan().expire || !self.plain_writes().is_empty() {
+            let is_behind = |node: &&Node| node.wall_clock_ms() < self.true_time_ms();
+            self.nodes().filter(is_behind).for_each(|node| node.skew_clock(0));
+        }
         self.outlive_plain_keys().await?;
         let settings = self.plan().settings;
         let limit = CLEANUP_TIMEOUT + 2 * (settings.retire_after + settings.keep);

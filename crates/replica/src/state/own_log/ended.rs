@@ -5,7 +5,7 @@
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::sst::KeyRange;
-use tidemark_crdt::{Position, Row, RowKey, Seq, TideNo, Timestamp};
+use tidemark_crdt::{Position, Row, RowKey, Seq, TideNo};
 
 use super::{Overlay, OwnLog, OwnOp};
 
@@ -16,15 +16,14 @@ pub(crate) struct EndedSegments {
     covered: Seq,
     /// The last saved segment that had any writes.
     last: Position,
-    last_timestamp: Timestamp,
 }
 
 impl OwnLog {
     /// Takes out what reads show of this log, if anything. The log must take no more writes.
     pub fn take_shown(&mut self) -> Option<EndedSegments> {
-        let ((last, last_timestamp), covered) = (self.shown()?, self.covered);
+        let (last, covered) = (self.shown()?, self.covered);
         let overlay = std::mem::take(&mut self.overlay);
-        Some(EndedSegments { overlay, covered, last, last_timestamp })
+        Some(EndedSegments { overlay, covered, last })
     }
 }
 
@@ -37,8 +36,8 @@ impl EndedSegments {
     }
 
     /// See [`OwnLog::shown`].
-    pub fn shown(&self) -> (Position, Timestamp) {
-        (self.last, self.last_timestamp)
+    pub fn shown(&self) -> Position {
+        self.last
     }
 
     pub fn has_saved(&self, position: Position) -> bool {

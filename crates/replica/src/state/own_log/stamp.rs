@@ -2,6 +2,11 @@
 
 use tidemark_crdt::{LogId, Past, Seq, Timestamp};
 
+use crate::state::times::{MAX_DISAGREEMENT_MS, Times};
+
+/// The store's time may seem to fall by this much, since its bounds may be that wide.
+const MAX_JITTER_MS: u64 = 5000;
+
 /// A write's past and its rank among concurrent writes.
 #[derive(Clone)]
 pub(crate) struct Stamp {
@@ -10,34 +15,61 @@ pub(crate) struct Stamp {
     pub past: Past,
     /// A segment of that log up to which the tides in `past` include it.
     pub covered: Seq,
-    pub timestamp: Timestamp,
+    /// The clocks at its arrival. The store's time is its timestamp.
+    pub times: Times,
     /// See [`Write::tie`](tidemark_crdt::Write::tie).
     pub tie: u32,
 }
 
+impl Stamp {
+    /// The time from which an `expire` counts. It is not early if either clock is right.
+    pub fn latest_ms(&self) -> u64 {
+        self.times.wall_ms.max(self.times.store_ms)
+    }
+
+    /// Whether [`Self::latest_ms`] may be far too late.
+    pub fn clocks_disagree(&self) -> bool {
+        self.times.wall_ms.abs_diff(self.times.store_ms) >= MAX_DISAGREEMENT_MS
+    }
+}
+
 /// Gives each write of one log a timestamp and a tie that no other has both of.
 ///
-/// Arrivals count their ties from 0 in each millisecond, so that tides store them in few bits. They
-/// take the even ones. The odd ones are for writes whose timestamps are raised later.
+/// Ties are counted anew in each millisecond, so that tides store them in few bits.
 #[derive(Default)]
 pub(crate) struct Ranks {
-    last_arrival: (Timestamp, u32),
-    raised: u32,
+    last: (Timestamp, u32),
+    /// Above every tie that was given before the timestamps last fell.
+    first_tie: u32,
+    highest_tie: u32,
 }
 
 impl Ranks {
-    /// A timestamp of at least `earliest`, and a tie, that rank above every earlier arrival.
-    pub fn of_arrival(&mut self, earliest: Timestamp) -> (Timestamp, u32) {
-        let (timestamp, tie) = self.last_arrival;
-        let next =
-            tie.checked_add(2).map_or((timestamp.saturating_add(1), 0), |it| (timestamp, it));
-        self.last_arrival = next.max((earliest, 0));
-        self.last_arrival
+    /// The timestamp and the tie of a write that arrives at `now_ms`. They rank above those of the
+    /// last arrival, unless the clock has been set back since.
+    pub fn of_arrival(&mut self, now_ms: Timestamp) -> (Timestamp, u32) {
+        let (timestamp, tie) = self.last;
+        self.last = match timestamp.checked_sub(now_ms) {
+            None => (now_ms, self.first_tie),
+            Some(..=MAX_JITTER_MS) => (timestamp, tie.wrapping_add(1)),
+            Some(_) => {
+                self.first_tie = self.highest_tie.wrapping_add(1);
+                (now_ms, self.first_tie)
+            }
+        };
+        self.highest_tie = self.highest_tie.max(self.last.1);
+        self.last
     }
+}
 
-    /// The tie for a write that gets a later timestamp than that of its arrival.
-    pub fn tie_of_raised(&mut self) -> u32 {
-        self.raised = self.raised.wrapping_add(2);
-        self.raised + 1
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jitter_does_not_reorder_arrivals_a_lead_does_not_last_and_no_rank_repeats() {
+        let mut ranks = Ranks::default();
+        let given = [9_000, 9_000, 8_000, 9_001, 1_000, 9_000].map(|ms| ranks.of_arrival(ms));
+        assert_eq!(given, [(9_000, 0), (9_000, 1), (9_000, 2), (9_001, 0), (1_000, 3), (9_000, 3)]);
     }
 }

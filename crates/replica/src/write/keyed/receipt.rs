@@ -1,11 +1,12 @@
 //! Finding the receipt of an attempt's key, and keeping that knowledge current as tides arrive.
 
-use tidemark_crdt::{Dot, ElementRange, Receipt};
+use tidemark_crdt::{Dot, ElementRange, LogId, Receipt};
 use tokio::time::Instant;
 
 use super::KeyedAttempt;
 use crate::rows::with_rows;
 use crate::state::State;
+use crate::write::WriteRequest;
 use crate::{Error, WriteError};
 
 /// What is known about a key's receipt as of the last tide applied.
@@ -26,6 +27,25 @@ impl KeyedAttempt<'_> {
         });
         self.looked_up = Some(found.await?);
         Ok(())
+    }
+
+    /// The receipt that format 3 stored under the key that it took this one for, and that key's home.
+    /// A replica that takes writes has all of those, and none is added, so one look is enough.
+    pub(super) async fn former_receipt(
+        &self,
+        request: &WriteRequest<'_, impl Fn() -> bool>,
+    ) -> Result<Option<(Option<LogId>, Receipt)>, Error> {
+        let Some(receipts) = self.format_3 else { return Ok(None) };
+        let Some(key) = receipts.former_key(self.key) else { return Ok(None) };
+        self.shared.may_write(&mut self.shared.lock(), request.arrival.at)?;
+        let rows = std::slice::from_ref(key.receipt_row());
+        let found = with_rows(self.shared, rows, request.stamp_by, |_, mut rows| {
+            Receipt::from_row(&rows.remove(0).into_row())
+        });
+        let is_former = |it: &Receipt| {
+            receipts.includes(it.proposal.map(|dot| dot.position.log).or(key.home()))
+        };
+        Ok(Box::pin(found).await?.filter(is_former).map(|receipt| (key.home(), receipt)))
     }
 
     /// Brings the fetched row of the receipt up to the last tide applied, and reads the receipt.

@@ -1,0 +1,51 @@
+//! The readings of clocks in a tide's header (rules T3 and T4 in `docs/protocol.md`).
+//!
+//! The database has no clock of its own. A header only records what other clocks have shown.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The last that is known of one clock. Whole seconds are enough for deadlines and keys, and
+/// compress well.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reading {
+    /// The Unix second that it showed.
+    pub time_s: u64,
+    /// How much of the database's uptime it had counted by then.
+    pub uptime_s: u64,
+}
+
+/// The clocks that count. Those of the live logs are in their [owners](super::Owner).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// The store's `Date`, as the gatherer has read it.
+    pub store: Reading,
+    /// The gatherer's wall clock.
+    pub gatherer: Reading,
+    /// The last readings of the logs that have ended lately, and for how much longer each counts.
+    pub ended: BTreeMap<Reading, Duration>,
+    /// The lowest time of all clocks that count. Rows and dated keys expire by it. It may fall.
+    pub slowest_s: u64,
+    /// The highest time of the gatherer and the live logs.
+    pub fastest_machine_s: u64,
+}
+
+impl Clocks {
+    /// Clocks that all have this `reading`.
+    pub fn at(reading: Reading) -> Self {
+        Self {
+            store: reading,
+            gatherer: reading,
+            ended: BTreeMap::new(),
+            slowest_s: reading.time_s,
+            fastest_machine_s: reading.time_s,
+        }
+    }
+
+    /// [`Self::slowest_s`] in milliseconds.
+    pub fn slowest_ms(&self) -> u64 {
+        self.slowest_s.saturating_mul(1000)
+    }
+}
