@@ -101,7 +101,7 @@ fn header(logs: LogId, random: &mut SmallRng) -> TideHeader {
         let region = ["us-east", "eu-west", "ap-south"][random.random_range(0..3)];
         let join = JoinRequest::new(&format!("replica-{}", random.random_range(0..logs)), region);
         let floor = TIDE - random.random_range(2..10);
-        header.owners.insert(log, Owner { floor, nonce: Nonce(random.random()), join });
+        header.owners.insert(log, Owner::new(floor, Nonce(random.random()), join));
         header.vector.logs.insert(log, 60_000 + random.random_range(0..6000));
     }
     header

@@ -79,6 +79,11 @@ impl Code {
             Self::Timeout => StatusCode::GATEWAY_TIMEOUT,
         }
     }
+
+    /// Whether a keyed write gets this answer from its receipt, so that it holds for every attempt.
+    pub fn is_from_receipt(self) -> bool {
+        matches!(self, Self::NoSuchRow | Self::RowDeleted | Self::KeyReused)
+    }
 }
 
 /// What became of a failed write: `refused` will never appear, so it is safe to send again;

@@ -78,20 +78,15 @@ impl Error {
 
     /// Whether a retry could succeed, later or at another replica.
     pub fn is_transient(&self) -> bool {
-        use Code::{
-            Forbidden, Invalid, KeyExpired, KeyReused, NoSuchRow, TooLarge, Unauthenticated,
-        };
+        use Code::{Forbidden, Invalid, KeyExpired, TooLarge, Unauthenticated};
         match self {
-            Self::Answered { code, .. } => !matches!(
-                code,
-                Invalid
-                    | TooLarge
-                    | Unauthenticated
-                    | Forbidden
-                    | NoSuchRow
-                    | KeyExpired
-                    | KeyReused
-            ),
+            Self::Answered { code, .. } => {
+                !code.is_from_receipt()
+                    && !matches!(
+                        code,
+                        Invalid | TooLarge | Unauthenticated | Forbidden | KeyExpired
+                    )
+            }
             Self::Unreachable { .. } | Self::Unanswered { .. } => true,
             Self::RowTooLarge { .. } | Self::Usage(_) => false,
         }

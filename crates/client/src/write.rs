@@ -27,7 +27,7 @@ pub struct WriteOptions {
     pub key: Option<String>,
     /// With [`Pull::Strong`], the write first sees every write that was saved anywhere before. By
     /// default only an `if_exists` that finds no row does that, and with [`Pull::None`] no write
-    /// does.
+    /// does. If a row is deleted meanwhile, the write is refused with [`Code::RowDeleted`].
     pub pull: Pull,
 }
 
@@ -59,8 +59,7 @@ impl Attempts {
     }
 
     fn into_error(self, cause: Error) -> WriteError {
-        // These errors come from the key's receipt, so they hold for every attempt.
-        let is_decided = matches!(cause.code(), Some(Code::NoSuchRow | Code::KeyReused));
+        let is_decided = cause.code().is_some_and(Code::is_from_receipt);
         match self.key.filter(|_| self.may_be_stored && !is_decided) {
             Some(_) if cause.code() == Some(Code::KeyExpired) => WriteError::KeyExpired(cause),
             Some(key) => WriteError::Unknown { key, cause },

@@ -3,7 +3,7 @@
 from ._model import RowId
 
 # A receipt gives these answers, and they hold for every attempt at the write.
-FROM_RECEIPT = {"no_such_row", "key_reused"}
+FROM_RECEIPT = {"no_such_row", "row_deleted", "key_reused"}
 PERMANENT = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *FROM_RECEIPT}
 
 
@@ -60,6 +60,10 @@ class WriteRefused(TidemarkError):
 
 class NoSuchRow(WriteRefused):
     """A write with `if_exists` named a row that does not exist."""
+
+
+class RowDeleted(WriteRefused):
+    """A row was deleted during the write's strong pull. A new write would start a new row."""
 
 
 class WriteUnknown(TidemarkError):

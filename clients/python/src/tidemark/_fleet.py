@@ -19,6 +19,7 @@ from ._errors import (
     KeyExpired,
     NoSuchRow,
     ReadFailed,
+    RowDeleted,
     TidemarkError,
     WriteRefused,
     WriteUnknown,
@@ -78,7 +79,7 @@ class Failure:
             if self.code == "key_expired":
                 return KeyExpired(self.code, self.detail, replica)
             return WriteUnknown(self.code, self.detail, replica, attempts.key)
-        kind = NoSuchRow if self.code == "no_such_row" else WriteRefused
+        kind = {"no_such_row": NoSuchRow, "row_deleted": RowDeleted}.get(self.code, WriteRefused)
         return kind(self.code, self.detail, replica)
 
 

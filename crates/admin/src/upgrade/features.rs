@@ -107,8 +107,9 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
     Err(TOO_SLOW)
 }
 
-/// The join requests that are in the bucket.
-pub(super) async fn join_requests(bucket: &Bucket) -> Result<Vec<(Nonce, JoinRequest)>> {
+/// The replicas and the gatherer, each with its name and the features that it understands.
+async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
+    // Read before the tides, so that a replica which is admitted meanwhile shows in one of them.
     let mut joins = Vec::new();
     for object in bucket.list(Prefix::Joins, usize::MAX).await? {
         if let ObjectKey::Join(nonce) = object.key
@@ -118,13 +119,6 @@ pub(super) async fn join_requests(bucket: &Bucket) -> Result<Vec<(Nonce, JoinReq
             joins.push((nonce, JoinRequest::decode(nonce, &bytes)?.0));
         }
     }
-    Ok(joins)
-}
-
-/// The replicas and the gatherer, each with its name and the features that it understands.
-async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
-    // Read before the tides, so that a replica which is admitted meanwhile shows in one of them.
-    let joins = join_requests(bucket).await?;
     let walk = Walk::to_end(bucket, &mut ()).await?;
     if let Some(problem) = walk.problem() {
         return Err(BucketError::from(&problem).into());

@@ -20,11 +20,11 @@ use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::Position;
 use tidemark_log::{
     FreeSlot, LogEnd, NoSegment, Progress, TideReader, examine_free_slot, read_slot, seal_log_at,
-    seal_term, store_from_copies, withdraw_joins,
+    seal_term, store_from_copies,
 };
 use tokio::time::timeout;
 
-use super::features::{MAX_ATTEMPTS, TOO_SLOW, join_requests};
+use super::features::{MAX_ATTEMPTS, TOO_SLOW};
 use crate::walk::Walk;
 use crate::{Error, Result};
 
@@ -45,14 +45,7 @@ pub async fn migrate(bucket: &Bucket) -> Result<()> {
     if !swap_manifest(bucket).await?.opened {
         return Ok(());
     }
-    let fence = async {
-        let head = seal_old_term(bucket).await?.head;
-        seal_old_logs(bucket, &head).await?;
-        let joins = join_requests(bucket).await?.into_iter();
-        let old = joins.filter(|(_, join)| is_old(join.understands));
-        withdraw_joins(bucket, &Vec::from_iter(old.map(|(nonce, _)| ObjectKey::Join(nonce)))).await;
-        Ok(())
-    };
+    let fence = async { seal_old_logs(bucket, &seal_old_term(bucket).await?.head).await };
     fence.await.map_err(|error| Error::NotFenced(Box::new(error)))
 }
 

@@ -118,7 +118,11 @@ impl Oracle {
     pub fn check_error(&self, asked: &Asked, error: &Error) -> Result<(), Violation> {
         let allowed = match error {
             Error::Invalid(_) => asked.has_lost_token,
-            Error::TooLarge | Error::NoSuchRow(_) | Error::KeyExpired | Error::KeyReused => false,
+            Error::TooLarge
+            | Error::NoSuchRow(_)
+            | Error::RowDeleted(_)
+            | Error::KeyExpired
+            | Error::KeyReused => false,
             Error::Corrupt(_) => self.damage_done,
             _ => true,
         };

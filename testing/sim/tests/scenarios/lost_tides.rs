@@ -664,10 +664,9 @@ fn no_answer_of_a_healthy_idle_database_is_stale() {
     });
 }
 
-/// Still open. A snapshot covers the lost tide before the replica has put it back, so the replica
-/// resyncs. It then cannot tell what came while the write waited for its session (rule W8).
+/// A snapshot covers the lost tide before the replica has put it back, so the replica resyncs while
+/// the write waits for its session.
 #[test]
-#[should_panic(expected = "a write that waited is refused: NotReady")]
 fn a_write_that_waits_behind_a_lost_tide_is_not_refused() {
     let mut plan = short_timers();
     plan.settings.keep = secs(2);

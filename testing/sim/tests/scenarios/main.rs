@@ -25,6 +25,7 @@ mod lost_tides;
 mod outages;
 mod overlap;
 mod partial_outages;
+mod pasts;
 mod paused_processes;
 mod paused_replica;
 mod plain_keys;

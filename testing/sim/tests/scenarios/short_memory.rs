@@ -6,10 +6,9 @@ use tokio::time::sleep;
 
 use crate::{all_ready, key, millis, regions, run_scenario, secs, set};
 
-/// Still open. Sydney is behind, and sets the register while the write waits for its key's home.
-/// To judge that value, US-East needs a tide from before the write arrived, and has dropped it.
+/// Sydney is behind, and sets the register while the write waits for its key's home. US-East has
+/// dropped the tide that this value had seen.
 #[test]
-#[should_panic(expected = "a small write is refused: Overloaded")]
 fn a_small_write_that_waits_is_not_refused_for_tides_from_before_its_arrival() {
     let mut plan = Plan::default();
     plan.replicas[0].memory = 1 << 20;

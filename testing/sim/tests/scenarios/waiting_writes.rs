@@ -2,7 +2,7 @@
 
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Change, Json, Op};
-use tidemark_replica::{Error, Outcome, Pull};
+use tidemark_replica::{Error, Outcome, Pull, Saved, WriteError};
 use tidemark_sim::{Cut, Node, Plan, Request, World};
 use tokio::time::sleep;
 
@@ -11,20 +11,20 @@ use crate::{
 };
 
 /// Books the row `name`, and waits until every replica has it.
-async fn book(world: &World, name: &str) {
+pub(crate) async fn book(world: &World, name: &str) {
     world.client().write(&world.replicas[0], set(name, "booked")).await.unwrap();
     sleep(secs(2)).await;
 }
 
 /// The status of the row `name`, once every write so far has spread.
-async fn status(world: &World, name: &str) -> Option<String> {
+pub(crate) async fn status(world: &World, name: &str) -> Option<String> {
     let mut answer =
         world.client().read(&world.replicas[0], vec![key(name)], Pull::Strong).await.unwrap();
     Some(answer.value.remove(0)?.registers["status"].as_str().trim_matches('"').into())
 }
 
 /// Writes `ops` at `node` in a new session, after `delay_ms`.
-async fn write_after(world: &World, delay_ms: u64, node: &Node, ops: Vec<Op>) {
+pub(crate) async fn write_after(world: &World, delay_ms: u64, node: &Node, ops: Vec<Op>) {
     sleep(millis(delay_ms)).await;
     world.client().write(node, ops).await.unwrap();
 }
@@ -43,6 +43,14 @@ async fn assert_newer_has_won(world: &World) {
     assert_eq!(status(world, "deleted").await, None);
     assert_eq!(status(world, "changed").await.as_deref(), Some("newer"));
     assert_eq!(status(world, "other").await.as_deref(), Some("older"));
+}
+
+/// [`older`] must have been refused as a whole, because of the delete in [`newer`].
+async fn assert_older_is_refused(world: &World, result: Result<Saved, WriteError>) {
+    let error = Error::RowDeleted(key("deleted"));
+    assert_eq!(result, Err(WriteError { outcome: Outcome::Refused, error }));
+    assert_eq!([status(world, "deleted").await, status(world, "other").await], [None, None]);
+    assert_eq!(status(world, "changed").await.as_deref(), Some("newer"));
 }
 
 #[test]
@@ -124,8 +132,8 @@ fn a_strong_write_is_refused_if_its_row_is_deleted_elsewhere_while_it_waits() {
         assert_eq!(status(world, "S1").await, None);
 
         let later = write_after(world, 50, sydney, newer());
-        futures::join!(client.write(sydney, older()), later).0.unwrap();
-        assert_newer_has_won(world).await;
+        let result = futures::join!(client.write(sydney, older()), later).0;
+        assert_older_is_refused(world, result).await;
         Ok(())
     });
 }
@@ -185,7 +193,7 @@ fn a_write_needs_no_segment_and_no_right_clock_to_know_what_its_token_covers() {
 
 /// The tides reach Sydney late and together, when the drain is long over.
 #[test]
-fn a_strong_write_sees_no_more_than_its_drain_brings_however_late_it_gets_the_tides() {
+fn a_strong_write_undoes_no_later_delete_however_late_it_gets_the_tides() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
@@ -199,14 +207,14 @@ fn a_strong_write_sees_no_more_than_its_drain_brings_however_late_it_gets_the_ti
             write_after(world, 900, us_east, newer()).await;
             sydney.reconnect();
         };
-        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
-        assert_newer_has_won(world).await;
+        let answer = futures::join!(client.send(sydney, &write), later).0;
+        assert_older_is_refused(world, answer.result).await;
         Ok(())
     });
 }
 
 #[test]
-fn a_strong_write_does_not_undo_what_is_written_while_a_slow_log_holds_up_its_drain() {
+fn a_strong_write_does_not_undo_a_delete_that_is_made_while_a_slow_log_holds_up_its_drain() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
@@ -219,10 +227,10 @@ fn a_strong_write_does_not_undo_what_is_written_while_a_slow_log_holds_up_its_dr
         (client.write_pull, client.timeout) = (Pull::Strong, secs(10));
         let write = world.keyed_write(&client, world.new_key(0, sydney.home()), older(), false);
         let later = write_after(world, 1200, us_east, newer());
-        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+        let answer = futures::join!(client.send(sydney, &write), later).0;
         world.compactors.iter().for_each(Node::reconnect);
         london.resume();
-        assert_newer_has_won(world).await;
+        assert_older_is_refused(world, answer.result).await;
         Ok(())
     });
 }
@@ -350,13 +358,17 @@ fn no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it() {
             world.client().write(us_east, newer()).await.unwrap();
             let mut client = world.client();
             client.write_pull = Pull::Strong;
-            if is_keyed {
-                let key = world.new_key(0, sydney.home());
-                let write = world.keyed_write(&client, key, older(), false);
-                client.send(sydney, &write).await.result.unwrap();
-            } else if let Err(failure) = client.write(sydney, older()).await {
+            let mut write = async || match is_keyed {
+                true => {
+                    let key = world.new_key(0, sydney.home());
+                    let write = world.keyed_write(&client, key, older(), false);
+                    client.send(sydney, &write).await.result
+                }
+                false => client.write(sydney, older()).await,
+            };
+            if let Err(failure) = write().await {
                 assert_eq!(failure.error, Error::RowDeleted(key("deleted")));
-                client.write(sydney, older()).await.unwrap();
+                write().await.unwrap();
             }
             for name in ["deleted", "changed"] {
                 assert_eq!(status(world, name).await.as_deref(), Some("older"));
@@ -367,7 +379,7 @@ fn no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it() {
 }
 
 #[test]
-fn a_write_that_waits_for_more_tides_than_fit_in_memory_is_refused_as_overloaded() {
+fn a_write_that_waits_for_more_tides_than_fit_in_memory_is_saved_and_undoes_nothing() {
     let mut plan = Plan::default();
     plan.replicas[1].memory = 2 << 20;
     run_scenario(plan, async |world| {
@@ -393,7 +405,8 @@ fn a_write_that_waits_for_more_tides_than_fit_in_memory_is_refused_as_overloaded
             }
         };
         let answer = futures::join!(client.send(london, &write), flood).0;
-        assert_eq!(answer.result.unwrap_err().error, Error::Overloaded);
+        answer.result.unwrap();
+        assert_eq!(status(world, "other").await.as_deref(), Some("new"));
         Ok(())
     });
 }
@@ -490,14 +503,14 @@ async fn fail_over(world: &World, node: &Node, ops: Vec<Op>) -> Result<(), Error
     client.send(node, &write).await.result.map(drop).map_err(|it| it.error)
 }
 
-fn tag(name: &str, is_add: bool) -> Vec<Op> {
+pub(crate) fn tag(name: &str, is_add: bool) -> Vec<Op> {
     let (field, member) = ("tags".into(), "x".into());
     let change =
         if is_add { Change::Add { field, member } } else { Change::Remove { field, member } };
     vec![Op { row: key(name), change }]
 }
 
-async fn has_tag(world: &World, name: &str) -> bool {
+pub(crate) async fn has_tag(world: &World, name: &str) -> bool {
     let mut answer =
         world.client().read(&world.replicas[0], vec![key(name)], Pull::Strong).await.unwrap();
     answer.value.remove(0).is_some_and(|row| row.sets.contains_key("tags"))
@@ -571,7 +584,7 @@ fn a_write_that_waits_gives_way_only_to_a_later_value_that_counts() {
 
 /// The later value may not count, and the tide that would tell has left the memory of US-East.
 #[test]
-fn a_write_that_waits_is_refused_if_it_cannot_tell_whether_a_later_value_counts() {
+fn a_write_that_waits_need_not_know_whether_a_later_value_counts() {
     let mut plan = Plan::default();
     plan.replicas[0].memory = 2 << 20;
     run_scenario(plan, async |world| {
@@ -595,7 +608,7 @@ fn a_write_that_waits_is_refused_if_it_cannot_tell_whether_a_later_value_counts(
         };
         let answer = futures::join!(fail_over(world, us_east, set("S1", "older")), later).0;
         assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
-        assert_eq!(answer, Err(Error::Overloaded));
+        assert_eq!(answer, Ok(()));
         Ok(())
     });
 }
@@ -627,8 +640,9 @@ fn a_write_that_waits_does_not_undo_later_writes_that_have_its_timestamp() {
     }
 }
 
+/// It is concurrent with them, although they are saved long before its stamp.
 #[test]
-fn a_write_that_waits_sees_the_earlier_writes_of_its_replica_that_have_its_timestamp() {
+fn a_write_that_waits_outranks_the_unsaved_writes_of_its_replica_that_have_its_timestamp() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [.., sydney] = regions(world);
@@ -639,10 +653,9 @@ fn a_write_that_waits_sees_the_earlier_writes_of_its_replica_that_have_its_times
             fail_over(world, sydney, [older(), tag("tagged", false)].concat()).await
         };
         futures::join!(waiting, earlier).0.unwrap();
-        for name in ["deleted", "changed"] {
-            assert_eq!(status(world, name).await.as_deref(), Some("older"));
-        }
-        assert!(!has_tag(world, "tagged").await);
+        assert_eq!(status(world, "changed").await.as_deref(), Some("older"));
+        assert_eq!(status(world, "deleted").await, None);
+        assert!(has_tag(world, "tagged").await);
         Ok(())
     });
 }
@@ -707,9 +720,8 @@ fn a_delete_that_a_waiting_write_has_seen_does_not_hide_a_later_one() {
     }
 }
 
-/// The write is in doubt about the delete, and so sees it. The value is certainly later.
 #[test]
-fn a_keyed_strong_write_that_sees_a_delete_does_not_undo_a_later_value() {
+fn a_keyed_strong_write_is_refused_although_its_row_is_created_again() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
@@ -721,7 +733,8 @@ fn a_keyed_strong_write_that_sees_a_delete_does_not_undo_a_later_value() {
             write_after(world, 50, us_east, delete("S1")).await;
             write_after(world, 1500, us_east, set("S1", "newer")).await;
         };
-        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+        let answer = futures::join!(client.send(sydney, &write), later).0;
+        assert!(matches!(answer.result.unwrap_err().error, Error::RowDeleted(_)));
         assert_eq!(status(world, "S1").await.as_deref(), Some("newer"));
         Ok(())
     });
@@ -783,7 +796,7 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_with_a_plain_key() {
 
 /// Both adds are in one log, but only the second has seen the delete.
 #[test]
-fn a_remove_that_waits_is_not_left_out_for_a_proposed_add_that_a_delete_overrules() {
+fn a_remove_that_waits_takes_effect_beside_a_proposed_add_that_a_delete_overrules() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, _] = regions(world);
@@ -1012,10 +1025,8 @@ fn a_write_that_waits_beats_both_of_two_batches_that_were_raised_to_one_timestam
     });
 }
 
-/// A known issue. The batch gives way to the value of the lowest log, which loses to the middle log's
-/// batch. That is still on its way, and loses the other register to the highest log.
+/// The middle log's batch is still on its way when the highest log's has waited for its key.
 #[test]
-#[should_panic(expected = "each batch has won a register")]
 fn three_writes_with_one_timestamp_are_in_one_order() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;

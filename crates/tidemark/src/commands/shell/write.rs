@@ -150,9 +150,7 @@ impl WriteFlags {
             WriteError::Refused(Error::Unreachable { .. }) => {
                 anyhow!("{error}. {UNREACHABLE_ADVICE}")
             }
-            WriteError::Refused(cause)
-                if matches!(cause.code(), Some(Code::NoSuchRow | Code::KeyReused)) =>
-            {
+            WriteError::Refused(cause) if cause.code().is_some_and(Code::is_from_receipt) => {
                 let token = client.session_token().unwrap_or_default();
                 anyhow!("{error}. To go on from what this has shown, add --session {token}")
             }

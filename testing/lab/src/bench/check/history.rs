@@ -60,8 +60,7 @@ pub struct Write {
     pub dot: Option<Dot>,
     /// The tide that gathered the write.
     pub tide: Bounds,
-    /// The last tide that the write has wholly seen. For a write that waited, this is anywhere from
-    /// its arrival to its stamp (rule W8).
+    /// The last tide that the write has wholly seen.
     pub seen: Bounds,
     /// The segment of another log that its session token names. The write has seen that log so far,
     /// but need not have seen the rest of the tide which brought that segment.
@@ -122,13 +121,13 @@ impl Write {
         if let (Some(mine), Some(theirs)) = (self.dot, other.dot)
             && mine.log == theirs.log
         {
-            if theirs.seq > mine.seq {
+            if theirs.seq >= mine.seq {
                 return Truth::No;
             }
-            // A write that waits is stamped after others that arrived later (rule W8).
+            // A write has seen its log only as far as that was saved at its arrival (rule W2).
             let was_there =
                 other.answered_at <= self.sent_at || other.tide.latest <= self.seen.earliest;
-            return if was_there && theirs.seq < mine.seq { Truth::Yes } else { Truth::Maybe };
+            return if was_there { Truth::Yes } else { Truth::Maybe };
         }
         let may_share_a_log =
             self.may_be_from(other.replica) && (self.dot.is_none() || other.dot.is_none());

@@ -95,9 +95,8 @@ impl<'a> Causality<'a> {
         if let (Some(this), Some(that)) = (this.slot(), that.slot())
             && this.log == that.log
             && has_own_slot
-            && this.seq != that.seq
         {
-            // A write that waits is stamped after others that arrived later (rule W8).
+            // A write has seen its log only as far as that was saved at its arrival (rule W2).
             return match that.seq < this.seq {
                 true if !self.was_saved_before(that, sent) => Truth::Maybe,
                 is_earlier => is_earlier.into(),

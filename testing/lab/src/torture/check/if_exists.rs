@@ -1,4 +1,5 @@
-//! Judges `if_exists`, which is decided on the write's own causal past.
+//! Judges `if_exists`, which is decided on what a read shows at the write's stamp. That includes the
+//! write's causal past, and is part of every version that includes the write.
 
 use super::causality::Causality;
 use super::effect::{Effect, WriteId};
@@ -46,8 +47,7 @@ fn may_exist(causality: &Causality, history: &RowHistory, conditional: WriteId) 
 }
 
 /// Whether `conditional` has seen an increment, which nothing but a delete undoes, and that
-/// increment has seen every delete sent so far. Deletes that failed are among them, since a replica
-/// judges by its own writes before it knows whether they will be saved.
+/// increment has seen every delete that was sent so far and not refused.
 fn must_exist(
     record: &Record,
     causality: &Causality,
@@ -57,7 +57,7 @@ fn must_exist(
     let answered = record.writes[conditional].call.answered;
     let deletes: Vec<&Effect> = (history.effects.iter())
         .filter(|effect| effect.deletes && record.writes[effect.write].call.sent < answered)
-        .filter(|effect| effect.write != conditional)
+        .filter(|effect| !matches!(record.writes[effect.write].outcome, Outcome::Refused(_)))
         .collect();
     history.effects.iter().filter(|effect| !effect.counters.is_empty()).any(|creator| {
         let survives = |delete: &&Effect| causality.sees(creator.write, delete.write) == Truth::Yes;

@@ -1,0 +1,139 @@
+//! What a write has seen, how long the tidemark waits for it, and when a strong write is refused.
+
+use tidemark_bucket::timing::MAX_WRITE_WAIT;
+use tidemark_replica::{Error, Outcome, Pull};
+use tidemark_sim::{Node, Plan, Request, large_write};
+use tokio::time::{Instant, sleep};
+
+use crate::waiting_writes::{book, has_tag, status, tag, write_after};
+use crate::{
+    ObjectKey, all_ready, delete, expect, key, millis, regions, run_scenario, secs, set,
+    short_timers,
+};
+
+#[test]
+fn a_keyed_strong_write_brings_no_row_back_and_every_attempt_is_told_so() {
+    for home in [Some(2), Some(1), None] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            book(world, "S1").await;
+            let mut client = world.client();
+            (client.write_pull, client.timeout) = (Pull::Strong, secs(10));
+            let write_key = world.new_key(0, home.and_then(|at| world.replicas[at].home()));
+            let write = world.keyed_write(&client, write_key, set("S1", "late"), false);
+            let later = write_after(world, 50, us_east, delete("S1"));
+            let first = futures::join!(client.send(sydney, &write), later).0;
+            assert_eq!(first.result.clone().unwrap_err().error, Error::RowDeleted(key("S1")));
+            for replica in &world.replicas {
+                let again = client.send(replica, &write).await;
+                assert_eq!((again.result, again.replayed), (first.result.clone(), true));
+            }
+            assert_eq!(status(world, "S1").await, None);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_strong_write_finds_a_later_delete_whose_tide_has_left_the_memory() {
+    let mut plan = Plan::default();
+    plan.replicas[1].memory = 1 << 20;
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        book(world, "S1").await;
+        let mut client = world.client();
+        (client.write_pull, client.timeout) = (Pull::Strong, secs(10));
+        world.compactors.iter().for_each(Node::pause);
+        let later = async {
+            let ops = [large_write(&key("large"), 3_000_000, world.rng()), delete("S1")];
+            write_after(world, 50, us_east, ops.concat()).await;
+            world.compactors.iter().for_each(Node::resume);
+        };
+        let failure = futures::join!(client.write(london, set("S1", "late")), later).0.unwrap_err();
+        assert_eq!(failure.error, Error::RowDeleted(key("S1")));
+        Ok(())
+    });
+}
+
+/// Both adds are in one tide, and the later one has not seen the earlier.
+#[test]
+fn a_remove_that_waits_takes_out_its_sessions_add_and_spares_a_later_one_of_that_member() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        world.compactors.iter().for_each(Node::pause);
+        let mut client = world.client();
+        client.write(us_east, [tag("S1", true), tag("S2", true)].concat()).await.unwrap();
+        let later = async {
+            write_after(world, 300, london, tag("S1", true)).await;
+            world.compactors.iter().for_each(Node::resume);
+        };
+        let removes = [tag("S1", false), tag("S2", false)].concat();
+        futures::join!(client.write(sydney, removes), later).0.unwrap();
+        assert_eq!([has_tag(world, "S1").await, has_tag(world, "S2").await], [true, false]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_a_delete_has_seen_only_through_its_token_is_not_counted_as_overruled() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let mut client = world.client();
+        for deleter in [sydney, us_east, us_east] {
+            client.write(us_east, set("S1", "booked")).await.unwrap();
+            client.write(deleter, delete("S1")).await.unwrap();
+        }
+        assert_eq!(status(world, "S1").await, None);
+        assert_eq!(us_east.replica_status().unwrap().overruled_writes, 0);
+        Ok(())
+    });
+}
+
+/// Without that, a merge would drop the tombstone while the write waits for its key's home.
+#[test]
+fn a_write_that_waits_holds_the_tidemark_back() {
+    run_scenario(short_timers(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        book(world, "S1").await;
+        let (mut client, arrival) = (world.client(), world.newest_tide().tide);
+        client.timeout = secs(29);
+        let write =
+            world.keyed_write(&client, world.new_key(-18, london.home()), set("S1", "late"), false);
+        let later = async {
+            write_after(world, 100, us_east, delete("S1")).await;
+            sleep(secs(15)).await;
+            assert!(world.newest_tide().tidemark <= arrival);
+        };
+        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+        assert_eq!(status(world, "S1").await, None);
+        world.quiesce().await
+    });
+}
+
+/// Nobody can read the log that the token names, so the write would wait for as long as it may.
+#[test]
+fn a_write_is_refused_after_thirty_seconds_whatever_its_timeout() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let log = us_east.home().unwrap();
+        let reads_log = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.log == log);
+        world.nodes().for_each(|node| node.delay_answers(secs(40), reads_log));
+        sleep(millis(200)).await;
+        let mut client = world.client();
+        client.timeout = secs(55);
+        client.write(us_east, set("first", "booked")).await.unwrap();
+        let (began, arrival) = (Instant::now(), world.newest_tide().tide);
+        let failure = client.write(sydney, set("S1", "late")).await.unwrap_err();
+        assert_eq!((failure.outcome, failure.error), (Outcome::Refused, Error::BehindSession));
+        assert_eq!(began.elapsed().as_secs(), MAX_WRITE_WAIT.as_secs());
+        world.nodes().for_each(Node::reconnect);
+        expect(world, secs(20), "the tidemark moves", || world.newest_tide().tidemark > arrival)
+            .await
+    });
+}
