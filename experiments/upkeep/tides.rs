@@ -96,7 +96,7 @@ fn best_time<T>(work: impl Fn() -> T) -> Duration {
 }
 
 fn header(logs: LogId, random: &mut SmallRng) -> TideHeader {
-    let mut header = TideHeader { tide: TIDE, clock_ms: NOW_MS, ..TideHeader::first(Nonce(7)) };
+    let mut header = TideHeader { tide: TIDE, ..TideHeader::first(Nonce(7)) };
     for log in 1..=logs {
         let region = ["us-east", "eu-west", "ap-south"][random.random_range(0..3)];
         let join = JoinRequest::new(&format!("replica-{}", random.random_range(0..logs)), region);

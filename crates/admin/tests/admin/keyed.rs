@@ -91,7 +91,6 @@ async fn an_input_that_may_lack_receipts_rejects_the_keys_from_before_its_import
         let before = now();
         let (_, header) = imported(input).await;
         assert!((before + 1..=now()).contains(&header.keys.horizon), "{input}");
-        assert!(header.clock_ms / 1000 >= header.keys.horizon, "{input}");
     }
     // A write that a complete backup lacks may be sent again.
     assert_eq!(imported(&backup(r#""clock":1000,"uptime_ms":0"#, row)).await.1.keys.horizon, 1001);

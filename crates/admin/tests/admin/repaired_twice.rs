@@ -18,8 +18,7 @@ async fn accepted(db: &mut TestDb) {
 /// Pushes the same proposal to another log, for the next tide to drop.
 async fn dropped(db: &mut TestDb, seen: TideNo) -> Dot {
     let key = db.push_behind(2, db.header.tide - seen, vec![]).await;
-    db.header.max_timestamp += 1000;
-    store_proposal(db, key, seen, db.header.max_timestamp).await
+    store_proposal(db, key, seen, 1_000_000).await
 }
 
 async fn store_proposal(db: &TestDb, key: ObjectKey, seen: TideNo, timestamp: u64) -> Dot {

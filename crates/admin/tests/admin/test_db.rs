@@ -120,8 +120,6 @@ impl TestDb {
         }
         self.header.tide += 1;
         self.header.vector.logs = self.pushed.clone();
-        let timestamps = self.waiting.iter().map(|(_, write)| write.timestamp);
-        self.header.max_timestamp = timestamps.fold(self.header.max_timestamp, u64::max);
         let writes = self.waiting.iter().map(|(log, write)| (*log, &**write));
         let rows: Vec<_> = gather(self.header.tide, writes).collect();
         for (key, row) in rows.clone() {

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    Features, File, GathererInfo, JoinRequest, Manifest, Owner, Role, Run, Seal, Segment,
-    SendTiming, Settings, Signal, Tide, TideHeader, TideId,
+    Clocks, Features, File, GathererInfo, JoinRequest, Manifest, Owner, Reading, Role, Run, Seal,
+    Segment, SendTiming, Settings, Signal, Tide, TideHeader, TideId,
 };
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
 use tidemark_bucket::{FileName, Nonce, ObjectKey};
 use tidemark_crdt::{
-    Change, Json, KeyWindow, Op, Past, Position, Row, RowKey, RowValue, Span, VersionVector, Write,
-    gather,
+    Change, Format3Receipts, Json, KeyWindow, Op, Past, Position, Row, RowKey, RowValue, Span,
+    VersionVector, Write, gather,
 };
 
 const TERM: Nonce = Nonce(0xa1);
@@ -34,6 +34,7 @@ pub fn encoded() -> [Bytes; 10] {
         applied: TideId { term: TERM, tide: 39 },
         floor: 37,
         oldest_seen: 36,
+        open_from: 1_799_999_998,
         wants_drain: true,
         writes: shared,
     };
@@ -73,21 +74,37 @@ fn header(tide: u64) -> TideHeader {
         lineage: vec![TideId { term: Nonce(0xa0), tide: 21 }],
         acknowledged: 38,
         next_may_be_large: true,
-        clock_ms: 1_800_000_000_077,
-        clock_unconfirmed_ms: 300,
-        clock_is_current: true,
-        clock_step_ms: 0,
-        excess_uptime_ms: 200,
+        clocks: Clocks {
+            store: Reading { time_s: 1_800_000_000, uptime_s: 4 },
+            gatherer: Reading { time_s: 1_800_000_001, uptime_s: 3 },
+            ended: [(
+                Reading { time_s: 1_799_999_997, uptime_s: 1 },
+                Duration::from_millis(19_500),
+            )]
+            .into(),
+            slowest_s: 1_799_999_997,
+            fastest_machine_s: 1_800_000_001,
+        },
         keys: KeyWindow {
             remember: Duration::from_secs(90),
             uptime: Duration::from_millis(4_321),
+            confirmed_uptime: Duration::from_millis(900),
             horizon: 1_799_999_911,
+            format_3: Some(Format3Receipts { horizon: 1_799_999_900, next_log: 2, until: 151 }),
         },
         vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
-        owners: [(2, Owner { oldest_seen: 36, ..Owner::new(37, Nonce(0xb2), join_request()) })]
-            .into(),
+        owners: [(
+            2,
+            Owner {
+                oldest_seen: 36,
+                open_from: 1_799_999_996,
+                clock: Reading { time_s: 1_799_999_998, uptime_s: 2 },
+                ..Owner::new(37, Nonce(0xb2), join_request())
+            },
+        )]
+        .into(),
         tidemark: 36,
-        max_timestamp: 1_800_000_000_099,
+        open_from: 1_799_999_950,
         drain_asked: 33,
         drained: 31,
         caught_up: 29,

@@ -37,7 +37,7 @@ fn items(list: &InlineList<(u16, usize)>) -> Vec<(u16, usize)> {
     let mut items = Vec::new();
     list.clone().consume(&mut |item| items.push(item));
     assert!(list.iter().eq(&items));
-    assert_eq!((list.len(), list.first()), (items.len(), items.first()));
+    assert_eq!((list.len(), list.first_from(&0)), (items.len(), items.first()));
     items
 }
 

@@ -17,6 +17,9 @@ use super::times::Times;
 /// A home is named again after this long, since a new gatherer knows of no earlier request.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 
+/// The segment, the receipt and the time with which a key took the fast path.
+type FastWrite = (Position, Receipt, Instant);
+
 #[derive(Default)]
 pub(crate) struct RecentKeys {
     /// The earliest `BORN` that is open.
@@ -27,7 +30,7 @@ pub(crate) struct RecentKeys {
     /// The timer and the store's time when that last advanced.
     advanced_at: Option<(Instant, u64)>,
     /// The open keys that took the fast path here, by their `BORN`.
-    fast: BTreeMap<Option<u64>, BTreeMap<RowKey, (Position, Receipt, Instant)>>,
+    fast: BTreeMap<Option<u64>, BTreeMap<RowKey, FastWrite>>,
     /// When each home was last named in a segment.
     asked: BTreeMap<LogId, Instant>,
 }
@@ -42,9 +45,8 @@ impl RecentKeys {
         self.open_from
     }
 
-    /// The segment, the receipt and the time with which `key` took the fast path, if it did and that
-    /// path is still open.
-    pub fn in_own_log(&self, key: &WriteKey) -> Option<(Position, Receipt, Instant)> {
+    /// How `key` took the fast path, if it did and that path is still open.
+    pub fn in_own_log(&self, key: &WriteKey) -> Option<FastWrite> {
         self.fast.get(&key.born())?.get(key.receipt_row()).copied()
     }
 

@@ -291,7 +291,8 @@ impl Oracle {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
         let (keys, before) = (header.keys, last.keys);
-        let runs_on = keys.uptime >= before.uptime && keys.confirmed_uptime >= before.confirmed_uptime;
+        let runs_on =
+            keys.uptime >= before.uptime && keys.confirmed_uptime >= before.confirmed_uptime;
         ensure!(runs_on, Tides, "tide {tide} sets the uptime back");
         ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
         self.tally.remember_changes += u64::from(keys.remember != before.remember);

@@ -57,7 +57,8 @@ impl Oracle {
             return self.purges.iter().try_for_each(|purge| self.check_overruled(purge, &it));
         };
         let before = self.writes_where(|other| other.id != id && self.is_in(&last.vector, other));
-        let deadline_ms = self.deadline_ms(row, &before).filter(|&ms| self.was_reached(ms, it.write.past.seen));
+        let deadline_ms =
+            self.deadline_ms(row, &before).filter(|&ms| self.was_reached(ms, it.write.past.seen));
         let Some(deadline_ms) = deadline_ms else {
             bail!(Expiry, "{row:?} was deleted after tide {}, when it was not due", last.tide);
         };

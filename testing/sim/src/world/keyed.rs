@@ -9,7 +9,7 @@ use tidemark_replica::{Error, KeyedAnswer, Outcome, Pull, WriteError};
 use tokio::time::{Instant, sleep};
 
 use super::{Client, Node, World};
-use crate::oracle::{ENDED_LOG_TTL, Arrival, SharedOracle, Token, WriteId, WriteSet, ensure};
+use crate::oracle::{Arrival, ENDED_LOG_TTL, SharedOracle, Token, WriteId, WriteSet, ensure};
 use crate::{Promise, Violation};
 
 /// With no faults, a key whose home is dead gets its answer within this time.
@@ -62,7 +62,8 @@ impl World {
         let left = until.saturating_sub(self.newest_tide().keys.confirmed_uptime);
         // An idle log confirms it only now and then. After a dead log, it catches up at double speed.
         let retire_after = self.plan().settings.retire_after;
-        let limit = (left.mul_f64(1.05) + retire_after / 6).max(retire_after + ENDED_LOG_TTL + left / 2);
+        let limit =
+            (left.mul_f64(1.05) + retire_after / 6).max(retire_after + ENDED_LOG_TTL + left / 2);
         self.within(limit + TAKEOVER_TIMEOUT, Promise::Bounded, has_passed).await
     }
 

@@ -9,7 +9,8 @@ use tidemark_sim::{Cut, Level, Node, Plan, Request, Violation, Workload, World, 
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    TEN_YEARS_MS, all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set,
+    MAX_READING_AGE_MS, TEN_YEARS_MS, all_ready, expect, gatherer, key, millis, regions,
+    run_scenario, secs, set,
 };
 
 /// Sydney writes just after US-East has, and so before it can have seen that write.
@@ -59,50 +60,45 @@ fn a_replica_with_a_clock_years_ahead_does_not_break_the_write_order_when_it_is_
     });
 }
 
-/// The milliseconds that the database's clock loses while `events` happen.
-async fn time_lost(world: &World, events: impl Future<Output = ()>) -> i64 {
-    let next_tide_clock = async || {
-        let last = world.newest_tide().tide;
-        while world.newest_tide().tide == last {
-            sleep(secs(1) / 100).await;
-        }
-        (world.newest_tide().clock_ms as i64, Instant::now())
-    };
-    let (before, began) = next_tide_clock().await;
-    events.await;
-    let (after, ended) = next_tide_clock().await;
-    (ended - began).as_millis() as i64 - (after - before)
+/// Waits for the next tide. Then checks that the `clock` of each replica is within 1.5 s of the true
+/// time, and that the slowest clock is behind by no more than some machine's, read when idle.
+async fn assert_times_are_right(world: &World) {
+    let last = world.newest_tide().tide;
+    while world.newest_tide().tide == last {
+        sleep(secs(1) / 100).await;
+    }
+    for replica in &world.replicas {
+        let error_ms = replica.clock_ms().unwrap().abs_diff(world.true_time_ms());
+        assert!(error_ms < 1_500, "the clock of {} is off by {error_ms} ms", replica.name());
+    }
+    let slowest_ms = world.nodes().map(Node::wall_clock_ms).fold(world.true_time_ms(), u64::min);
+    let lag_ms = slowest_ms.checked_sub(world.newest_tide().clocks.slowest_ms());
+    assert!(lag_ms.is_some_and(|ms| ms < MAX_READING_AGE_MS), "expiry lags by {lag_ms:?} ms");
 }
 
 #[test]
-fn the_clock_of_the_database_loses_no_time_in_a_takeover() {
+fn no_time_is_lost_in_a_takeover() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         sleep(secs(2)).await;
-        let take_over = async {
-            world.replicas.iter().for_each(Node::kill);
-            gatherer(world).kill();
-            sleep(secs(5)).await;
-        };
-        let lost = time_lost(world, take_over).await;
-        assert!(lost < 500, "{lost} ms");
+        gatherer(world).kill();
+        sleep(secs(5)).await;
+        assert_times_are_right(world).await;
         Ok(())
     });
 }
 
 #[test]
-fn the_dead_logs_of_a_restarted_fleet_do_not_hold_the_clock_back_until_they_are_retired() {
+fn the_dead_logs_of_a_restarted_fleet_hold_back_only_expiry_and_only_until_soon_after_their_end() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
-        world.replicas[2].skew_clock(-TEN_YEARS_MS);
-        let restart = async {
-            world.nodes().for_each(Node::kill);
-            sleep(secs(30)).await;
-            world.nodes().for_each(Node::start);
-            sleep(secs(30)).await;
-        };
-        let lost = time_lost(world, restart).await;
-        assert!(lost < 1000, "{lost} ms");
+        world.nodes().for_each(Node::kill);
+        sleep(secs(30)).await;
+        world.nodes().for_each(Node::start);
+        all_ready(world).await?;
+        assert_eq!(world.replicas[0].clock_ms(), Some(world.true_time_ms()));
+        sleep(world.plan().settings.retire_after + secs(25)).await;
+        assert_times_are_right(world).await;
         Ok(())
     });
 }
@@ -175,16 +171,13 @@ fn lost_time_is_made_up_although_the_gatherer_and_half_of_the_machines_are_behin
         let [us_east, london, _] = regions(world);
         all_ready(world).await?;
         [london, &world.compactors[0]].into_iter().for_each(|it| it.skew_clock(-TEN_YEARS_MS));
-        let restart = async {
-            world.nodes().for_each(Node::kill);
-            sleep(secs(5)).await;
-            world.compactors[0].start();
-            sleep(secs(10)).await;
-            world.replicas.iter().for_each(Node::start);
-            sleep(secs(30)).await;
-        };
-        let lost = time_lost(world, restart).await;
-        assert!(lost < 1000, "{lost} ms");
+        world.nodes().for_each(Node::kill);
+        sleep(secs(5)).await;
+        world.compactors[0].start();
+        sleep(secs(10)).await;
+        world.replicas.iter().for_each(Node::start);
+        sleep(secs(30)).await;
+        assert!(world.true_time_ms() - london.clock_ms().unwrap() < 1_000);
         assert_in_order(world, us_east, london).await;
         Ok(())
     });
@@ -218,7 +211,6 @@ fn the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log() {
         let [_, london, _] = regions(world);
         all_ready(world).await?;
         let log = london.home().unwrap();
-        // A larger error would not get into a timestamp.
         world.skew_store_clock(24_000);
         sleep(secs(5)).await;
         london.lose_requests(|it| matches!(it, Request::Put { .. }));
@@ -234,19 +226,12 @@ fn the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log() {
 
         world.client().write(london, set("other", "booked")).await.unwrap();
         sleep(secs(2)).await;
-        assert!(world.newest_tide().max_timestamp < world.true_time_ms() + 1_000);
+        assert!(world.last_timestamp() < world.true_time_ms() + 1_000);
         later_write_wins(world).await
     });
 }
 
 const DAY: Duration = Duration::from_secs(86_400);
-
-/// Waits for the next tide, and checks that its clock is within 1.5 s of the true time.
-async fn assert_clock_is_right(world: &World) {
-    time_lost(world, async {}).await;
-    let error_ms = world.newest_tide().clock_ms as i64 - world.true_time_ms() as i64;
-    assert!(error_ms.abs() < 1_500, "the clock is off by {error_ms} ms");
-}
 
 /// Saves a write as soon as `replica` takes one. It takes a jump of its wall clock for a pause.
 async fn save_after_jump(world: &World, replica: &Node) {
@@ -275,7 +260,7 @@ fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
             sleep(secs(2)).await;
             gatherer(world).kill();
             sleep(secs(5)).await;
-            assert_clock_is_right(world).await;
+            assert_times_are_right(world).await;
             let [us_east, london, sydney] = regions(world);
             for (earlier, later) in [(us_east, london), (london, sydney), (sydney, us_east)] {
                 assert_in_order(world, earlier, later).await;
@@ -296,8 +281,10 @@ fn a_fast_timer_does_not_carry_the_clock_ahead_whatever_the_store_shows() {
             gatherer(world).kill();
             sleep(secs(65)).await;
             match store_ms {
-                0 => assert_clock_is_right(world).await,
-                _ => assert!(world.newest_tide().clock_ms < world.true_time_ms() + 2_000),
+                0 => assert_times_are_right(world).await,
+                _ => {
+                    assert!(world.newest_tide().clocks.slowest_ms() < world.true_time_ms() + 2_000)
+                }
             }
             Ok(())
         });
@@ -318,7 +305,7 @@ fn single_wrong_dates_do_not_confirm_machines_that_are_ahead() {
                 world.client().write(&world.replicas[0], set("other", "booked")).await.unwrap();
                 sleep(millis(700)).await;
             }
-            assert_clock_is_right(world).await;
+            assert_times_are_right(world).await;
             Ok(())
         });
     }
@@ -366,7 +353,7 @@ fn the_clock_makes_up_a_long_outage_although_machines_are_far_behind() {
             sleep(secs(600)).await;
             world.heal();
             sleep(secs(30)).await;
-            assert_clock_is_right(world).await;
+            assert_times_are_right(world).await;
             Ok(())
         });
     }
@@ -389,8 +376,8 @@ fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_orde
                 world.client().write(london, set("other", "booked")).await.unwrap();
                 sleep(secs(1)).await;
             }
-            assert!(world.newest_tide().max_timestamp <= world.true_time_ms());
-            assert_clock_is_right(world).await;
+            assert!(world.last_timestamp() <= world.true_time_ms());
+            assert_times_are_right(world).await;
             later_write_wins(world).await
         });
     }
@@ -435,9 +422,7 @@ fn a_slow_replica_writes_in_order_after_a_short_outage() {
     writes_after_an_outage_are_in_order(200, secs(5), -TEN_YEARS_MS, 0);
 }
 
-/// A known issue: the replica's clock agrees with an old join request, so it does not wait.
 #[test]
-#[should_panic(expected = "earlier")]
 fn a_replica_that_is_as_far_behind_as_an_old_join_request_writes_in_order() {
     writes_after_an_outage_are_in_order(2_000, secs(600), -2_500, 0);
 }
@@ -471,9 +456,7 @@ fn a_slow_replica_writes_in_order_although_it_reads_a_tide_from_before_an_outage
     }
 }
 
-/// A known issue: the wall clock no longer confirms the timer.
 #[test]
-#[should_panic(expected = "earlier")]
 fn a_replica_whose_clock_is_set_back_during_an_outage_writes_in_order_after_a_late_tide() {
     writes_are_in_order_after_a_late_tide(secs(28), -8_000, 20_000);
 }
@@ -513,7 +496,7 @@ fn a_jump_of_the_timer_is_not_taken_for_an_outage_although_the_store_is_ahead() 
         sleep(secs(2)).await;
         save_after_jump(world, london).await;
         sleep(secs(2)).await;
-        assert!(world.newest_tide().max_timestamp < world.true_time_ms());
+        assert!(world.last_timestamp() < world.true_time_ms());
         Ok(())
     });
 }
@@ -542,7 +525,7 @@ fn timestamps_after_an_outage_do_not_lead(replica_skew_ms: i64, store_skew_ms: i
         for _ in 0..10 {
             world.client().write(london, set("S1", "booked")).await.ok();
             sleep(millis(100)).await;
-            let lead_ms = world.newest_tide().max_timestamp.saturating_sub(world.true_time_ms());
+            let lead_ms = world.last_timestamp().saturating_sub(world.true_time_ms());
             assert!(lead_ms < 500, "a write is stamped {lead_ms} ms ahead");
         }
         Ok(())
@@ -564,7 +547,7 @@ fn the_timestamps_of_a_slow_replica_do_not_fall_back_when_a_slow_machine_takes_o
         let sent_ms = world.true_time_ms();
         world.client().write(london, set("other", "booked")).await.unwrap();
         sleep(secs(1)).await;
-        let lag_ms = sent_ms.saturating_sub(world.newest_tide().max_timestamp);
+        let lag_ms = sent_ms.saturating_sub(world.last_timestamp());
         assert!(lag_ms < 1_000, "{lag_ms} ms");
         Ok(())
     });
@@ -610,7 +593,7 @@ fn a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_repl
             assert_in_order(world, us_east, london).await;
             assert_in_order(world, london, us_east).await;
         }
-        assert!(world.newest_tide().clock_ms < world.true_time_ms() - 500_000);
+        assert!(world.newest_tide().clocks.slowest_ms() < world.true_time_ms() - 500_000);
         Ok(())
     });
 }
@@ -621,15 +604,14 @@ fn a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_ou
         let [us_east, london, _] = regions(world);
         restart_with_slow_clock(world, london).await?;
         for _ in 0..30 {
-            let lag_ms = world.true_time_ms() - world.newest_tide().clock_ms;
-            let key = world.new_key(-(lag_ms as i64) / 1000, us_east.home());
+            let key = world.new_key(0, us_east.home());
             let write = world.keyed_write(&world.client(), key, set("other", "booked"), false);
             world.client().send(us_east, &write).await.result.unwrap();
             sleep(secs(1)).await;
         }
         london.skew_clock(0);
         sleep(secs(45)).await;
-        assert_clock_is_right(world).await;
+        assert_times_are_right(world).await;
         Ok(())
     });
 }
@@ -639,7 +621,6 @@ fn timestamps_soon_follow_a_suspension_of_all_machines() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, _, sydney] = regions(world);
         all_ready(world).await?;
-        // The step waits for this log.
         sydney.kill();
         // Timers stand still in a suspension, so it looks like a jump of every clock.
         world.nodes().for_each(|node| node.skew_clock(600_000));
@@ -647,7 +628,7 @@ fn timestamps_soon_follow_a_suspension_of_all_machines() {
         sleep(secs(6)).await;
         world.client().write(us_east, set("other", "booked")).await.unwrap();
         sleep(secs(1)).await;
-        assert!(world.newest_tide().max_timestamp > world.true_time_ms() + 590_000);
+        assert!(world.last_timestamp() > world.true_time_ms() + 590_000);
         Ok(())
     });
 }
@@ -660,9 +641,9 @@ fn a_duration_is_refused_until_timestamps_have_followed_a_suspension_of_all_mach
         world.nodes().for_each(|node| node.skew_clock(600_000));
         world.skew_store_clock(600_000);
         save_after_jump(world, us_east).await;
-        assert!(world.newest_tide().max_timestamp < world.true_time_ms() + 10_000);
+        assert!(world.last_timestamp() < world.true_time_ms() + 10_000);
         let lease = Batch::of_checked([CheckedOp::expire("t", "S", 60)].into_iter()).unwrap();
-        assert_eq!(world.client().refusal_of(us_east, lease).await, Some(Error::NotReady));
+        assert_eq!(world.client().refusal_of(us_east, lease).await, Some(Error::ClocksDisagree));
         Ok(())
     });
 }
@@ -675,7 +656,7 @@ fn the_clock_keeps_time_although_the_timer_of_the_gatherer_is_slow() {
             world.compactors.iter().for_each(|node| node.disturb_timer(Duration::ZERO, rate));
             for _ in 0..30 {
                 sleep(secs(7)).await;
-                assert_clock_is_right(world).await;
+                assert_times_are_right(world).await;
             }
             Ok(())
         });
@@ -693,7 +674,7 @@ fn the_clock_keeps_time_through_many_takeovers_although_a_machine_is_behind() {
                 last.kill();
                 sleep(secs(20)).await;
                 last.start();
-                assert_clock_is_right(world).await;
+                assert_times_are_right(world).await;
             }
             Ok(())
         });
@@ -708,7 +689,7 @@ async fn assert_stamped_on_time(world: &World, replica: &Node, after: Duration) 
     world.client().write(replica, set("other", "booked")).await.unwrap();
     replica.reconnect();
     sleep(secs(4)).await;
-    let error_ms = world.newest_tide().max_timestamp as i64 - sent_ms as i64;
+    let error_ms = world.last_timestamp() as i64 - sent_ms as i64;
     assert!(error_ms.abs() <= 1_000, "the timestamp is off by {error_ms} ms");
 }
 
@@ -760,7 +741,7 @@ fn a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock() {
             let sent_ms = world.true_time_ms();
             world.client().write(us_east, set("other", "booked")).await.unwrap();
             sleep(secs(2)).await;
-            let lead_ms = world.newest_tide().max_timestamp.saturating_sub(sent_ms);
+            let lead_ms = world.last_timestamp().saturating_sub(sent_ms);
             assert!(lead_ms < 50, "{lead_ms} ms");
         }
         Ok(())
@@ -859,9 +840,7 @@ fn a_replica_in_a_busy_fleet_soon_takes_writes_again_after_its_wall_clock_has_ju
     });
 }
 
-/// A known issue: to a right replica, this looks like the end of an outage with its own clock behind.
 #[test]
-#[should_panic(expected = "a right replica takes no writes")]
 fn a_right_replica_takes_writes_while_another_joins_a_gatherer_that_is_ahead_with_the_store() {
     let scenario = async |world: &World| {
         let [us_east, _, sydney] = regions(world);

@@ -4,14 +4,13 @@ use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::{Error, Outcome, Pull};
 use tidemark_sim::{
-    Client, Damage, Failure, Level, Node, Plan, Request, RequestKind, Violation, Workload, World,
-    simulate,
+    Client, Damage, Failure, Level, Node, Plan, Request, RequestKind, Workload, World, simulate,
 };
 use tokio::time::sleep;
 
 use crate::{
-    TEN_YEARS_MS, all_ready, expect, files_and_twins, key, millis, regions, run_scenario, secs,
-    set, shows,
+    MAX_READING_AGE_MS, TEN_YEARS_MS, all_ready, expect, files_and_twins, key, millis, regions,
+    run_scenario, secs, set, shows,
 };
 
 fn expiring() -> Plan {
@@ -19,7 +18,7 @@ fn expiring() -> Plan {
 }
 
 fn expires_in(world: &World, name: &str, seconds: u64) -> Vec<Op> {
-    expires_at(name, world.newest_tide().clock_ms / 1000 + seconds)
+    expires_at(name, world.true_time_ms() / 1000 + seconds)
 }
 
 fn expires_at(name: &str, second: u64) -> Vec<Op> {
@@ -191,7 +190,7 @@ fn one_correct_machine_keeps_the_store_and_all_other_machines_from_deleting_rows
             crate::gatherer(world).restart();
             sleep(secs(90)).await;
             assert!(shows(world, sydney, "S1").await);
-            assert!(world.newest_tide().clock_ms <= world.true_time_ms());
+            assert!(world.newest_tide().clocks.slowest_ms() <= world.true_time_ms());
 
             sleep(secs(90)).await;
             assert!(!shows(world, sydney, "S1").await);
@@ -200,7 +199,6 @@ fn one_correct_machine_keeps_the_store_and_all_other_machines_from_deleting_rows
     }
 }
 
-/// The clock runs 1% slow between its steps, so it must go on stepping to the correct machine.
 #[test]
 fn the_clock_keeps_time_by_one_correct_machine_while_all_else_is_years_ahead() {
     run_scenario(expiring(), async |world| {
@@ -210,8 +208,8 @@ fn the_clock_keeps_time_by_one_correct_machine_while_all_else_is_years_ahead() {
         wrong.for_each(|node| node.skew_clock(TEN_YEARS_MS));
         world.skew_store_clock(TEN_YEARS_MS);
         sleep(secs(600)).await;
-        let lag_ms = world.true_time_ms().abs_diff(world.newest_tide().clock_ms);
-        assert!(lag_ms < 4_000, "the clock is off by {lag_ms} ms");
+        let lag_ms = world.true_time_ms().abs_diff(world.newest_tide().clocks.slowest_ms());
+        assert!(lag_ms < MAX_READING_AGE_MS, "the clock is off by {lag_ms} ms");
         Ok(())
     });
 }
@@ -230,7 +228,7 @@ fn rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corr
         set_every_clock_ahead(world);
         sleep(secs(40)).await;
         world.skew_store_clock(0);
-        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
+        assert!(world.newest_tide().clocks.slowest_ms() > world.true_time_ms() + 1_000_000);
 
         for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
             let ops = expires_at(name, world.true_time_ms() / 1000 + seconds);
@@ -254,7 +252,7 @@ fn a_file_that_could_not_be_read_while_the_clock_was_ahead_is_visited_again() {
         files_and_twins(world).into_iter().for_each(|key| world.damage(key, Damage::ZeroedBlock));
         set_every_clock_ahead(world);
         sleep(secs(60)).await;
-        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
+        assert!(world.newest_tide().clocks.slowest_ms() > world.true_time_ms() + 1_000_000);
         world.skew_store_clock(0);
         sleep(secs(5)).await;
         world.restore_damaged_objects();
@@ -272,7 +270,7 @@ fn an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_a
         let ([us_east, _, sydney], mut client) = (regions(world), world.client());
         set_every_clock_ahead(world);
         sleep(secs(30)).await;
-        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
+        assert!(world.newest_tide().clocks.slowest_ms() > world.true_time_ms() + 1_000_000);
         world.skew_store_clock(0);
         sleep(secs(30)).await;
 
@@ -366,7 +364,7 @@ fn a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp(
         world.compactors[0].restart();
         sleep(secs(120)).await;
         assert!(!shows(world, us_east, "S1").await && shows(world, us_east, "S2").await);
-        assert!(world.newest_tide().max_timestamp <= world.true_time_ms());
+        assert!(world.last_timestamp() <= world.true_time_ms());
         Ok(())
     });
 }
@@ -416,8 +414,8 @@ fn one_correct_machine_keeps_the_store_and_all_others_from_creeping_ahead() {
                     }
                     sleep(secs(1)).await;
                     let (tide, true_ms) = (world.newest_tide(), world.true_time_ms());
-                    assert!(tide.clock_ms <= true_ms + 12_500);
-                    assert!(tide.keys.horizon <= true_ms / 1000 + 2 - tide.keys.remember.as_secs());
+                    assert!(tide.clocks.slowest_ms() <= true_ms);
+                    assert!(tide.keys.horizon <= true_ms / 1000 + 1 - tide.keys.remember.as_secs());
                 }
                 assert!(world.true_time_ms() < deadline_ms && shows(world, sydney, "S1").await);
                 sleep(secs(70)).await;
@@ -445,9 +443,9 @@ fn most_replicas_keep_a_store_and_compactors_that_run_fast_from_expiring_anythin
                     crate::gatherer(world).restart();
                 }
                 sleep(secs(1)).await;
-                // The clocks gain up to a second during a poll. The oracle checks the uptime.
+                // The oracle checks the uptime.
                 let (keys, now) = (world.newest_tide().keys, world.true_time_ms() / 1000);
-                assert!(keys.horizon <= now + 4 - keys.remember.as_secs(), "at {second} s");
+                assert!(keys.horizon <= now + 1 - keys.remember.as_secs(), "at {second} s");
             }
             assert!(world.true_time_ms() / 1000 < deadline && shows(world, sydney, "S1").await);
             sleep(secs(70)).await;
@@ -481,22 +479,11 @@ async fn run_fast_except_in_sydney(
     }
 }
 
-/// The uptime may gain for the time between two reports, which the margin of a receipt covers. The
-/// oracle allows it no lead, so this outage first takes that much from it.
-async fn lose_ten_seconds_of_uptime(world: &World) -> Result<(), Violation> {
-    all_ready(world).await?;
-    world.nodes().for_each(Node::pause);
-    sleep(secs(11)).await;
-    world.heal();
-    sleep(secs(30)).await;
-    Ok(())
-}
-
 #[test]
 fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early() {
     for (percent, takeovers) in [(10, false), (50, false), (50, true), (90, false)] {
         run_scenario(expiring(), async |world| {
-            lose_ten_seconds_of_uptime(world).await?;
+            all_ready(world).await?;
             let [us_east, _, sydney] = regions(world);
             // A row is due in every second, so that a short lead is noticed too.
             let first = world.true_time_ms() / 1000 + 30;
@@ -523,7 +510,7 @@ fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early()
 #[test]
 fn an_idle_correct_replica_reports_before_it_would_count_as_behind() {
     let scenario = async |world: &World| {
-        lose_ten_seconds_of_uptime(world).await?;
+        all_ready(world).await?;
         let [us_east, _, sydney] = regions(world);
         let first = world.true_time_ms() / 1000 + 30;
         let rows = (first..first + 150).flat_map(|at| expires_at(&format!("S{at}"), at));
@@ -545,7 +532,7 @@ fn an_idle_correct_replica_reports_before_it_would_count_as_behind() {
 fn assert_sydney_holds_expiry_back_through(fault: impl AsyncFn(&World) + Sync) {
     for is_busy in [false, true] {
         run_scenario(expiring(), async |world| {
-            lose_ten_seconds_of_uptime(world).await?;
+            all_ready(world).await?;
             let _writers = is_busy.then(|| keep_writing(world, set("busy", "booked")));
             let first = world.true_time_ms() / 1000 + 90;
             let rows = (first..first + 90).flat_map(|at| expires_at(&format!("S{at}"), at));
@@ -553,8 +540,8 @@ fn assert_sydney_holds_expiry_back_through(fault: impl AsyncFn(&World) + Sync) {
             world.client().write(&world.replicas[0], rows.collect()).await.unwrap();
             let check = async |_| {
                 let lead_ms =
-                    world.newest_tide().confirmed_clock_ms().saturating_sub(world.true_time_ms());
-                assert!(lead_ms < 12_000, "the time of expiry is {lead_ms} ms ahead");
+                    world.newest_tide().clocks.slowest_ms().saturating_sub(world.true_time_ms());
+                assert!(lead_ms == 0, "the time of expiry is {lead_ms} ms ahead");
             };
             let end_ms = world.true_time_ms() + 170_000;
             tokio::join!(run_fast_except_in_sydney(world, 30, end_ms, check), async {
@@ -587,9 +574,7 @@ fn the_only_correct_replica_holds_expiry_back_although_it_is_paused_during_a_tak
     });
 }
 
-/// A known issue: the others cannot tell this replica from a slow one that has died.
 #[test]
-#[should_panic(expected = "ms ahead")]
 fn the_only_correct_replica_holds_expiry_back_through_a_long_pause() {
     assert_sydney_holds_expiry_back_through(async |world| {
         let [_, _, sydney] = regions(world);
@@ -618,7 +603,7 @@ fn a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_
                 paused.resume();
                 sleep(secs(52)).await;
                 assert!(!shows(world, sydney, "due").await);
-                let behind_ms = world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+                let behind_ms = world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
                 assert!(behind_ms < lag_ms as u64 + 2_500, "{behind_ms} ms");
             }
             let uptime = world.newest_tide().keys.uptime - before;
@@ -630,25 +615,14 @@ fn a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_
     }
 }
 
-/// A known issue: the horizon runs with the gatherer between two reports of the correct replica.
 #[test]
-#[should_panic(expected = "a key has expired early")]
 fn one_correct_replica_keeps_all_else_that_runs_fast_from_rejecting_a_key_early() {
-    assert_keys_expire_early_by_at_most(0);
-}
-
-#[test]
-fn a_key_is_rejected_early_by_at_most_the_drift_between_two_reports_of_a_correct_replica() {
-    assert_keys_expire_early_by_at_most(7);
-}
-
-fn assert_keys_expire_early_by_at_most(seconds: u64) {
     run_scenario(expiring(), async |world| {
-        lose_ten_seconds_of_uptime(world).await?;
+        all_ready(world).await?;
         let check = async |_| {
             let (keys, now) = (world.newest_tide().keys, world.true_time_ms() / 1000);
             let last_expired = keys.horizon - 1 + keys.remember.as_secs();
-            assert!(last_expired <= now + seconds, "a key has expired early");
+            assert!(last_expired <= now, "a key has expired early");
         };
         run_fast_except_in_sydney(world, 50, world.true_time_ms() + 200_000, check).await;
         Ok(())
@@ -660,7 +634,7 @@ fn a_replica_that_runs_slow_delays_expiry_only_by_its_lag_and_only_while_it_runs
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
         let [_, london, _] = regions(world);
-        let lag_ms = || world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+        let lag_ms = || world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
         london.disturb_timer(secs(0), 0.9);
         for second in 1..400 {
             london.skew_clock(-100 * second);
@@ -679,7 +653,7 @@ fn a_replica_whose_wall_clock_stands_still_does_not_stop_expiry() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
         let [_, london, _] = regions(world);
-        let lag_ms = || world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+        let lag_ms = || world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
         // Frequent reports keep the agreed time close to that clock.
         let _writers = keep_writing(world, set("busy", "booked"));
         for tenth in 1..900 {
@@ -704,7 +678,7 @@ fn one_replica_that_runs_slow_does_not_delay_expiry() {
         for second in 1..400 {
             london.skew_clock(-100 * second);
             sleep(secs(1)).await;
-            assert!(world.newest_tide().confirmed_clock_ms() + 3_000 > world.true_time_ms());
+            assert!(world.newest_tide().clocks.slowest_ms() + 3_000 > world.true_time_ms());
         }
         Ok(())
     });
@@ -720,7 +694,7 @@ fn the_dead_logs_of_many_takeovers_do_not_hold_expiry_back() {
             world.replicas[0].restart();
             sleep(secs(12)).await;
             last.start();
-            let lag_ms = world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+            let lag_ms = world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
             assert!(lag_ms < 30_000, "{lag_ms} ms");
         }
         Ok(())
@@ -784,7 +758,7 @@ fn a_reaper_whose_timer_jumps_raises_no_timestamp() {
         for _ in 0..1_200 {
             world.compactors[0].disturb_timer(secs(4), 1.0);
             sleep(secs(1) / 20).await;
-            assert!(world.newest_tide().max_timestamp <= world.true_time_ms() + 1_000);
+            assert!(world.last_timestamp() <= world.true_time_ms() + 1_000);
         }
         assert!(!shows(world, us_east, "S1").await);
         Ok(())

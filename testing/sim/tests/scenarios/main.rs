@@ -61,6 +61,8 @@ use tidemark_sim::{
 
 /// The lines of a trace that are shown with a failure.
 const TRACE_SHOWN: usize = 80;
+/// An idle replica reads its clock every 10 s, in whole seconds, and the reading must reach a tide.
+const MAX_READING_AGE_MS: u64 = 13_000;
 const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
 
 /// Runs `scenario` with each of a few seeds.

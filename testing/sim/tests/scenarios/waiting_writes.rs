@@ -266,7 +266,7 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_in_the_log_that_its_token_n
     }
 }
 
-/// Every machine's clock is slow, so the database's clock does not make up the outage.
+/// Every machine's clock is slow, so only the store shows the true time.
 #[test]
 fn a_resent_write_is_not_called_misdated_if_the_store_has_reached_its_time() {
     run_scenario(Plan::default(), async |world| {
@@ -277,12 +277,13 @@ fn a_resent_write_is_not_called_misdated_if_the_store_has_reached_its_time() {
         sleep(secs(50)).await;
         world.nodes().for_each(Node::reconnect);
         all_ready(world).await?;
-        let behind_s = (world.true_time_ms() - world.newest_tide().clock_ms) as i64 / 1000;
+        let behind_s =
+            (world.true_time_ms() - world.newest_tide().clocks.slowest_ms()) as i64 / 1000;
         assert!(behind_s > 35, "the clock is only {behind_s} s behind");
 
         let mut client = world.client();
         client.timeout = secs(10);
-        let key = world.new_key(-behind_s, london.home());
+        let key = world.new_key(0, london.home());
         let write = world.keyed_write(&client, key, set("S1", "booked"), false);
         london.pause();
         client.send(sydney, &write).await.result.unwrap();

@@ -13,12 +13,12 @@ fn row() -> RowKey {
 }
 
 fn floors(tide: TideNo) -> Floors {
-    Floors { applied: TideId { term: Nonce(1), tide }, oldest_seen: tide }
+    Floors { applied: TideId { term: Nonce(1), tide }, oldest_seen: tide, open_from: 0 }
 }
 
 /// Adds an ordinary write that has not waited, at the tide `applied`.
 fn append(log: &mut OwnLog, ops: Vec<Op>, applied: TideNo) -> Stamped {
-    let stamp = log.stamp_on_top_of(applied, 0, 0);
+    let stamp = log.stamp_on_top_of(applied, Times::default(), 0);
     log.append(ops, |_| CommitMode::default(), stamp, floors(applied))
 }
 
