@@ -7,12 +7,14 @@
 Four machines ask the store for tides. Requests are late on either leg, timers drift, processes
 freeze and restart, alone or all together, and any of them may gather. Each history has one of three
 kinds of fault: any wall clocks are wrong (also all of them), or the store's is, or both are. Then
-comes a liveness phase, in which the store and one machine are right. Times are in ms. Tides are taken as
-protocol.py shows them to be, and once.py has what keyed writes do with their clock.
+comes a liveness phase, in which the store and one machine are right. Times are in ms. Tides are
+taken as protocol.py shows them to be, and once.py has what keyed writes do with their clock.
 """
 
-import random, sys
-from collections import Counter, namedtuple as nt
+import random
+import sys
+from collections import Counter
+from collections import namedtuple as nt
 
 # Switches are off because they change the design. They gain nothing that was measured: name one on
 # the command line to see why its rule is needed. See journal/planted-bugs.md.
@@ -34,7 +36,7 @@ MUST_FAIL = {
     "keep_estimate": "a replica's estimate of that clock never falls",
     "reap_by_tide": "the reaper goes by the tide's clock alone",
     "majority": "OTHER: the clock steps to the median of the machines",
-    "stamp_by_store": "OTHER: a replica whose wall clock disagrees with the store takes the store's time",
+    "stamp_by_store": "OTHER: a replica takes the store's time if its wall clock disagrees",
 }
 Running = nt("Running", "ms at rate")
 EPOCH, STEP, FAULT_PHASE, CALM, SLOW, MARGIN = 10**12, 100, 90_000, 30_000, 0.99, 1000

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rows (docs/protocol.md, section 7): compact layers against an oracle that keeps every causal past.
+"""Rows (docs/protocol.md, section 7): compact layers against an oracle with every causal past.
 
     python3 data.py [RUNS]          the design, then every switch, then sizes
     python3 data.py SWITCH SEED     one history, with its trace
@@ -16,7 +16,8 @@ guard, (log, seen). Guards go when a merge lowers `lo`, NOT when the tidemark pa
     rems  {(member, guard)}             for older layers only; the bottom layer keeps none
 """
 
-import random, sys
+import random
+import sys
 from collections import namedtuple as nt
 from multiprocessing import Pool
 
@@ -61,10 +62,16 @@ class Broken(Exception):
 
 def oracle(ops, row):
     ops = [o for o in ops if o.row == row]
-    saw = lambda a, b: (b.log, b.seq) in a.past
+
+    def saw(a, b):
+        return (b.log, b.seq) in a.past
+
     deletes = [d for d in ops if d.kind == "delete"]
     ops = [o for o in ops if all(saw(o, d) for d in deletes)]
-    of = lambda *kinds: [o for o in ops if o.kind in kinds]
+
+    def of(*kinds):
+        return [o for o in ops if o.kind in kinds]
+
     regs = [a for a in of("set", "unset") if not any(saw(b, a) for b in of("set", "unset"))]
     return (
         max(regs, key=lambda o: (o.ts, o.log)).arg if regs else None,
@@ -86,11 +93,11 @@ def rank(candidate):
 
 
 def sees(guard, tide, log):  # does an operation with this guard see an earlier one?
-    return guard is None or guard[1] >= tide or guard[0] == log and SW != "no_own_log"
+    return guard is None or guard[1] >= tide or (guard[0] == log and SW != "no_own_log")
 
 
 def counts(guard, tomb):
-    return not tomb or sees(guard, tomb[0], tomb[1]) and sees(guard, tomb[2], None)
+    return not tomb or (sees(guard, tomb[0], tomb[1]) and sees(guard, tomb[2], None))
 
 
 def join_row(a, b, lo):
@@ -101,7 +108,10 @@ def join_row(a, b, lo):
         tomb = *b.tomb[:2], 0 if SW == "tomb_newest_only" else max(other, b.tomb[2])
     if b.tomb:
         a = EMPTY
-    fringe = lambda g: g if g and g[1] < lo else None
+
+    def fringe(g):
+        return g if g and g[1] < lo else None
+
     cnt, reg = dict(a.cnt), dict(a.reg)
     adds = {
         k: t
@@ -199,9 +209,10 @@ class World:
     def trim(s, layer, mark):
         """Drop metadata by the tidemark."""
         bottom, rows = layer.lo == 0, {}
-        stable = lambda g: (
-            g and all(t <= mark for o, t in s.tide_of.items() if (o.log, o.seen) == g)
-        )
+
+        def stable(g):
+            return g and all(t <= mark for o, t in s.tide_of.items() if (o.log, o.seen) == g)
+
         for key, (tomb, cnt, reg, adds, rems) in layer.rows.items():
             if (
                 tomb
@@ -379,11 +390,12 @@ def sizes():
     r, tides, seen = random.Random(0), [], [0] * 300
     for n in range(101, 151):
         seen = [max(old, n - r.randint(2, 5)) for old in seen]
-        tides.append(layer_of([Op(l, n, seen[l], 0, "a", "incr", 1, None) for l in range(300)], n))
-    bottom = fold([Layer(0, 100, {})] + tides)
+        tides.append(layer_of([Op(i, n, seen[i], 0, "a", "incr", 1, None) for i in range(300)], n))
+    bottom = fold([Layer(0, 100, {}), *tides])
+    tide, upper, lowest = (len(x.rows["a"].cnt) for x in (tides[-1], fold(tides), bottom))
     print(
-        "hot counter, 15000 increments: entries in one tide %d, in an upper run of 50 tides %d, "
-        "at the bottom %d" % tuple(len(x.rows["a"].cnt) for x in (tides[-1], fold(tides), bottom))
+        f"hot counter, 15000 increments: entries in one tide {tide}, "
+        f"in an upper run of 50 tides {upper}, at the bottom {lowest}"
     )
 
 

@@ -6,8 +6,8 @@
 
 A client sends copies of one write to any replicas, at any times, also long after it has its answer.
 Replicas lag, freeze and are sealed; a sealed one goes on serving for a while. Gatherers change and
-forget. Several reapers run. One clock is wild, or all are. Then comes a liveness phase, in which every key
-must get an answer, every due row must go, and every receipt. Logs and tides are taken as
+forget. Several reapers run. One clock is wild, or all are. Then comes a liveness phase, in which
+every key must get an answer, every due row must go, and every receipt. Logs and tides are taken as
 protocol.py shows them to be, and so is the drain behind a strong read. A row is two cells of
 data.py: its data and its deadline. `remember` changes now and then.
 
@@ -16,9 +16,12 @@ copy that arrives `remember` or more after the key's last use counted begins the
 a new id. No use may count twice. Backups, checksums, files and filters are not modelled.
 """
 
-import random, sys
-from collections import Counter, namedtuple as nt
+import random
+import sys
+from collections import Counter
+from collections import namedtuple as nt
 from multiprocessing import Pool
+
 from data import EMPTY, Broken, Layer, Op, fold, join, join_row, oracle, value
 
 # Switches are off because they change the design. They gain nothing that was measured: name one on
@@ -55,13 +58,13 @@ MUST_FAIL = {
     # Plain keys, and changing `remember`.
     "plain_by_clock": "plain receipts age by the clock, which can step, and not by the uptime",
     "outage_counts": "the uptime includes a long gap between two tides",
-    "until_from_seen": "`until` is counted from the proposal's `seen`, not from the tide that accepts it",
+    "until_from_seen": "`until` counts from the proposal's `seen`, not from the accepting tide",
     "no_margin": "a receipt does not outlast `remember` by the longest wait",
     "waits_for_ever": "a copy may be proposed however long ago it arrived",
     "answers_for_ever": "a proposal may be answered however long ago it arrived",
     "expired_answers": "an expired receipt answers until a merge drops it",
     "old_receipt_wins": "a new receipt does not replace an expired one",
-    "plain_drop_by_now": "plain receipts are dropped by the current uptime, not that of the merge's input",
+    "plain_drop_by_now": "a merge drops plain receipts by the current uptime, not its input's",
     "plain_never_dropped": "merges look only at a receipt's key",
     "horizon_falls": "dated keys are judged by the clock less the current `remember`",
     "promise_by_sending": "PROMISE: it is enough that a copy was SENT in time",
@@ -78,10 +81,10 @@ MUST_FAIL = {
     # A row that is not visible yet.
     "miss_unconfirmed": "a keyed if_exists records a missing row without a drain",
     # Other designs. These are judged only by what a client can observe.
-    "first_gathered_wins": "OTHER: every copy is shown; a gatherer that never forgets keeps the first",
+    "first_gathered_wins": "OTHER: all copies show; a gatherer that never forgets keeps the first",
     "slow_retry": "OTHER: the same, but only the home's copy is shown early",
     "hide_at_read": "OTHER: no reaper; reads hide a row whose deadline the tide's clock has passed",
-    "drop_in_merge": "OTHER: the same, and a bottom merge drops it once the tidemark has passed too",
+    "drop_in_merge": "OTHER: the same, and a bottom merge drops it once the tidemark passes too",
 }
 MUST_PASS = {
     "no_homes": "every keyed write is a proposal: the first stage to build",
@@ -128,7 +131,7 @@ def row_of(op):
 
 
 def layer_of(ops, tide):
-    """As in data.py, but each operation comes with its origin: the log whose later writes have seen it."""
+    """As in data.py, but each operation has its origin: the log whose later writes have seen it."""
     rows = {}
     for o, origin in ops:
         g = o.log, o.seen
@@ -275,7 +278,10 @@ class World:
             "only_deletes_move": ("add",),
             "only_adds_move": ("delete",),
         }
-        origin = lambda kind: 0 if c.guard and kind not in stays.get(s.sw, ()) else c.log
+
+        def origin(kind):
+            return 0 if c.guard and kind not in stays.get(s.sw, ()) else c.log
+
         log, dot = -1 if c.guard and s.sw == "sees_only_tides" else c.log, (c.log, c.seq)
         out = [
             (Op(log, dot, c.seen, c.ts, cell, kind, arg, None), origin(kind))
@@ -296,7 +302,7 @@ class World:
         return Receipt(c.outcome, (c.log, c.seq) if c.guard else None, c.until, c.id)
 
     def rule(s, c, n, in_this_tide):
-        """Does copy c count? A proposal does only if its guard is known to be untouched since `seen`."""
+        """Does copy c count? A proposal does only if its guard is surely untouched since `seen`."""
         if s.sw in ("first_gathered_wins", "slow_retry") and c.key:
             return c.id not in s.counted
         if not c.guard or s.sw == "no_ruling":
@@ -406,7 +412,7 @@ class World:
             own = [
                 c
                 for i, c in enumerate(own)
-                if not c.key or c.key not in p.cache.rows and all(x.key != c.key for x in own[:i])
+                if not c.key or (c.key not in p.cache.rows and all(x.key != c.key for x in own[:i]))
             ]
         return join(p.cache, layer_of([o for c in own for o in s.ops(c)], p.cache.hi + 1))
 
@@ -414,8 +420,7 @@ class World:
         return p.cache.hi >= token.tide and (
             not token.plus
             or s.covers(s.head(p), *token.plus)
-            or token.plus[0] == p.log
-            and token.plus[1] <= p.saved
+            or (token.plus[0] == p.log and token.plus[1] <= p.saved)
         )
 
     def stamp(s, p, id, ops, key=None, outcome=None, guard=None, **ghost):
@@ -445,12 +450,16 @@ class World:
         return c
 
     def receipt(s, p, key):
-        """The key's receipt at p's tide. One that has expired is no receipt, whether or not it is still stored."""
-        live = lambda r: (
-            r
-            if r and (r.until is None or s.uptime(s.head(p)) < r.until or s.sw == "expired_answers")
-            else None
-        )
+        """The key's receipt at p's tide. An expired one is no receipt, even if still stored."""
+
+        def live(r):
+            return (
+                r
+                if r
+                and (r.until is None or s.uptime(s.head(p)) < r.until or s.sw == "expired_answers")
+                else None
+            )
+
         got = live(s.cell(p.cache, key)[0])
         if key.born is None:
             want = live(
@@ -467,15 +476,22 @@ class World:
         """One copy of a request, at one replica. Returns an Answer, or None for "send it again"."""
         key, fence, looked, drain, arrived = q.key, None, False, None, s.uptime(s.head(p))
         plain = key and key.born is None
-        clock = lambda by_wall: s.wall(p.machine) if s.sw == by_wall else s.head(p).clock
-        horizon = lambda: (
-            s.wall(p.machine) - s.window if s.sw == "age_by_wall" else s.head(p).horizon
-        )
-        too_old = lambda: not plain and key.born <= horizon() and s.sw != "no_age_limit"
-        waited = lambda unless: (
-            plain and s.uptime(s.head(p)) >= arrived + s.max_wait and s.sw != unless
-        )
-        answer = lambda r, first: Answer(r.outcome, Vector(p.cache.hi, None), first, r.id)
+
+        def clock(by_wall):
+            return s.wall(p.machine) if s.sw == by_wall else s.head(p).clock
+
+        def horizon():
+            return s.wall(p.machine) - s.window if s.sw == "age_by_wall" else s.head(p).horizon
+
+        def too_old():
+            return not plain and key.born <= horizon() and s.sw != "no_age_limit"
+
+        def waited(unless):
+            return plain and s.uptime(s.head(p)) >= arrived + s.max_wait and s.sw != unless
+
+        def answer(r, first):
+            return Answer(r.outcome, Vector(p.cache.hi, None), first, r.id)
+
         if plain:
             yield from s.pause()
         while True:  # each pass is atomic
@@ -488,9 +504,8 @@ class World:
             if not s.reached(p, q.token) or p.log not in h.logs:
                 yield
                 continue
-            fast = (
-                not key
-                or key.home == p.log
+            fast = not key or (
+                key.home == p.log
                 and (clock("young_by_wall") < key.born + s.young or s.sw == "home_for_ever")
             )
             if key and too_old():
@@ -513,10 +528,11 @@ class World:
                     fence = p.cache.hi
                 closed = (
                     s.retired(h, key.home or 0)
-                    or s.sw == "unlisted_is_retired"
-                    and key.home not in h.logs
-                    or fence is not None
-                    and (s.sw == "fence_by_clock" or h.logs.get(key.home, (0, 0))[1] >= fence)
+                    or (s.sw == "unlisted_is_retired" and key.home not in h.logs)
+                    or (
+                        fence is not None
+                        and (s.sw == "fence_by_clock" or h.logs.get(key.home, (0, 0))[1] >= fence)
+                    )
                 )
                 if not closed and s.sw not in ("no_fence", "slow_retry", "first_gathered_wins"):
                     yield
@@ -587,7 +603,7 @@ class World:
             for c in s.uncovered(p)
             if c.seq <= p.saved and (not c.guard or s.sw == "show_proposals")
         ]
-        at, state = Vector(p.cache.hi, own and (p.log, own[-1].seq) or None), s.on_top(p, own)
+        at, state = Vector(p.cache.hi, (own and (p.log, own[-1].seq)) or None), s.on_top(p, own)
         got = s.row(state, row)
         if s.sw in ("hide_at_read", "drop_in_merge") and s.due(state, row, s.head(p).clock):
             got = NOTHING, NOTHING
@@ -617,7 +633,7 @@ class World:
                 p,
                 s.new_id(),
                 ops,
-                guard=s.sw != "reap_plain_delete" and row or None,
+                guard=(s.sw != "reap_plain_delete" and row) or None,
                 purges=deadline,
             )
 
@@ -646,8 +662,8 @@ class World:
             if kind == "add" and s.r.random() < 0.2:
                 ops.append((ops[-1][0], "remove", ops[-1][2]))
         x, born = s.r.random(), s.heads[-1].clock + s.r.choice((0, 0, 0, 0, -20, 20))
-        home = x > 0.55 and s.sw != "no_homes" and s.r.choice(s.replicas).log or None
-        if s.sw == "only_plain" or not home and s.sw not in OTHER and s.r.random() < 0.55:
+        home = (x > 0.55 and s.sw != "no_homes" and s.r.choice(s.replicas).log) or None
+        if s.sw == "only_plain" or (not home and s.sw not in OTHER and s.r.random() < 0.55):
             born = home = None
         after = {i for i, told in s.answers.items() if "saved" in told}  # for the checks only
         s.requests[id] = Request(
@@ -661,16 +677,17 @@ class World:
         return id
 
     def use(s, id):
-        """The id under which the checks know a copy that arrives now. A later use gets arguments of its own."""
+        """The checks' id for a copy that arrives now. A later use gets arguments of its own."""
         q = s.requests[id]
         if not q.key or q.key.born is not None:
             return id
         id = s.uses.setdefault(q.key, id)
         if id in s.counted and s.running() >= s.counted[id].promised:
             id = s.uses[q.key] = s.new_id()
-            fresh = lambda cell, kind, arg: (
-                {"incr": 8**id, "set": id}.get(kind, arg) if cell[1] == "data" else arg
-            )
+
+            def fresh(cell, kind, arg):
+                return {"incr": 8**id, "set": id}.get(kind, arg) if cell[1] == "data" else arg
+
             s.requests[id] = q._replace(ops=[(*op[:2], fresh(*op)) for op in q.ops])
         return id
 
@@ -722,10 +739,8 @@ class World:
             s.check(not effects & gone, "came back")
             for q in filter(None, map(s.requests.get, ids)):
                 if (
-                    s.id_of(q) in s.counted
-                    and s.counted[s.id_of(q)].outcome != "saved"
-                    or q.if_exists
-                ):
+                    s.id_of(q) in s.counted and s.counted[s.id_of(q)].outcome != "saved"
+                ) or q.if_exists:
                     continue
                 for cell, kind, _ in q.ops:
                     beaten = {
@@ -746,7 +761,7 @@ class World:
             if key and s.chance(0.6):
                 s.tasks.append(s.send(id, [], s.r.choice((0, 2, 10, 40, 90))))  # held up
             for tries in range(1, 10**6):
-                if inbox or not key and tries > 5 or s.chance(0.08):
+                if inbox or (not key and tries > 5) or s.chance(0.08):
                     break
                 if key and tries % 6 == 0:
                     s.tasks.append(s.send(id, inbox))
@@ -758,14 +773,13 @@ class World:
     def oracle_ops(
         s, copies
     ):  # a write has seen its tides, and the ordinary writes of its log so far
-        past = lambda c: (
-            {(0, x.id) for x in s.upto[c.seen]}
-            | {
+        def past(c):
+            return {(0, x.id) for x in s.upto[c.seen]} | {
                 (0, x.id)
                 for x in s.logs[c.log].copies[: c.seq - 1]
                 if s.counted.get(x.id) is x and (not x.guard or s.sw == "seen_in_own_log")
             }
-        )
+
         return [
             Op(0, c.id, c.seen, (c.ts, c.log), cell, kind, arg, seen)
             for c in copies
@@ -829,14 +843,15 @@ class World:
     def audit(s):
         ops = s.oracle_ops(s.counted.values())
         for at, row, got in s.reads:
-            has = lambda log, seq: (
-                seq <= at.tide
-                if log == 0
-                else s.covers(s.heads[at.tide], log, seq)
-                or at.plus
-                and at.plus[0] == log
-                and seq <= at.plus[1]
-            )
+
+            def has(log, seq):
+                return (
+                    seq <= at.tide
+                    if log == 0
+                    else s.covers(s.heads[at.tide], log, seq)
+                    or (at.plus and at.plus[0] == log and seq <= at.plus[1])
+                )
+
             shown = {(0, id) for id, c in s.counted.items() if has(*c.position)}
             want = s.want([o for o in ops if (0, o.seq) in shown], row)
             if s.sw == "drop_in_merge" and (want[1][0] or 1e9) <= s.heads[at.tide].clock:
@@ -917,7 +932,10 @@ class World:
             FAULT_PHASE,
             [s.heads[-1].clock - 1000 - FAULT_PHASE if not s.sane else 0] * 3,
         )
-        unanswered = lambda: [i for i, q in s.requests.items() if q.key and q.key not in s.answered]
+
+        def unanswered():
+            return [i for i, q in s.requests.items() if q.key and q.key not in s.answered]
+
         for i in range(60):
             if i % 4 == 0:
                 s.tasks += [s.send(id, []) for id in unanswered()]

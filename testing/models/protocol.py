@@ -9,7 +9,10 @@ sight, or lose its answer; processes freeze and crash; timeouts fire at random. 
 phase comes a liveness phase, in which everything must converge and the bucket must become clean.
 """
 
-import heapq, itertools, random, sys
+import heapq
+import itertools
+import random
+import sys
 from collections import namedtuple as nt
 from multiprocessing import Pool
 
@@ -145,7 +148,7 @@ class World:
             for p in s.late.pop(key, ()):  # the worst moment for a delayed request
                 if s.r.random() < 0.6:
                     s.at(s.r.random() * 4, s.arrive, p)
-        elif op == "create" and key in b or op == "cas" and b[key] != old:
+        elif (op == "create" and key in b) or (op == "cas" and b[key] != old):
             out = False
         else:
             s.false_seals += type(val) is Seal and type(s.first.get(key, val)) is not Seal
@@ -220,10 +223,10 @@ class World:
             a = yield ("create", key, val)
             if a is LOST:
                 continue
-            if a or s.sw == "exists_is_saved" and key[0] == "log":
+            if a or (s.sw == "exists_is_saved" and key[0] == "log"):
                 return val, tries
             got = yield from s.ask("get", key)
-            if got or s.sw == "gone_is_refused" and type(val) is Seg:
+            if got or (s.sw == "gone_is_refused" and type(val) is Seg):
                 return got, tries
 
     # ---- 8. following the tides (replicas, standbys and compactors alike)
@@ -235,7 +238,7 @@ class World:
             return term, n
         if type(t) is not Tide and not (t and s.sw == "reader_trusts_seal"):
             m = yield from s.ask("get", MANIFEST)
-            if m.view.n >= n or s.sw == "adopt_any_manifest" and not t and s.chance(0.1):
+            if m.view.n >= n or (s.sw == "adopt_any_manifest" and not t and s.chance(0.1)):
                 rows = yield from s.read_files(m.files)
                 if rows is not None and (m.view.n > p.view.n or s.sw == "adopt_any_manifest"):
                     s.adopt(p, m.view, rows + (p.rows if s.sw == "merge_snapshot" else ()))
@@ -279,9 +282,9 @@ class World:
         while True:
             nonce, mine = next(s.ids), []
             for i in itertools.count():  # REPAIR: repeat the join; live logs list their nonces
-                if mine := [l for l, e in p.view.logs.items() if e[2] == nonce]:
+                if mine := [log for log, e in p.view.logs.items() if e[2] == nonce]:
                     break
-                if i == 0 or i % 25 == 0 and s.sw != "join_once":
+                if i == 0 or (i % 25 == 0 and s.sw != "join_once"):
                     yield from s.ask("create", ("join", nonce), (old and old.id,))
                 yield 4
             log = Obj(
@@ -349,10 +352,8 @@ class World:
             if (
                 not covers(v, log.id, n)
                 or s.sw == "seal_is_refused"
-                or s.sw == "first_try_refused"
-                and tries == 1
-                or s.sw == "retired_not_covered"
-                and log.id not in v.logs
+                or (s.sw == "first_try_refused" and tries == 1)
+                or (s.sw == "retired_not_covered" and log.id not in v.logs)
             ):
                 refuse_from = n
             elif s.sw == "behind_is_refused":
@@ -369,7 +370,7 @@ class World:
             log.ok.add(n)
             while log.acked + 1 in log.ok:
                 log.acked += 1
-            return s.ack(log, lambda q: q <= log.acked or q == n and s.sw == "ack_any_order")
+            return s.ack(log, lambda q: q <= log.acked or (q == n and s.sw == "ack_any_order"))
         log.sealed, p.log = True, None
         for w in log.waiting.values():  # the others are "unknown"
             if refuse_from and w.seq >= refuse_from and s.sw != "restamp":
@@ -378,7 +379,7 @@ class World:
 
     # ---- 8. reading
     def read(s, p):
-        own = [w for l in p.logs for w in l.saved if not covers(p.view, w.log, w.seq)]
+        own = [w for log in p.logs for w in log.saved if not covers(p.view, w.log, w.seq)]
         plus = {w.log: w.seq for w in own}
         got = sorted(w.id for w in p.rows + tuple(own))
         want = sorted(
@@ -400,7 +401,7 @@ class World:
             not at
             or s.sw == "token_tide_only"
             or covers(p.view, *at)
-            or any(l.id == at[0] and l.acked >= at[1] for l in p.logs)
+            or any(log.id == at[0] and log.acked >= at[1] for log in p.logs)
         )
 
     def session(s, me):
@@ -484,8 +485,8 @@ class World:
                 held = any(
                     r.logs and r.logs[-1].id == log and not r.logs[-1].sealed for r in s.replicas
                 )
-                retire = (
-                    s.chance(s.p_timeout / 3) or not s.faults_on and not held and s.r.random() < 0.1
+                retire = s.chance(s.p_timeout / 3) or (
+                    not s.faults_on and not held and s.r.random() < 0.1
                 )
                 while type(x := (yield from s.ask("get", ("log", log, seq + 1)))) is not Seal:
                     if not x and s.sw == "skip_gaps":
@@ -495,7 +496,7 @@ class World:
                     else:
                         break
                 logs[log] = seq, floor, nonce
-                if type(x) is Seal or retire and s.sw == "retire_unsealed":
+                if type(x) is Seal or (retire and s.sw == "retire_unsealed"):
                     del logs[log]
                 elif retire:
                     s.spawn(p, s.seal_log, ("log", log, seq + 1))
@@ -542,7 +543,7 @@ class World:
                 if (rows := (yield from s.read_files(m.files[len(keep) :]))) is None:
                     return
                 yield from s.ask("put", f := ("file", m.epoch, next(ids)), rows + p.rows)
-                new = Manifest(m.gen + 1, m.epoch, p.view, keep + (f,))
+                new = Manifest(m.gen + 1, m.epoch, p.view, (*keep, f))
                 won = (yield ("put" if s.sw == "no_cas" else "cas", MANIFEST, new, m)) is True
                 if not won and s.sw != "sweep_before_publish":
                     return
@@ -593,7 +594,9 @@ class World:
         check(rows == sorted(s.in_chain), "snapshot differs from its vector")
         for k, x in s.bucket.items():
             stated_seal = type(x) is Seal and (k[0] == "tide" or k[1] not in v.released)
-            if not (k == MANIFEST or k in m.files or stated_seal or k[0] == "tide" and k[2] > v.n):
+            if not (
+                k == MANIFEST or k in m.files or stated_seal or (k[0] == "tide" and k[2] > v.n)
+            ):
                 return f"garbage left: {k[0]}"
 
     def run(s):
@@ -616,8 +619,9 @@ def explore(job):
         except Broken as e:
             return switch, f"FAILS at seed {seed}: {e}"
         counts = 1, w.requests, len(w.saved), len(w.refused), w.false_seals
-        totals = [a + b for a, b in zip(totals, counts)]
-    return switch, "passes: %d runs, %d requests, %d saved, %d refused, %d false seals" % (*totals,)
+        totals = [a + b for a, b in zip(totals, counts, strict=True)]
+    summary = "passes: {} runs, {} requests, {} saved, {} refused, {} false seals"
+    return switch, summary.format(*totals)
 
 
 if __name__ == "__main__":

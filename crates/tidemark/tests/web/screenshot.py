@@ -51,18 +51,22 @@ def dispatch(replica, shown):
             write(replica, op("incr", random.choice(shown), "scans", by=1))
 
 
-with tempfile.TemporaryDirectory() as folder, sync_playwright() as playwright:
-    with running_cluster(folder, 9, latency="standard") as cluster, ThreadPoolExecutor(9) as pool:
-        members = cluster.members
-        replicas = [member for name, member in members.items() if name.startswith("replica")]
-        shown = [f"HF-{number}" for number in range(20417, 20423)]
-        write(replicas[0], *(change for key in shown for change in booking(key)))
+with (
+    tempfile.TemporaryDirectory() as folder,
+    sync_playwright() as playwright,
+    running_cluster(folder, 9, latency="standard") as cluster,
+    ThreadPoolExecutor(9) as pool,
+):
+    members = cluster.members
+    replicas = [member for name, member in members.items() if name.startswith("replica")]
+    shown = [f"HF-{number}" for number in range(20417, 20423)]
+    write(replicas[0], *(change for key in shown for change in booking(key)))
 
-        browser = launch_chromium(playwright)
-        page = browser.new_page(viewport={"width": 1200, "height": 800}, device_scale_factor=1.5)
-        page.goto(f"{replicas[2].url}/#table=shipments&prefix=HF-")
-        traffic = [pool.submit(dispatch, replica, shown) for replica in replicas]
-        page.wait_for_timeout((SECONDS - 1) * 1000)
-        page.screenshot(path=ROOT / "docs/images/console.png", full_page=True)
-        for finished in traffic:
-            finished.result()
+    browser = launch_chromium(playwright)
+    page = browser.new_page(viewport={"width": 1200, "height": 800}, device_scale_factor=1.5)
+    page.goto(f"{replicas[2].url}/#table=shipments&prefix=HF-")
+    traffic = [pool.submit(dispatch, replica, shown) for replica in replicas]
+    page.wait_for_timeout((SECONDS - 1) * 1000)
+    page.screenshot(path=ROOT / "docs/images/console.png", full_page=True)
+    for finished in traffic:
+        finished.result()

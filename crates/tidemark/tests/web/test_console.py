@@ -136,7 +136,8 @@ def test_a_read_that_is_never_answered_is_sent_again(page, members):
         const original = fetch;
         let reads = 0;
         const isLost = (url) => url.includes("unanswered/rows") && reads++ === 0;
-        window.fetch = (url, options) => isLost(url) ? new Promise(() => {}) : original(url, options);
+        window.fetch = (url, options) =>
+            isLost(url) ? new Promise(() => {}) : original(url, options);
     """)
     replica = members["replica-0"]
     write(replica, op("set", "S1", "port", value="Botany", table="unanswered"))
