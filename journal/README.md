@@ -104,6 +104,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [store-durability](store-durability.md) | Decision | How the local store makes a PUT durable before it answers. |
 | [store-speed](store-speed.md) | Decision | Keeping the local store's CPU use and timing error small. |
 | [cloud-profile](cloud-profile.md) | Decision | The local store's model of S3's latency and limits. |
+| [three-buckets-in-tests](three-buckets-in-tests.md) | Decision | A bucket in each region in the local store, the simulator and the benchmark. |
 
 ## Measurements
 

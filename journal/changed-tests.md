@@ -964,3 +964,7 @@ It imports a row without fields instead. That stores nothing either, and the dem
 | `whole_flood_closes_sent_requests` | It uses HTTP/2, which is still open. | As strict, but in CI only a unit test guards the fix for HTTP/1.1. |
 | `a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired` | A tide now includes the mended segments before the log is retired. | As strict. The old test expected "repaired" for a real loss. |
 | Four planted bugs | Each removes two defences, since a newer one hid the first. | They are easier to catch. |
+
+## The price of bytes from Sydney
+
+`requests_and_bytes_are_counted_for_each_client` expects a higher bill, since the five bytes that leave Sydney now cost their list price of $0.098 a GB, and not $0.02.

@@ -16,7 +16,7 @@ use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
-use tidemark_devstore::Region;
+use tidemark_devstore::{Latency, Region};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -97,7 +97,8 @@ async fn offer(
             let (region, s3) = fleet.sender(kind, n);
             let sent = Instant::now();
             fleet.send(kind, n, s3).await?;
-            let excess = sent.elapsed().saturating_sub(region.round_trip());
+            let excess =
+                sent.elapsed().saturating_sub(Latency::Standard.round_trip(*region, Region::HOME));
             if due > start + WARM_UP {
                 times.lock().record(excess.as_micros() as u64)?;
             }

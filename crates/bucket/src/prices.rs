@@ -7,5 +7,5 @@ pub const PER_PUT_OR_LIST: f64 = 0.005 / 1000.0;
 /// One GET or HEAD.
 pub const PER_GET: f64 = 0.0004 / 1000.0;
 
-/// One byte sent between regions, in either direction.
+/// One byte sent to another region, from North America or Europe.
 pub const PER_CROSS_REGION_BYTE: f64 = 0.02 / 1e9;

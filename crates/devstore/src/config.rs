@@ -23,6 +23,11 @@ pub struct Config {
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
     pub data: PathBuf,
 
+    /// The region that this store is in: us-east, london or sydney. Run one store for each region
+    /// that has a bucket
+    #[arg(long = "store-region", env = "TIDEMARK_STORE_REGION", default_value_t = Region::HOME)]
+    pub region: Region,
+
     /// The delay for clients whose access key id names a region, as in sydney.replica-7
     #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
     pub latency: Latency,
@@ -40,6 +45,13 @@ pub struct Config {
     // needs another store. Set it only for benchmarks on several machines. See journal/scale.md.
     #[arg(long, env = "TIDEMARK_UPSTREAM", value_name = "ADDR")]
     pub upstream: Option<SocketAddr>,
+
+    /// Keep equal large objects as one file, among all stores that are given this directory. It
+    /// must be on the same disk as --data
+    // Three buckets then need no more disk than one. Off because damage to a file would reach every
+    // store. Set it for benchmarks with many rows. See journal/three-buckets-in-tests.md.
+    #[arg(long, env = "TIDEMARK_SHARE_FILES", value_name = "DIR")]
+    pub share_files: Option<PathBuf>,
 }
 
 impl Config {
@@ -48,9 +60,11 @@ impl Config {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             data: data.into(),
+            region: Region::HOME,
             latency,
             partition: None,
             upstream: None,
+            share_files: None,
         }
     }
 }
@@ -59,13 +73,14 @@ impl Config {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Latency {
-    /// A round trip of 80 ms from us-east, 150 ms from london and 300 ms from sydney
+    /// A round trip of 80 ms within a region, 150 ms between us-east and london, and 300 ms between
+    /// sydney and either
     #[default]
     Standard,
     /// As standard, but 1% of requests take 500 ms more, 0.1% get a 503, and each prefix is
     /// throttled as on S3
     Tail,
-    /// S3 as published: a round trip of 2, 76 or 200 ms, a random service time, handshakes, slow
+    /// S3 as published: a round trip of 2 to 265 ms, a random service time, handshakes, slow
     /// start and rare errors
     Cloud,
     /// As cloud, but a write takes effect only at the end of its service time, and the window of an
@@ -76,15 +91,19 @@ pub enum Latency {
 }
 
 impl Latency {
-    /// The fixed part of the time that a request from `region` takes.
-    pub const fn round_trip(self, region: Region) -> Duration {
-        match (self, region) {
-            (Self::Standard | Self::Tail, _) => region.round_trip(),
-            (Self::Cloud | Self::Harsh, Region::UsEast) => Duration::from_millis(2),
-            (Self::Cloud | Self::Harsh, Region::London) => Duration::from_millis(76),
-            (Self::Cloud | Self::Harsh, Region::Sydney) => Duration::from_millis(200),
-            (Self::None, _) => Duration::ZERO,
-        }
+    /// The fixed part of the time that a request takes from a `client` to a `store`.
+    pub fn round_trip(self, client: Region, store: Region) -> Duration {
+        let (standard_ms, wire_ms) = match (client.min(store), client.max(store)) {
+            (Region::UsEast, Region::London) => (150, 76),
+            (Region::UsEast, Region::Sydney) => (300, 200),
+            (Region::London, Region::Sydney) => (300, 265),
+            _ => (80, 2),
+        };
+        Duration::from_millis(match self {
+            Self::Standard | Self::Tail => standard_ms,
+            Self::Cloud | Self::Harsh => wire_ms,
+            Self::None => 0,
+        })
     }
 
     /// Whether connections have a handshake, slow start and a limited life.

@@ -1,12 +1,13 @@
 //! The control API under `/_store/`. It is never delayed, counted or faulted.
 
+use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use percent_encoding::percent_decode_str;
 use s3s::Body;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, WriteError};
 use crate::network::Network;
 use crate::{Faults, Target};
 
@@ -24,7 +25,7 @@ pub async fn answer(request: Request<Incoming>, network: &Network, disk: &Disk) 
     let outcome = match (head.method, route.as_slice()) {
         (Method::GET, ["healthz"]) => Ok(()),
         (Method::GET, ["stats"]) => {
-            let stats = network.clients.stats(disk.usage());
+            let stats = network.stats(disk.usage());
             let json = serde_json::to_string(&stats).expect("stats are plain data");
             return response(StatusCode::OK, "application/json", json);
         }
@@ -37,13 +38,23 @@ pub async fn answer(request: Request<Incoming>, network: &Network, disk: &Disk) 
             Ok(())
         }
         (Method::DELETE, ["partition"]) => {
-            *network.buckets.write() = None;
+            network.set_partition(None);
             Ok(())
         }
+        (Method::PUT, ["partition"]) => set_partition(network, body).await,
+        (Method::DELETE, ["objects"]) => return disk_answer(disk.empty().await),
+        (Method::POST, ["backup"]) => {
+            disk.back_up();
+            Ok(())
+        }
+        (Method::POST, ["rollback"]) => match disk.roll_back().await {
+            Some(outcome) => return disk_answer(outcome),
+            None => Err("there is no backup; POST /_store/backup first".into()),
+        },
         _ => {
             return text(
                 StatusCode::NOT_FOUND,
-                "the calls are healthz, stats, faults and partition",
+                "the calls are healthz, stats, faults, partition, objects, backup and rollback",
             );
         }
     };
@@ -55,13 +66,29 @@ pub async fn answer(request: Request<Incoming>, network: &Network, disk: &Disk) 
 
 async fn set_faults(network: &Network, target: &str, body: Incoming) -> Result<(), String> {
     let target = parse_target(target)?;
-    let body = Limited::new(body, MAX_BODY).collect().await.map_err(|error| error.to_string())?;
     let faults: Faults =
-        serde_json::from_slice(&body.to_bytes()).map_err(|error| error.to_string())?;
+        serde_json::from_slice(&read(body).await?).map_err(|error| error.to_string())?;
     faults.check()?;
     tracing::info!(%target, ?faults, "setting faults");
     network.faults.set(target, faults);
     Ok(())
+}
+
+async fn set_partition(network: &Network, body: Incoming) -> Result<(), String> {
+    network.set_partition(Some(String::from_utf8_lossy(&read(body).await?).parse()?));
+    Ok(())
+}
+
+async fn read(body: Incoming) -> Result<Bytes, String> {
+    let body = Limited::new(body, MAX_BODY).collect().await.map_err(|error| error.to_string())?;
+    Ok(body.to_bytes())
+}
+
+fn disk_answer(outcome: Result<(), WriteError>) -> Response<Body> {
+    match outcome {
+        Ok(()) => text(StatusCode::OK, "ok"),
+        Err(error) => text(StatusCode::INTERNAL_SERVER_ERROR, &error.to_string()),
+    }
 }
 
 fn parse_target(target: &str) -> Result<Target, String> {

@@ -3,8 +3,9 @@
 //!
 //! Tidemark's promises depend on its bucket, so the storage is real. A write is on disk before it
 //! is answered or can be read, and conditional writes are atomic. Only the network is simulated:
-//! each client names its region in its access key id (`sydney.replica-7`) and gets that region's
-//! round trip, together with any faults that have been set for it.
+//! each client names its region in its access key id (`sydney.replica-7`) and gets the round trip
+//! from there to the store's region, together with any faults that have been set for it. A bucket in
+//! each region takes a store for each.
 //!
 //! A request passes through these modules in order:
 //!
@@ -23,7 +24,11 @@
 //! | `PUT /_store/faults/{target}` | Sets the [`Faults`] of a [`Target`]. |
 //! | `DELETE /_store/faults/{target}` | Clears a target's faults. |
 //! | `DELETE /_store/faults` | Clears all faults. |
-//! | `DELETE /_store/partition` | Lifts the limits of `--partition`. |
+//! | `PUT /_store/partition` | Sets the limits of `--partition`, from a body such as `3500,5500`. |
+//! | `DELETE /_store/partition` | Lifts those limits. |
+//! | `DELETE /_store/objects` | Deletes every object. |
+//! | `POST /_store/backup` | Remembers the objects as they are, until the store stops. |
+//! | `POST /_store/rollback` | Makes the objects what they were at the last backup. |
 //!
 //! ```
 //! use tidemark_devstore::{Config, Latency, Server};

@@ -1,28 +1,31 @@
-//! The places that a client can pretend to be in.
+//! The regions that a client or a store can pretend to be in.
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_bucket::prices;
 
-/// Where a client is.
+/// S3's list price for a byte that leaves Sydney for another region.
+const DOLLARS_PER_BYTE_FROM_SYDNEY: f64 = 0.098 / 1e9;
+
+/// Where a client or a store is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Region {
-    /// The bucket's own region.
+    /// The east of the United States.
     UsEast,
-    /// At a medium distance from the bucket.
+    /// At a medium distance from US-East.
     London,
-    /// The farthest from the bucket.
+    /// Far from both others.
     Sydney,
 }
 
 impl Region {
-    /// Every region, nearest first.
+    /// Every region, nearest to US-East first.
     pub const ALL: [Self; 3] = [Self::UsEast, Self::London, Self::Sydney];
 
-    /// The bucket's own region. Bytes to and from any other cost money.
+    /// Where a store is, unless it is told otherwise.
     pub const HOME: Self = Self::UsEast;
 
     /// The region's name in flags, access key ids and JSON.
@@ -34,13 +37,12 @@ impl Region {
         }
     }
 
-    /// How long a request from here takes at the standard latency.
-    pub const fn round_trip(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::UsEast => 80,
-            Self::London => 150,
-            Self::Sydney => 300,
-        })
+    /// The price of a byte that is sent from here to another region.
+    pub const fn dollars_per_byte_sent(self) -> f64 {
+        match self {
+            Self::UsEast | Self::London => prices::PER_CROSS_REGION_BYTE,
+            Self::Sydney => DOLLARS_PER_BYTE_FROM_SYDNEY,
+        }
     }
 
     /// The access key id that tells the store that `client` is in this region.

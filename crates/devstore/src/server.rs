@@ -73,11 +73,12 @@ pub struct Server {
 impl Server {
     /// Recovers the data directory and starts serving. Blocks until the store takes requests.
     pub fn start(config: Config) -> Result<Self, Error> {
-        let Config { listen, data, latency, partition, upstream } = config;
+        let Config { listen, data, region, latency, partition, upstream, share_files } = config;
         raise_open_file_limit();
-        let disk = Arc::new(Disk::open(&data).map_err(|cause| Error::Data { dir: data, cause })?);
+        let disk = Disk::open_sharing(&data, share_files.as_deref());
+        let disk = Arc::new(disk.map_err(|cause| Error::Data { dir: data, cause })?);
         let backend = Backend::new(disk.clone(), upstream);
-        let network = Arc::new(Network::new(latency, partition, backend));
+        let network = Arc::new(Network::new(region, latency, partition, backend));
 
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let started: io::Result<(Vec<_>, Vec<_>)> =
@@ -91,7 +92,7 @@ impl Server {
         tokio::spawn(accept(listener, runtimes.clone(), origins, network.clone(), disk.clone()));
         drop(entered);
 
-        tracing::info!(%addr, %latency, objects = disk.usage().objects, "the store is serving");
+        tracing::info!(%addr, %region, %latency, objects = disk.usage().objects, "the store is serving");
         Ok(Self { addr, _workers: workers, network, disk })
     }
 
@@ -107,7 +108,7 @@ impl Server {
 
     /// What `GET /_store/stats` answers.
     pub fn stats(&self) -> Stats {
-        self.network.clients.stats(self.disk.usage())
+        self.network.stats(self.disk.usage())
     }
 }
 

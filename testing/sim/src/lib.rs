@@ -13,7 +13,7 @@
 //! [`Promise`] ends the run.
 //!
 //! - `machine` schedules the tasks. It can pause or kill a process between any two steps.
-//! - `store` is the bucket, the network in front of it, and each node's disk, with their faults.
+//! - `store` is each `region`'s bucket, the network, and each node's disk, with their faults.
 //! - `oracle` is the reference model. It sees every change to the bucket and every answer to a
 //!   client, and checks safety at each.
 //! - `world` is the cluster made of those parts, with its clients. It also has the *liveness
@@ -28,6 +28,7 @@ mod machine;
 mod oracle;
 mod plan;
 mod random_run;
+mod region;
 mod rng;
 mod run;
 mod store;
@@ -36,13 +37,16 @@ mod world;
 
 pub use machine::CpuCost;
 pub use oracle::{Promise, Tally, Violation};
-pub use plan::{Plan, Region, ReplicaPlan};
+pub use plan::{Plan, ReplicaPlan};
 pub use random_run::{Kind, Workload, large_write, random_run};
+pub use region::Region;
 pub use rng::SimRng;
 pub use run::{Report, for_each_in_parallel, simulate};
 pub use store::{
-    Cut, Damage, Effect, Failure, FaultRates, Latency, PartialFault, Partition, Request,
-    RequestKind,
+    Cut, Damage, Effect, Failure, FaultRates, Latency, Link, PartialFault, Partition, Request,
+    RequestKind, Traffic,
 };
 pub use tracing::Level;
-pub use world::{Backup, Canary, Client, KeyedWrite, Node, Watcher, World};
+pub use world::{
+    Backup, BucketBackup, Canary, Client, KeyedWrite, Node, SimBucket, Watcher, World,
+};

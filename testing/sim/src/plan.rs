@@ -8,22 +8,7 @@ use tidemark_lsm::CompactionOptions;
 use tidemark_lsm::Policy;
 use tidemark_replica::Hold;
 
-use crate::{Latency, SimRng};
-
-/// Where a node is. The bucket and the compactors are in US-East.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Region {
-    /// A round trip of 80 ms to the bucket, with [`Latency::Standard`].
-    UsEast,
-    /// A round trip of 150 ms.
-    London,
-    /// A round trip of 300 ms.
-    Sydney,
-}
-
-impl Region {
-    const ALL: [Self; 3] = [Self::UsEast, Self::London, Self::Sydney];
-}
+use crate::{Latency, Region, SimRng};
 
 /// One replica.
 #[derive(Clone, Copy, Debug)]

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::file::{self, FileCloser};
 use super::format::Meta;
+use super::sharing::{Shared, SharedFiles};
 
 /// A sync of the log queues behind whatever else the disk is writing, so a blob is synced in
 /// steps of this size and never leaves much to write at once.
@@ -29,6 +30,7 @@ pub struct Blobs {
     /// How many more blobs may stay open. Connections take up to 14/16 of the descriptors, and the
     /// log needs some too.
     descriptors: Arc<Semaphore>,
+    shared: Option<SharedFiles>,
     closer: FileCloser,
 }
 
@@ -38,13 +40,20 @@ pub struct Blob {
     path: PathBuf,
     open: Option<(File, OwnedSemaphorePermit)>,
     referenced: AtomicBool,
+    /// The entry of the shared directory that points to this blob.
+    offer: Option<PathBuf>,
     closer: FileCloser,
 }
 
 impl Blobs {
     pub fn new(dir: PathBuf, closer: FileCloser) -> Self {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20);
-        Self { dir, descriptors: Arc::new(Semaphore::new(limit as usize / 16)), closer }
+        let descriptors = Arc::new(Semaphore::new(limit as usize / 16));
+        Self { dir, descriptors, shared: None, closer }
+    }
+
+    pub fn sharing(self, shared: Option<SharedFiles>) -> Self {
+        Self { shared, ..self }
     }
 
     /// Every blob in the directory, by id. All start as referenced, so a failed start removes none.
@@ -89,6 +98,15 @@ impl Blobs {
         file::sync_dir(&self.dir)?;
 
         let meta = Meta::written_now(blob.size, hasher.digest128());
+        if let Some(shared) = &self.shared {
+            match shared.share(&blob.path, meta.hash, &self.path(rand::random())) {
+                Ok(Shared::Linked) => file = File::open(&blob.path)?,
+                Ok(Shared::Offered(entry)) => blob.offer = Some(entry),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot share a file, so it keeps its own space")
+                }
+            }
+        }
         Ok((self.keep_open(blob, file), meta))
     }
 
@@ -98,7 +116,15 @@ impl Blobs {
 
     fn blob(&self, id: u64) -> Blob {
         let (path, closer) = (self.path(id), self.closer.clone());
-        Blob { id, size: 0, path, open: None, referenced: AtomicBool::new(false), closer }
+        Blob {
+            id,
+            size: 0,
+            path,
+            open: None,
+            referenced: AtomicBool::new(false),
+            offer: None,
+            closer,
+        }
     }
 
     fn keep_open(&self, mut blob: Blob, file: File) -> Arc<Blob> {
@@ -128,6 +154,7 @@ impl Blob {
 impl Drop for Blob {
     fn drop(&mut self) {
         if !*self.referenced.get_mut() {
+            self.closer.dispose(self.offer.take(), None);
             let file = self.open.take().map(|(file, _permit)| file);
             self.closer.dispose(Some(std::mem::take(&mut self.path)), file);
         }

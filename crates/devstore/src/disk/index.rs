@@ -112,6 +112,11 @@ impl Index {
         Usage { objects: self.objects.len() as u64, bytes: self.bytes }
     }
 
+    /// Every object, by key.
+    pub fn objects(&self) -> BTreeMap<String, Object> {
+        self.objects.iter().map(|(key, object)| (text(key).to_owned(), object.clone())).collect()
+    }
+
     pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
         self.objects.values().filter_map(|object| object.blob.as_deref())
     }
@@ -141,7 +146,7 @@ impl Index {
             && let Some((key, object)) = rest.next()
             && key.starts_with(prefix.as_bytes())
         {
-            let key = str::from_utf8(key).expect("keys come in as strings");
+            let key = text(key);
             let Some(group) = listing.group_of(key) else {
                 entries.push(Entry { name: key.to_owned(), meta: Some(object.meta) });
                 continue;
@@ -155,4 +160,8 @@ impl Index {
         }
         entries
     }
+}
+
+fn text(key: &[u8]) -> &str {
+    str::from_utf8(key).expect("keys come in as strings")
 }

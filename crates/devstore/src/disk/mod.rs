@@ -25,16 +25,19 @@ mod index;
 mod log;
 mod recent;
 mod recover;
+mod rollback;
+mod sharing;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::blob::Blobs;
@@ -45,6 +48,7 @@ pub use self::format::Meta;
 use self::index::Index;
 pub use self::index::{Entry, Listing, Object, Usage};
 use self::recent::RecentObjectCache;
+use self::sharing::SharedFiles;
 use crate::background::Background;
 
 /// The most bytes in one read or write. An object no larger than this is kept in the log.
@@ -55,6 +59,7 @@ pub struct Disk {
     index: Arc<RwLock<Index>>,
     blobs: Arc<Blobs>,
     recent: RecentObjectCache,
+    backup: Mutex<Option<BTreeMap<String, Object>>>,
     queue: Queue,
     // Fields are dropped in order: first the threads end, and then the directory is unlocked.
     _cleaner: Background,
@@ -63,7 +68,13 @@ pub struct Disk {
 }
 
 impl Disk {
+    #[cfg(test)]
     pub fn open(dir: &Path) -> io::Result<Self> {
+        Self::open_sharing(dir, None)
+    }
+
+    /// Opens `dir`. With a `shared` directory, equal blobs are one file, as [`sharing`] explains.
+    pub fn open_sharing(dir: &Path, shared: Option<&Path>) -> io::Result<Self> {
         let recover::Recovered { lock, log, blobs, index } = recover::open(dir)?;
         let index = Arc::new(RwLock::new(index));
         let files = log.files();
@@ -71,8 +82,9 @@ impl Disk {
         let cleaner = Cleaner::start(files, index.clone(), queue.clone())?;
         Ok(Self {
             index,
-            blobs: Arc::new(blobs),
+            blobs: Arc::new(blobs.sharing(shared.map(SharedFiles::open).transpose()?)),
             recent: RecentObjectCache::default(),
+            backup: Mutex::default(),
             queue,
             _cleaner: cleaner,
             _committer: committer,

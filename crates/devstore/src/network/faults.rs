@@ -20,6 +20,11 @@ pub struct Faults {
     pub cut: Option<Cut>,
     /// Limits all these faults to reads or to writes.
     pub only: Option<Access>,
+    /// Limits all these faults to the objects in a folder of this name, such as `snapshots`.
+    /// Listings and bulk deletes are in no folder.
+    pub folder: Option<String>,
+    /// Every request takes this many milliseconds longer to reach the bucket.
+    pub delay_ms: u32,
     /// The share of requests that take effect, but whose connection closes instead of answering.
     pub lose_answer: f64,
     /// The share of requests that take effect `late_ms` late. A late write's connection closes
@@ -31,6 +36,8 @@ pub struct Faults {
     pub unavailable: f64,
     /// The share of PUTs that get a 409 and store nothing.
     pub conflict: f64,
+    /// The share of requests that get a 403 and have no effect.
+    pub denied: f64,
 }
 
 impl Default for Faults {
@@ -38,28 +45,39 @@ impl Default for Faults {
         Self {
             cut: None,
             only: None,
+            folder: None,
+            delay_ms: 0,
             lose_answer: 0.0,
             land_late: 0.0,
             late_ms: 3_000,
             unavailable: 0.0,
             conflict: 0.0,
+            denied: 0.0,
         }
     }
 }
 
 impl Faults {
     pub(crate) fn check(&self) -> Result<(), String> {
-        let shares = [self.lose_answer, self.land_late, self.unavailable, self.conflict];
+        let shares =
+            [self.lose_answer, self.land_late, self.unavailable, self.conflict, self.denied];
         match shares.iter().find(|share| !(0.0..=1.0).contains(*share)) {
             Some(share) => Err(format!("{share} is not a probability between 0 and 1")),
             None => Ok(()),
         }
     }
 
+    fn apply_to(&self, Subject { verb, path, .. }: Subject) -> bool {
+        let is_in = |folder: &String| path.rsplit('/').skip(1).any(|part| part == folder);
+        self.only.is_none_or(|only| only == verb.access()) && self.folder.as_ref().is_none_or(is_in)
+    }
+
     fn draw(&self, verb: Verb) -> Option<InjectedFault> {
         let happens = |share| rand::random::<f64>() < share;
         if happens(self.unavailable) {
             Some(InjectedFault::Unavailable)
+        } else if happens(self.denied) {
+            Some(InjectedFault::Denied)
         } else if verb == Verb::Put && happens(self.conflict) {
             Some(InjectedFault::Conflict)
         } else if happens(self.land_late) {
@@ -141,8 +159,17 @@ pub(crate) enum InjectedFault {
     Unavailable,
     InternalError,
     Conflict,
+    Denied,
     LandLate(Duration),
     LoseAnswer,
+}
+
+/// What decides which faults apply to a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Subject<'a> {
+    pub client: &'a Client,
+    pub verb: Verb,
+    pub path: &'a str,
 }
 
 /// The faults in force. There are few enough to search one by one.
@@ -164,25 +191,29 @@ impl FaultTable {
         self.0.write().clear();
     }
 
-    pub fn cut(&self, client: &Client, access: Access) -> Option<Cut> {
-        self.find(client, access, |faults| faults.cut)
+    pub fn cut(&self, subject: Subject) -> Option<Cut> {
+        self.find(subject, |faults| faults.cut)
     }
 
-    pub fn draw(&self, client: &Client, verb: Verb) -> Option<InjectedFault> {
-        self.find(client, verb.access(), |faults| faults.draw(verb))
+    pub fn draw(&self, subject: Subject) -> Option<InjectedFault> {
+        self.find(subject, |faults| faults.draw(subject.verb))
     }
 
-    fn find<T>(
-        &self,
-        client: &Client,
-        access: Access,
-        pick: impl Fn(&Faults) -> Option<T>,
-    ) -> Option<T> {
-        let table = self.0.read();
-        table
-            .iter()
-            .filter(|(target, _)| target.includes(client))
-            .filter(|(_, faults)| faults.only.is_none_or(|only| only == access))
-            .find_map(|(_, faults)| pick(faults))
+    /// The sum of the delays of all targets that include the client.
+    pub fn delay(&self, subject: Subject) -> Duration {
+        let delay = |faults: &Faults| Duration::from_millis(faults.delay_ms.into());
+        applying(&self.0.read(), subject).map(delay).sum()
     }
+
+    fn find<T>(&self, subject: Subject, pick: impl Fn(&Faults) -> Option<T>) -> Option<T> {
+        applying(&self.0.read(), subject).find_map(pick)
+    }
+}
+
+fn applying<'a>(
+    table: &'a [(Target, Faults)],
+    subject: Subject,
+) -> impl Iterator<Item = &'a Faults> {
+    let of_client = table.iter().filter(move |(target, _)| target.includes(subject.client));
+    of_client.map(|(_, faults)| faults).filter(move |faults| faults.apply_to(subject))
 }

@@ -1,9 +1,10 @@
 //! The simulated network between a client and the bucket.
 //!
-//! A request arrives whole, travels for half its region's round trip, takes effect, and travels
-//! back. On the way it is counted ([`stats`]), and may meet the [`faults`] set for its client or a
-//! [`throttle`]. The [`tail`] profile adds rare delays and errors. The [`cloud`] and `harsh`
-//! profiles add a service time, and the costs of the connection ([`link`]).
+//! A request arrives whole, travels for half the round trip between its client's region and the
+//! store's, takes effect, and travels back. On the way it is counted ([`stats`]), and may meet the
+//! [`faults`] set for its client or a [`throttle`]. The [`tail`] profile adds rare delays and
+//! errors. The [`cloud`] and `harsh` profiles add a service time, and the costs of the connection
+//! ([`link`]).
 //!
 //! As on a real network, a write that has been sent cannot be cancelled. It takes effect even if
 //! its client disconnects or dies while it is in flight.
@@ -31,12 +32,13 @@ use tokio::time::Instant;
 
 use self::backend::Backend;
 use self::cloud::{RequestClass, ServiceTime};
-use self::faults::{Access, Cut, FaultTable, InjectedFault};
+use self::faults::{Access, Cut, FaultTable, InjectedFault, Subject};
 use self::link::Link;
 use self::refusal::Refusal;
-use self::stats::{Client, Clients, Verb};
+use self::stats::{Clients, Verb};
 use self::throttle::Throttle;
-use crate::{Latency, Partition};
+use crate::disk::Usage;
+use crate::{Latency, Partition, Region, Stats};
 
 /// Closes the connection without an answer.
 #[derive(Debug, thiserror::Error)]
@@ -46,11 +48,12 @@ pub struct Disconnect;
 type Answer = Result<Response<Body>, Disconnect>;
 
 pub struct Network {
-    pub clients: Clients,
+    region: Region,
+    clients: Clients,
     pub faults: FaultTable,
     pub latency: Latency,
     /// The limits of `--partition`, for each bucket.
-    pub buckets: RwLock<Option<Throttle>>,
+    buckets: RwLock<Option<Throttle>>,
     /// The limits of the `tail` profile, for each prefix.
     prefixes: Throttle,
     backend: Backend,
@@ -68,11 +71,25 @@ struct Plan {
 }
 
 impl Network {
-    pub fn new(latency: Latency, partition: Option<Partition>, backend: Backend) -> Self {
+    pub fn new(
+        region: Region,
+        latency: Latency,
+        partition: Option<Partition>,
+        backend: Backend,
+    ) -> Self {
         let (clients, faults) = Default::default();
         let (buckets, prefixes) =
             (RwLock::new(partition.map(Throttle::new)), Throttle::new(Partition::S3));
-        Self { clients, faults, latency, buckets, prefixes, backend }
+        Self { region, clients, faults, latency, buckets, prefixes, backend }
+    }
+
+    pub fn stats(&self, usage: Usage) -> Stats {
+        self.clients.stats(self.region, usage)
+    }
+
+    /// Sets the limits of each bucket, or lifts them.
+    pub fn set_partition(&self, partition: Option<Partition>) {
+        *self.buckets.write() = partition.map(Throttle::new);
     }
 
     /// Takes a request to the bucket and brings back its answer.
@@ -86,9 +103,11 @@ impl Network {
             client.count_connection();
         }
         let region = client.region.filter(|_| self.latency.models_connections());
-        let link_round_trip = region.map(|it| self.latency.round_trip(it));
+        let link_round_trip = region.map(|it| self.latency.round_trip(it, self.region));
 
-        let cut = self.faults.cut(&client, verb.access());
+        let uri = head.uri.clone();
+        let subject = Subject { client: &client, verb, path: uri.path() };
+        let cut = self.faults.cut(subject);
         if cut == Some(Cut::Reset) {
             return Err(Disconnect);
         }
@@ -106,7 +125,7 @@ impl Network {
         client.count_request(verb, body.len() as u64);
         let get = (verb == Verb::Get).then(|| client.folders.count_request(&head));
 
-        let plan = self.plan(&client, link, verb, &head, &body);
+        let plan = self.plan(subject, link, &head, &body);
         let (answer, due) = self.execute(Request::from_parts(head, body.into()), verb, plan).await;
         if let (Some(get), Ok(response)) = (get, &answer) {
             get.count_outcome(response.status());
@@ -126,20 +145,22 @@ impl Network {
         };
 
         // A cut also drops the answers that were in flight when it began.
-        apply_cut(self.faults.cut(&client, verb.access())).await?;
+        apply_cut(self.faults.cut(subject)).await?;
         client.count_answer(body_length(&response));
         Ok(response)
     }
 
-    fn plan(&self, client: &Client, link: &Link, verb: Verb, head: &Parts, body: &[u8]) -> Plan {
+    fn plan(&self, subject: Subject, link: &Link, head: &Parts, body: &[u8]) -> Plan {
+        let Subject { client, verb, .. } = subject;
         // A client that names no region is not delayed.
         let latency = if client.region.is_some() { self.latency } else { Latency::None };
-        let round_trip = client.region.map_or(Duration::ZERO, |it| latency.round_trip(it));
+        let round_trip =
+            client.region.map_or(Duration::ZERO, |it| latency.round_trip(it, self.region));
         let mut plan = Plan {
             one_way: round_trip / 2,
-            arrival: Instant::now() + round_trip / 2,
+            arrival: Instant::now() + round_trip / 2 + self.faults.delay(subject),
             service: None,
-            fault: self.faults.draw(client, verb),
+            fault: self.faults.draw(subject),
         };
         match latency {
             Latency::None | Latency::Standard => {}
@@ -205,6 +226,7 @@ impl Network {
         let (answer, finished) = match fault {
             Some(InjectedFault::Unavailable) => refuse(Refusal::SlowDown),
             Some(InjectedFault::InternalError) => refuse(Refusal::InternalError),
+            Some(InjectedFault::Denied) => refuse(Refusal::Denied),
             Some(InjectedFault::Conflict) => refuse(Refusal::Conflict),
             Some(InjectedFault::LandLate(late)) if is_write => {
                 tokio::spawn(deliver(self.backend.clone(), request, effect + late));

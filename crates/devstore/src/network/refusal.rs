@@ -7,6 +7,7 @@ pub enum Refusal {
     SlowDown,
     InternalError,
     Conflict,
+    Denied,
     TooLarge,
     Malformed,
 }
@@ -17,6 +18,7 @@ impl Refusal {
             Self::SlowDown => (503, "SlowDown", "Please reduce your request rate."),
             Self::InternalError => (500, "InternalError", "The store failed. Try again."),
             Self::Conflict => (409, "ConditionalRequestConflict", "Another write got in the way."),
+            Self::Denied => (403, "AccessDenied", "Access Denied"),
             Self::TooLarge => (400, "EntityTooLarge", "Upload anything over 1 GiB in parts."),
             Self::Malformed => (400, "IncompleteBody", "The body's chunks are malformed."),
         };

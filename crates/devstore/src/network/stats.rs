@@ -25,7 +25,7 @@ use crate::disk::Usage;
 pub struct Stats {
     /// Everyone's requests.
     pub requests: Requests,
-    /// Bytes to and from clients in regions other than the bucket's.
+    /// Bytes to and from clients in regions other than the store's.
     pub cross_region_bytes: u64,
     /// The objects in all buckets now.
     pub objects: u64,
@@ -36,9 +36,14 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// What the requests and the traffic so far would have cost.
-    pub fn dollars(&self) -> f64 {
-        self.requests.dollars() + self.cross_region_bytes as f64 * prices::PER_CROSS_REGION_BYTE
+    /// What the requests and the traffic so far would have cost, at a store in the region `store`.
+    pub fn dollars(&self, store: Region) -> f64 {
+        let traffic = self.clients.values().filter_map(|client| {
+            let region = client.region.filter(|&region| region != store)?;
+            let up = client.bytes_up as f64 * region.dollars_per_byte_sent();
+            Some(up + client.bytes_down as f64 * store.dollars_per_byte_sent())
+        });
+        self.requests.dollars() + traffic.sum::<f64>()
     }
 }
 
@@ -155,13 +160,13 @@ impl Client {
         self.bytes_down.fetch_add(bytes, Relaxed);
     }
 
-    fn add_to(&self, stats: &mut Stats) {
+    fn add_to(&self, stats: &mut Stats, store: Region) {
         let [put, get, list, delete] = self.requests.each_ref().map(|count| count.load(Relaxed));
         let requests = Requests { put, get, list, delete };
         let (up, down) = (self.bytes_up.load(Relaxed), self.bytes_down.load(Relaxed));
 
         stats.requests += requests;
-        if self.region.is_some_and(|region| region != Region::HOME) {
+        if self.region.is_some_and(|region| region != store) {
             stats.cross_region_bytes += up + down;
         }
         let own = stats.clients.entry(self.name.clone()).or_default();
@@ -188,10 +193,10 @@ impl Clients {
         self.0.write().entry(id.to_owned()).or_insert_with(|| Arc::new(Client::new(id))).clone()
     }
 
-    pub fn stats(&self, usage: Usage) -> Stats {
+    pub fn stats(&self, store: Region, usage: Usage) -> Stats {
         let mut stats = Stats { objects: usage.objects, bytes: usage.bytes, ..Stats::default() };
         for client in self.0.read().values() {
-            client.add_to(&mut stats);
+            client.add_to(&mut stats, store);
         }
         stats
     }

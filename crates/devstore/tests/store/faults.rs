@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use tidemark_devstore::{Latency, Stats};
+use tidemark_devstore::{Latency, Region, Stats};
 
 use crate::{TestStore, eventually};
 
@@ -18,7 +18,7 @@ enum Got {
 }
 
 impl TestStore {
-    async fn control(&self, method: Method, path: &str, body: Value) -> u16 {
+    pub async fn control(&self, method: Method, path: &str, body: Value) -> u16 {
         let request = self.request("", method, &format!("_store/{path}")).json(&body);
         request.send().await.unwrap().status().as_u16()
     }
@@ -231,8 +231,8 @@ async fn requests_and_bytes_are_counted_for_each_client() {
     });
     assert_eq!(stats, expected);
 
-    let dollars = serde_json::from_value::<Stats>(stats).unwrap().dollars();
-    assert!((dollars - 0.000_011_200_2).abs() < 1e-12, "{dollars}");
+    let dollars = serde_json::from_value::<Stats>(stats).unwrap().dollars(Region::HOME);
+    assert!((dollars - 0.000_011_200_59).abs() < 1e-12, "{dollars}");
 }
 
 #[tokio::test]
@@ -251,4 +251,25 @@ async fn gets_are_counted_by_folder_whatever_the_layout_inside_it() {
         "manifest": {"requests": 1, "hits": 0, "repeats": 0, "not_found": 1},
     });
     assert_eq!(gets, expected);
+}
+
+#[tokio::test]
+async fn the_delays_of_all_targets_of_a_client_add_up() {
+    let store = TestStore::start(Latency::None);
+    for target in ["region:sydney", "all"] {
+        store.set(target, json!({"delay_ms": 150})).await;
+    }
+    let sent = Instant::now();
+    assert_eq!(store.put(VICTIM).await, Got::Status(200));
+    assert!(sent.elapsed() >= Duration::from_millis(300));
+}
+
+#[tokio::test]
+async fn one_folder_can_be_denied() {
+    let store = TestStore::start(Latency::None);
+    store.set("all", json!({"denied": 1, "folder": "snapshots"})).await;
+    for (key, status) in [("db/snapshots/0a/1", 403), ("db/tides/1", 200), ("db/snapshots", 200)] {
+        let got = store.send(VICTIM, Method::PUT, &format!("bkt/{key}")).await;
+        assert_eq!((got, store.peek(key).await.is_some()), (Got::Status(status), status == 200));
+    }
 }

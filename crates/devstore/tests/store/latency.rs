@@ -24,9 +24,10 @@ async fn a_write_takes_its_regions_round_trip_and_is_not_seen_in_the_first_half(
             while observer.head(&key).await.is_err() {}
             sent.elapsed()
         };
+        let round_trip = Latency::Standard.round_trip(region, Region::HOME);
         let (answered, seen) = tokio::join!(write, watch);
-        assert!(answered >= region.round_trip(), "{region} was answered after {answered:?}");
-        assert!(seen >= region.round_trip() / 2, "{region} was seen after {seen:?}");
+        assert!(answered >= round_trip, "{region} was answered after {answered:?}");
+        assert!(seen >= round_trip / 2, "{region} was seen after {seen:?}");
     }
 }
 

@@ -9,6 +9,9 @@ mod latency;
 mod partition;
 mod protocol;
 mod races;
+mod regions;
+mod rollback;
+mod sharing;
 mod upstream;
 mod workload;
 
@@ -36,6 +39,14 @@ impl TestStore {
         Self::start_with(Config::on_free_port(dir.path(), latency), dir)
     }
 
+    /// A store with no latency, and the settings that `change` makes.
+    fn configured(change: impl FnOnce(&mut Config)) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut config = Config::on_free_port(dir.path(), Latency::None);
+        change(&mut config);
+        Self::start_with(config, dir)
+    }
+
     fn start_with(config: Config, dir: TempDir) -> Self {
         let server = Server::start(config).unwrap();
         Self { server, dir, http: reqwest::Client::builder().no_proxy().build().unwrap() }
@@ -55,6 +66,11 @@ impl TestStore {
         let authorization = format!("AWS4-HMAC-SHA256 Credential={access_key_id}/20270101/x");
         let url = format!("{}/{path}", self.server.endpoint());
         self.http.request(method, url).header("authorization", authorization)
+    }
+
+    /// Stores an object as a client that no test sets faults for.
+    async fn store(&self, key: &str, bytes: &[u8]) {
+        self.client("observer").put(&key.into(), bytes.to_vec().into()).await.unwrap();
     }
 
     /// Reads an object as a client that no test sets faults for.

@@ -5,17 +5,12 @@ use std::time::Instant;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use reqwest::Method;
-use tidemark_devstore::{Config, Latency};
+use tidemark_devstore::Latency;
 
-use crate::TestStore;
+use crate::{TestStore, eventually};
 
 fn start(limits: &str) -> TestStore {
-    let dir = tempfile::tempdir().unwrap();
-    let partition = Some(limits.parse().unwrap());
-    TestStore::start_with(
-        Config { partition, ..Config::on_free_port(dir.path(), Latency::None) },
-        dir,
-    )
+    TestStore::configured(|config| config.partition = Some(limits.parse().unwrap()))
 }
 
 #[tokio::test]
@@ -56,4 +51,15 @@ async fn each_deleted_key_counts_as_a_write() {
     store.request("", Method::DELETE, "_store/partition").send().await.unwrap();
     let answer = store.request("replica", Method::PUT, "bkt/key").body("bytes").send().await;
     assert_eq!(answer.unwrap().status(), 200, "the limits are lifted");
+}
+
+#[tokio::test]
+async fn a_running_store_can_be_given_limits() {
+    let store = TestStore::start(Latency::None);
+    for (limits, status) in [("many", 400), ("1000,1", 200)] {
+        let answer = store.request("", Method::PUT, "_store/partition").body(limits).send().await;
+        assert_eq!(answer.unwrap().status(), status);
+    }
+    let get = async || store.request("replica", Method::GET, "bkt/key").send().await.unwrap();
+    eventually("a read is throttled", async || get().await.status() == 503).await;
 }

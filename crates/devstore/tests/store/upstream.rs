@@ -26,7 +26,7 @@ async fn requests_are_delayed_and_counted_here_and_take_effect_upstream() {
     assert!(matches!(second, Err(Error::AlreadyExists { .. })), "{second:?}");
     assert_eq!(client.get_range(&key, 1..3).await.unwrap(), "ir");
     assert_eq!(client.head(&key).await.unwrap().size, 5);
-    assert!(began.elapsed() >= 4 * Region::London.round_trip());
+    assert!(began.elapsed() >= 4 * Latency::Standard.round_trip(Region::London, Region::HOME));
 
     assert_eq!(origin.peek("key").await.unwrap(), "first");
     let stats = relay.server.stats();
@@ -43,7 +43,7 @@ async fn a_tide_is_fetched_once_and_always_delayed_and_its_absence_is_not_kept()
     let read = async || {
         let began = Instant::now();
         assert_eq!(client.get(&key).await.unwrap().bytes().await.unwrap(), "tide");
-        assert!(began.elapsed() >= Region::London.round_trip());
+        assert!(began.elapsed() >= Latency::Standard.round_trip(Region::London, Region::HOME));
     };
     futures::future::join_all((0..10).map(|_| read())).await;
     read().await;

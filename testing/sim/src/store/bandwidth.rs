@@ -1,4 +1,4 @@
-//! A limit on the bytes a second between one node and the bucket.
+//! A limit on the bytes a second through one link.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 /// Bodies move in pieces of this size, so that concurrent transfers share the bandwidth.
 pub(super) const CHUNK: usize = 64 << 10;
 
-/// One direction of a node's link. By default it has no limit.
+/// One direction of a link. By default it has no limit.
 #[derive(Default)]
 pub(crate) struct Bandwidth(Mutex<Option<Limit>>);
 

@@ -10,7 +10,7 @@ impl Network {
     /// Damages a stored object, as a failing disk in the store would.
     pub fn damage(&self, key: ObjectKey, damage: Damage) {
         if let Some(object) = self.objects.lock().0.get_mut(&key) {
-            tracing::info!("FAULT: {key} suffers a {damage:?}");
+            tracing::info!("FAULT: {key}{} suffers a {damage:?}", self.suffix());
             self.pristine.lock().entry(key).or_insert_with(|| object.clone());
             damage.inject(&mut object.bytes, &self.rng);
         }
@@ -35,7 +35,7 @@ impl Network {
         let mut objects = self.objects.lock();
         for (key, pristine) in std::mem::take(&mut *self.pristine.lock()) {
             if let Some(object) = objects.0.get_mut(&key).filter(|it| it.tag == pristine.tag) {
-                tracing::info!("{key} is restored");
+                tracing::info!("{key}{} is restored", self.suffix());
                 *object = pristine;
             }
         }
@@ -44,9 +44,11 @@ impl Network {
     /// Removes an object that nobody has deleted.
     pub fn lose(&self, key: ObjectKey) {
         let Some(object) = self.objects.lock().0.remove(&key) else { return };
-        tracing::info!("FAULT: {key} is lost");
+        tracing::info!("FAULT: {key}{} is lost", self.suffix());
         self.lost.lock().insert(key, object);
-        self.oracle.lock().lost(key);
+        if self.is_home() {
+            self.oracle.lock().lost(key);
+        }
     }
 
     /// Loses the manifest, and leaves that of `old` in its place.

@@ -1,183 +1,155 @@
-//! A node's link to the bucket, with the faults that affect that node alone.
+//! A stretch of the network, with the faults of the requests that pass through it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_bucket::{Host, Nonce, StoreClock};
-use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::adapter::Backend;
-use super::bandwidth::{Bandwidth, CHUNK};
+use super::bandwidth::Bandwidth;
 use super::network::RESET;
 use super::objects::Response;
-use super::{Cut, Effect, Network, PartialFault, Request};
-use crate::Region;
-use crate::machine::Process;
+use super::{Cut, Effect, PartialFault, Request};
+use crate::SimRng;
 
-/// Pauses a process at the first request that it matches.
-struct PauseTrigger {
-    matches: Box<dyn FnMut(&Request) -> bool + Send>,
-    /// Whether that request has left by then.
-    sent: bool,
-    fired: oneshot::Sender<()>,
+/// How soon a sender hears that a link has refused its request.
+const REFUSAL_DELAY: Duration = Duration::from_millis(2);
+const UNAVAILABLE: Response = Response::Failed("503 Service Unavailable");
+
+/// A stretch of the network. A request passes through its node's link, the node's link to that
+/// bucket, the link between their regions, and the bucket's link.
+pub struct Link {
+    name: String,
+    pub(super) upload: Bandwidth,
+    pub(super) download: Bandwidth,
+    faults: Mutex<Faults>,
+}
+
+#[derive(Default)]
+struct Faults {
+    cut: Option<Cut>,
+    lag: Option<Lag>,
+    /// The requests that are dropped silently.
+    loses: Option<fn(&Request) -> bool>,
+    /// The share of requests that get a 503, whatever the store's state.
+    unavailable: f64,
+    partial: Option<PartialFault>,
 }
 
 /// Holds back the answers to the requests that it matches.
-pub(crate) struct Lag {
-    pub matches: Box<dyn Fn(&Request) -> bool + Send>,
-    pub by: Duration,
+struct Lag {
+    matches: Box<dyn Fn(&Request) -> bool + Send>,
+    by: Duration,
 }
 
-/// Selects some requests.
-type RequestFilter = fn(&Request) -> bool;
-
-/// A node's link to the bucket.
-pub(crate) struct NodeLink {
-    region: Region,
-    pub upload: Bandwidth,
-    pub download: Bandwidth,
-    pub cut: Mutex<Option<Cut>>,
-    pub lag: Mutex<Option<Lag>>,
-    /// The requests that are dropped silently.
-    pub loses: Mutex<Option<RequestFilter>>,
-    /// The share of requests that get a 503, whatever the store's state.
-    pub unavailable: Mutex<Option<f64>>,
-    /// The error of the next answer's date.
-    pub wrong_date_ms: Mutex<i64>,
-    pub partial_fault: Mutex<Option<PartialFault>>,
-    pause_trigger: Mutex<Option<PauseTrigger>>,
+/// What a link does with one request.
+enum Verdict {
+    Pass,
+    Delay(Duration),
+    Refuse(Response),
+    Drop,
 }
 
-impl NodeLink {
-    pub fn new(region: Region) -> Self {
-        Self {
-            region,
-            upload: Bandwidth::default(),
-            download: Bandwidth::default(),
-            cut: Mutex::default(),
-            lag: Mutex::default(),
-            loses: Mutex::default(),
-            unavailable: Mutex::default(),
-            wrong_date_ms: Mutex::default(),
-            partial_fault: Mutex::default(),
-            pause_trigger: Mutex::default(),
-        }
+impl Link {
+    pub(crate) fn new(name: String) -> Self {
+        let (upload, download, faults) = Default::default();
+        Self { name, upload, download, faults }
     }
 
-    /// Dropping the receiver removes the trigger.
-    pub fn set_pause_trigger(
+    /// Cuts the link, until [`Self::reconnect`].
+    pub fn cut_off(&self, cut: Cut) {
+        tracing::info!("FAULT: {} is cut off: {cut:?}", self.name);
+        self.faults.lock().cut = Some(cut);
+    }
+
+    /// Until [`Self::reconnect`], each request that `matches` lands on time, but is answered only
+    /// `after` it was sent.
+    pub fn delay_answers(
         &self,
-        sent: bool,
-        matches: impl FnMut(&Request) -> bool + Send + 'static,
-    ) -> oneshot::Receiver<()> {
-        let (fired, receiver) = oneshot::channel();
-        *self.pause_trigger.lock() = Some(PauseTrigger { matches: Box::new(matches), sent, fired });
-        receiver
+        after: Duration,
+        matches: impl Fn(&Request) -> bool + Send + 'static,
+    ) {
+        tracing::info!("FAULT: some answers to {} take {after:?}", self.name);
+        self.faults.lock().lag = Some(Lag { matches: Box::new(matches), by: after });
     }
 
-    pub fn clear_pause_trigger(&self) {
-        self.pause_trigger.lock().take();
+    /// Until [`Self::reconnect`], each request that `matches` vanishes on its way.
+    pub fn lose_requests(&self, matches: fn(&Request) -> bool) {
+        tracing::info!("FAULT: some requests of {} are lost", self.name);
+        self.faults.lock().loses = Some(matches);
     }
 
-    /// If `request` fires the trigger, says whether the request is sent before the pause.
-    fn fire_trigger(&self, request: &Request) -> Option<bool> {
-        let trigger = self.pause_trigger.lock().take_if(|trigger| (trigger.matches)(request))?;
-        trigger.fired.send(()).ok().map(|()| trigger.sent)
+    /// Until [`Self::reconnect`], this `share` of the requests gets a 503, as from a failing proxy.
+    pub fn refuse_requests(&self, share: f64) {
+        tracing::info!("FAULT: some requests of {} get a 503", self.name);
+        self.faults.lock().unavailable = share;
+    }
+
+    /// Until [`Self::reconnect`], some requests meet `fault`.
+    pub fn impair(&self, fault: PartialFault) {
+        tracing::info!("FAULT: {} has a {fault:?}", self.name);
+        self.faults.lock().partial = Some(fault);
+    }
+
+    /// Ends the link's faults. A limit on its bandwidth stays.
+    pub fn reconnect(&self) {
+        if std::mem::take(&mut *self.faults.lock()).cut.is_some() {
+            tracing::info!("{} is reconnected", self.name);
+        }
+    }
+
+    /// Limits the link to so many bytes a second toward the buckets, and as many back, or lifts
+    /// the limit.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<u64>) {
+        tracing::info!("the bandwidth of {} is {bytes_per_second:?}", self.name);
+        self.upload.set(bytes_per_second);
+        self.download.set(bytes_per_second);
+    }
+
+    /// Sets that limit for downloads alone.
+    pub fn set_download_bandwidth(&self, bytes_per_second: u64) {
+        self.download.set(Some(bytes_per_second));
+    }
+
+    /// Takes `request` through the link. Returns the answer if the link refuses it, and never if
+    /// the link drops it.
+    pub(super) async fn refusal(&self, request: &Request, rng: &SimRng) -> Option<Response> {
+        let verdict = self.faults.lock().verdict(request, rng);
+        match verdict {
+            Verdict::Pass => {}
+            Verdict::Delay(time) => sleep(time).await,
+            Verdict::Drop => std::future::pending().await,
+            Verdict::Refuse(response) => {
+                sleep(REFUSAL_DELAY).await;
+                return Some(response);
+            }
+        }
+        None
+    }
+
+    /// How long after `request` was sent its answer is held back.
+    pub(super) fn lag(&self, request: &Request) -> Option<Duration> {
+        self.faults.lock().lag.as_ref().filter(|lag| (lag.matches)(request)).map(|lag| lag.by)
     }
 }
 
-/// One process's connections to the bucket.
-pub(crate) struct Connection {
-    pub network: Arc<Network>,
-    pub link: Arc<NodeLink>,
-    pub process: Arc<Process>,
-    pub clock: StoreClock,
-}
-
-impl Backend for Connection {
-    fn database(&self) -> Option<Nonce> {
-        *self.network.database.lock()
-    }
-
-    async fn send(&self, database: Option<Nonce>, request: Request) -> Response {
-        let Self { network, link, process, clock } = self;
-        let (sent, sent_ms) = (process.timer(), network.clock.now_ms());
-        process.compute(request.body_size()).await;
-        link.upload.transfer(request.body_size()).await;
-        process.checkpoint().await;
-        if let Some(sent) = link.fire_trigger(&request) {
-            tracing::info!("FAULT: paused just {} {request}", ["before", "after"][sent as usize]);
-            process.pause_after(0);
-            if !sent {
-                process.checkpoint().await;
-            }
+impl Faults {
+    fn verdict(&self, request: &Request, rng: &SimRng) -> Verdict {
+        if let Some(cut) = self.cut.filter(|cut| cut.stops(request)) {
+            return if cut.silent { Verdict::Drop } else { Verdict::Refuse(RESET) };
         }
-        let cut = link.cut.lock().filter(|cut| cut.stops(&request));
-        if let Some(cut) = cut {
-            sleep(if cut.silent { Duration::MAX } else { Duration::from_millis(2) }).await;
-            return RESET;
+        if self.loses.is_some_and(|matches| matches(request)) {
+            return Verdict::Drop;
         }
-        if link.loses.lock().is_some_and(|matches| matches(&request)) {
-            return std::future::pending().await;
+        if rng.chance(self.unavailable) {
+            return Verdict::Refuse(UNAVAILABLE);
         }
-        if link.unavailable.lock().is_some_and(|share| network.rng.chance(share)) {
-            sleep(Duration::from_millis(2)).await;
-            return Response::Failed("503 Service Unavailable");
+        let fault = self.partial.filter(|fault| fault.matches(request) && rng.chance(fault.share));
+        match fault.map(|fault| fault.effect) {
+            Some(Effect::Lost) => Verdict::Drop,
+            Some(Effect::Late(by)) => Verdict::Delay(by),
+            Some(Effect::Denied) => Verdict::Refuse(Response::Failed("403 Forbidden")),
+            Some(Effect::Unavailable) => Verdict::Refuse(UNAVAILABLE),
+            None => Verdict::Pass,
         }
-        let fault = link.partial_fault.lock().filter(|fault| fault.matches(&request));
-        match fault.filter(|fault| network.rng.chance(fault.share)).map(|fault| fault.effect) {
-            Some(Effect::Lost) => return std::future::pending().await,
-            Some(Effect::Late(by)) => sleep(by).await,
-            Some(effect) => {
-                sleep(Duration::from_millis(2)).await;
-                let is_denied = effect == Effect::Denied;
-                return Response::Failed(if is_denied {
-                    "403 Forbidden"
-                } else {
-                    "503 Service Unavailable"
-                });
-            }
-            None => {}
-        }
-        let lag = link.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
-        let (reply, answer) = oneshot::channel();
-        let carry = network.clone().carry(process.clone(), database, request, link.region, reply);
-        network.carrier.spawn(carry.boxed());
-        if let Some(lag) = lag {
-            sleep(lag).await;
-        }
-        match answer.await {
-            Ok(failure @ Response::Failed(_)) => failure,
-            Ok(response) => {
-                // The store may read its clock at any time in between. The two ends are the worst.
-                let ms = if sent_ms.is_multiple_of(2) { sent_ms } else { network.clock.now_ms() };
-                let error_ms = std::mem::take(&mut *link.wrong_date_ms.lock());
-                clock.observe(sent, ms.saturating_add_signed(error_ms) / 1000);
-                response
-            }
-            Err(_) => std::future::pending().await,
-        }
-    }
-
-    fn download(self: Arc<Self>, body: Bytes) -> BoxStream<'static, Bytes> {
-        let offsets = (0..body.len()).step_by(CHUNK);
-        let receive = move |offset: usize| {
-            let (connection, size) = (self.clone(), body.len());
-            let chunk = body.slice(offset..size.min(offset + CHUNK));
-            async move {
-                connection.link.download.transfer(chunk.len()).await;
-                // An object is decoded once it is complete.
-                if offset + chunk.len() == size {
-                    connection.process.compute(size).await;
-                }
-                chunk
-            }
-        };
-        stream::iter(offsets).then(receive).boxed()
     }
 }

@@ -1,9 +1,11 @@
-//! The simulated object store, network and disks, with fault injection.
+//! The simulated object stores, network and disks, with fault injection.
 //!
 //! - `objects` is a correct store, with the conditional writes of S3.
-//! - `network` stands between the processes and the bucket's objects. A request that has been sent
+//! - `network` stands between the processes and one bucket's objects. A request that has been sent
 //!   is independent of its sender: it may land late, twice, or after its sender has died.
-//! - `fault_rates` says how often that happens, and `link` has the faults of one node alone.
+//! - `fault_rates` says how often that happens.
+//! - `link` has the faults of one stretch of the network, and `connection` takes a request through
+//!   the links on its way. `traffic` counts what arrives.
 //! - `outage` takes one kind of request out of service, and `partial_fault` does that to one
 //!   node, or to one prefix.
 //! - `damage` is what can go wrong with the stored objects themselves.
@@ -13,6 +15,7 @@
 
 mod adapter;
 mod bandwidth;
+mod connection;
 mod damage;
 mod disk;
 mod fault_rates;
@@ -22,11 +25,13 @@ mod objects;
 mod outage;
 mod partial_fault;
 mod service;
+mod traffic;
 
 pub(crate) use adapter::Adapter;
+pub(crate) use connection::{Connection, NodeLink};
 pub(crate) use disk::Disk;
 pub use fault_rates::{Cut, FaultRates};
-pub(crate) use link::{Connection, Lag, NodeLink};
+pub use link::Link;
 pub(crate) use network::Network;
 pub(crate) use objects::Objects;
 pub use objects::{Damage, Request};
@@ -34,3 +39,4 @@ pub use outage::{Failure, RequestKind};
 pub use partial_fault::{Effect, PartialFault};
 pub(crate) use service::Throttle;
 pub use service::{Latency, Partition};
+pub use traffic::Traffic;

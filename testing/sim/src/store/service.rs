@@ -22,16 +22,15 @@ pub enum Latency {
 }
 
 impl Latency {
-    /// The time on the wire between `region` and the bucket, in one direction.
-    pub(super) fn one_way(self, region: Region, rng: &SimRng) -> Duration {
-        let round_trip_ms = match (self, region) {
-            (Self::Standard, Region::UsEast) => 80,
-            (Self::Standard, Region::London) => 150,
-            (Self::Standard, Region::Sydney) => 300,
-            (Self::Cloud, Region::UsEast) => 2,
-            (Self::Cloud, Region::London) => 76,
-            (Self::Cloud, Region::Sydney) => 200,
+    /// The time on the wire between a `client` and a `bucket`, in one direction.
+    pub(super) fn one_way(self, client: Region, bucket: Region, rng: &SimRng) -> Duration {
+        let (standard_ms, cloud_ms) = match (client.min(bucket), client.max(bucket)) {
+            (Region::UsEast, Region::London) => (150, 76),
+            (Region::UsEast, Region::Sydney) => (300, 200),
+            (Region::London, Region::Sydney) => (300, 265),
+            _ => (80, 2),
         };
+        let round_trip_ms = if self == Self::Cloud { cloud_ms } else { standard_ms };
         let least = round_trip_ms / 2;
         rng.millis(least..=least + least / 8 + 1)
     }

@@ -37,7 +37,7 @@ impl World {
     /// Ends every fault, and starts the replicas that are down. Dead compactors stay dead.
     pub fn heal(&self) {
         tracing::info!("everything heals");
-        self.context.network.heal();
+        self.context.buckets.heal();
         self.restore_damaged_objects();
         for node in self.nodes() {
             node.reconnect();

@@ -95,7 +95,7 @@ impl World {
     fn start_operator(&self) -> (Arc<Process>, Arc<NodeLink>, Bucket) {
         let (scheduler, rng) = (self.context.scheduler.clone(), self.context.rng.fork());
         let process = Process::start(OPERATOR, scheduler, WallClock::new(), rng);
-        let link = Arc::new(NodeLink::new(Region::UsEast));
+        let link = Arc::new(NodeLink::new(OPERATOR, Region::UsEast));
         let bucket = self.context.connect(&process, &link);
         (process, link, bucket)
     }
@@ -161,7 +161,7 @@ impl World {
 
     /// Stops every process, cleanly or not, and waits until none of their requests is on its way.
     async fn stop_everything(&self) {
-        self.context.network.heal();
+        self.context.buckets.heal();
         for node in self.nodes() {
             node.reconnect();
             node.resume();

@@ -19,6 +19,7 @@ mod holes;
 mod keyed;
 mod large_tides;
 mod late_recovery;
+mod links;
 mod log_ends;
 mod lost_segments;
 mod lost_tides;

@@ -22,7 +22,10 @@ fn members(fleet: &Fleet) -> String {
     };
     let distance = |replica: &Member| match fleet.latency {
         Latency::None => String::new(),
-        latency => format!("{} ms from the bucket", latency.round_trip(replica.region).as_millis()),
+        latency => format!(
+            "{} ms from the bucket",
+            latency.round_trip(replica.region, fleet.store.region).as_millis()
+        ),
     };
     let replicas = fleet.replicas.iter().map(|replica| line(replica, distance(replica)));
     let others = fleet.compactors.iter().chain([&fleet.store]);

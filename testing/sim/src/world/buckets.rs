@@ -1,0 +1,166 @@
+//! The bucket of each region, the links between the regions, and their faults.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_bucket::ObjectKey;
+
+use crate::machine::Process;
+use crate::oracle::SharedOracle;
+use crate::store::{Network, NodeLink, Objects, Throttle};
+use crate::{
+    Damage, Failure, FaultRates, Latency, Link, Partition, Region, RequestKind, SimRng, Traffic,
+};
+
+/// Every bucket, and all of the network but the nodes' own links.
+pub(super) struct Buckets {
+    by_region: [SimBucket; 3],
+    /// By the lesser region and the greater. A region has a link to itself too.
+    links: BTreeMap<(Region, Region), Arc<Link>>,
+}
+
+impl Buckets {
+    pub fn new(
+        carrier: &Arc<Process>,
+        oracle: &Arc<SharedOracle>,
+        latency: Latency,
+        rng: SimRng,
+    ) -> Self {
+        let rng = Arc::new(rng);
+        let bucket = |region: Region| SimBucket {
+            network: Network::new(region, carrier.clone(), oracle.clone(), latency, rng.clone())
+                .into(),
+            link: Link::new(format!("the bucket in {}", region.name())).into(),
+            oracle: oracle.clone(),
+        };
+        let pairs = Region::ALL.into_iter().flat_map(|a| Region::ALL.map(|b| (a, b)));
+        let link = |(a, b): (Region, Region)| {
+            ((a, b), Arc::new(Link::new(format!("the link of {} and {}", a.name(), b.name()))))
+        };
+        let links = pairs.filter(|(a, b)| a <= b).map(link).collect();
+        Self { by_region: Region::ALL.map(bucket), links }
+    }
+
+    pub fn get(&self, region: Region) -> &SimBucket {
+        &self.by_region[region as usize]
+    }
+
+    pub fn link(&self, a: Region, b: Region) -> &Arc<Link> {
+        &self.links[&(a.min(b), a.max(b))]
+    }
+
+    /// The links from a `node` to a `bucket`, in order.
+    pub fn route(&self, node: &NodeLink, bucket: Region) -> [Arc<Link>; 4] {
+        let between = self.link(node.region, bucket);
+        [&node.own, &node.to_bucket[bucket as usize], between, &self.get(bucket).link]
+            .map(Arc::clone)
+    }
+
+    /// Ends the faults of every bucket, and of the links between the regions.
+    pub fn heal(&self) {
+        self.by_region.iter().for_each(SimBucket::heal);
+        self.links.values().for_each(|link| link.reconnect());
+    }
+}
+
+/// One region's bucket.
+pub struct SimBucket {
+    pub(super) network: Arc<Network>,
+    link: Arc<Link>,
+    oracle: Arc<SharedOracle>,
+}
+
+/// What a mirror held at one instant.
+pub struct BucketBackup(Objects);
+
+impl SimBucket {
+    /// The link through which every request to this bucket passes.
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    /// Sets the probabilities of network faults.
+    pub fn set_fault_rates(&self, fault_rates: FaultRates) {
+        tracing::info!("{fault_rates:?}{}", self.network.suffix());
+        if fault_rates.garbled > 0.0 && self.network.is_home() {
+            self.oracle.lock().damaged();
+        }
+        *self.network.fault_rates.lock() = fault_rates;
+    }
+
+    /// Limits the rate of requests, until the bucket heals.
+    pub fn throttle(&self, partition: Partition) {
+        tracing::info!("FAULT: the bucket{} is one {partition:?}", self.network.suffix());
+        *self.network.throttle.lock() = Some(Throttle::new(partition));
+    }
+
+    /// Makes every request of one `kind` fail, until the bucket heals.
+    pub fn fail_requests(&self, kind: RequestKind, failure: Failure) {
+        tracing::info!("FAULT: every {kind:?}{} meets with {failure:?}", self.network.suffix());
+        self.network.outages.lock().push((kind, failure));
+    }
+
+    /// Sets the bucket's clock ahead of the true time, or behind it.
+    pub fn skew_clock(&self, skew_ms: i64) {
+        let suffix = self.network.suffix();
+        tracing::info!("FAULT: the clock of the store{suffix} is off by {skew_ms} ms");
+        if self.network.is_home() {
+            self.oracle.lock().clocks.store_skewed(skew_ms);
+        }
+        self.network.clock.set_skew(skew_ms);
+    }
+
+    /// Damages an object. In a mirror, that excuses no failure.
+    pub fn damage(&self, key: ObjectKey, damage: Damage) {
+        if self.network.is_home() {
+            self.oracle.lock().damaged_object(key);
+        }
+        self.network.damage(key, damage);
+    }
+
+    /// Ends the faults of the bucket and of its link. What it has lost or damaged stays so.
+    pub fn heal(&self) {
+        self.network.heal();
+        self.link.reconnect();
+    }
+
+    /// What is in the bucket.
+    pub fn objects(&self) -> Vec<ObjectKey> {
+        self.network.objects.lock().keys()
+    }
+
+    /// What the nodes in `region` have asked of this bucket so far.
+    pub fn traffic_from(&self, region: Region) -> Traffic {
+        *self.network.traffic_from(region)
+    }
+
+    /// Removes an object from a mirror.
+    pub fn lose(&self, key: ObjectKey) {
+        self.mirror().lose(key);
+    }
+
+    /// Copies a mirror.
+    pub fn back_up(&self) -> BucketBackup {
+        BucketBackup(self.mirror().objects.lock().clone())
+    }
+
+    /// Makes a mirror hold what it held at `backup`.
+    pub fn roll_back(&self, backup: &BucketBackup) {
+        tracing::info!("FAULT: the bucket{} is rolled back", self.network.suffix());
+        *self.mirror().objects.lock() = backup.0.clone();
+    }
+
+    /// Deletes everything in a mirror.
+    pub fn empty(&self) {
+        tracing::info!("FAULT: the bucket{} is emptied", self.network.suffix());
+        *self.mirror().objects.lock() = Objects::default();
+    }
+
+    fn mirror(&self) -> &Network {
+        assert!(
+            !self.network.is_home(),
+            "the home forgets through `World`, which tells the oracle"
+        );
+        &self.network
+    }
+}
