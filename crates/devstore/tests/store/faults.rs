@@ -267,7 +267,7 @@ async fn the_delays_of_all_targets_of_a_client_add_up() {
 #[tokio::test]
 async fn one_folder_can_be_denied() {
     let store = TestStore::start(Latency::None);
-    store.set("all", json!({"denied": 1, "folder": "snapshots"})).await;
+    store.set("replica-7", json!({"denied": 1, "folder": "snapshots"})).await;
     for (key, status) in [("db/snapshots/0a/1", 403), ("db/tides/1", 200), ("db/snapshots", 200)] {
         let got = store.send(VICTIM, Method::PUT, &format!("bkt/{key}")).await;
         assert_eq!((got, store.peek(key).await.is_some()), (Got::Status(status), status == 200));
