@@ -10,7 +10,7 @@ from .history import READS, History, keys_scanned, reach, receipts
 CODES = {
     409: ["no_such_row"],
     410: ["key_expired"],
-    422: ["key_reused"],
+    422: ["key_reused", "row_deleted"],
     429: ["overloaded"],
     503: ["bucket_unreachable", "not_ready", "behind_session", "unavailable"],
     504: ["timeout"],

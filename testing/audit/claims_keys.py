@@ -13,6 +13,7 @@ from .wire import call, eventually
 
 ONCE = "a keyed write counts once"
 REMEMBER = 30
+ENDED_LOG_COUNTS = 20  # Seconds.
 
 
 def keyed(node, key, *ops):
@@ -41,8 +42,21 @@ def check_keyed_writes(cluster, verdict):
         rejected = is_problem(answer, "invalid") and answer.body["outcome"] == "refused"
         verdict.expect("a malformed key is refused", rejected, answer, key)
 
-    keys = [f"tidemark:{now}.{'n' * 128}", f"{now}.bare", uuid7(random, now)]
+    dated = [f"tidemark:{now}.{'n' * 128}", f"tidemark:{now}.bare"]
+    old_uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
+    plain = [
+        f"{now}.bare",
+        f"0{now}.bare",
+        "1042.3",
+        uuid7(random, now),
+        old_uuid,
+        old_uuid.upper(),
+    ]
+    keys = dated + plain
     firsts = [keyed(near, key, change) for key in keys]
+    for key, first in zip(keys, firsts, strict=True):
+        is_new = first.status == 200 and not first.body.get("replayed")
+        verdict.expect("each spelling is a key of its own", is_new, first, key)
     for node in (compactor, near):
         node.restart()
     for key, first in zip(keys, firsts, strict=True):
@@ -58,11 +72,15 @@ def check_keyed_writes(cluster, verdict):
     verdict.expect("exports and digests leave out receipts", hidden)
 
     check_shell_resends(cluster, near, other, verdict)
-    time.sleep(max(0, now + REMEMBER + 8 - time.time()))
-    for key in keys:
+    # The last clock of the log that ended in that pause holds the expiry of keys back.
+    time.sleep(max(now + REMEMBER - time.time(), ENDED_LOG_COUNTS) + 8)
+    for key in dated:
         answer = keyed(other, key, change)
         verdict.expect("an old key is rejected", answer.status == 410, answer)
     verdict.expect(ONCE, counted(other, "once") == 500 * len(keys))
+    for key in plain:
+        answer = keyed(other, key, change)
+        verdict.expect("only the prefix dates a key", answer.status == 200, answer, key)
 
 
 def check_shell_resends(cluster, near, other, verdict):

@@ -175,6 +175,17 @@ def false_no_such_row(history):
     return "no_such_row is final for a key", [a_late_attempt(history, status=409, body=body)]
 
 
+def false_row_deleted(history):
+    body = {"code": "row_deleted", "outcome": "refused"}
+    return "row_deleted is final for a key", [a_late_attempt(history, status=422, body=body)]
+
+
+def needless_row_deleted(history):
+    _, (entry,) = false_row_deleted(history)
+    receipt = entry["sent"]["ops"][-1] | {"field": "w999999999"}  # Nobody deletes this row.
+    return "row_deleted has a cause", [entry | {"sent": {"ops": [receipt], "if_exists": True}}]
+
+
 def false_reuse(history):
     body = {"code": "key_reused", "outcome": "refused"}
     return "the same write never gets key_reused", [a_late_attempt(history, status=422, body=body)]
@@ -190,8 +201,15 @@ def early_expiry(history):
     return "a key is good for as long as --remember", [entry]
 
 
+def expired_uuid(history):
+    promise, (entry,) = early_expiry(history)
+    entry["sent"]["ops"][-1]["field"] = "w999999999"
+    return promise, [entry | {"key": "017f22e2-79b0-7cc3-98c4-dc0c0c07398f", "wall": 2**32}]
+
+
 KEYED_FORGERIES = [
     second_answer, unmarked_repeat, false_no_such_row, false_reuse, accepted_reuse, early_expiry,
+    false_row_deleted, needless_row_deleted, expired_uuid,
 ]  # fmt: skip
 FORGERIES = [
     dropped_write, doubled_write, refused_write_shown, wrong_sum, old_register, lost_member,

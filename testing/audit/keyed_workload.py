@@ -20,7 +20,7 @@ def key_time(key):
     """The Unix second that a key carries. A plain key has none, and never expires."""
     if key.startswith("tidemark:"):
         return int(key.removeprefix("tidemark:").split(".")[0])
-    return math.inf if key.startswith("plain-") else (uuid.UUID(key).int >> 80) // 1000
+    return math.inf
 
 
 def is_final(entry):
@@ -34,8 +34,12 @@ class KeyedSession(Session):
         home = self.fault_round.homes.get(node.name)
         if home and self.random.random() < 0.6:
             return f"tidemark:{int(now)}.{name}@{home}"
-        dated = [f"tidemark:{int(now)}.{name}", uuid7(self.random, now)]
-        return self.random.choice([*dated, f"plain-{name}"])
+        if self.random.random() < 0.5:
+            return f"tidemark:{int(now)}.{name}"
+        # Without the prefix a key is plain, whatever time it seems to carry.
+        seeming = self.random.choice([int(now), 1042])
+        plain = [f"plain-{name}", f"{seeming}.{name}", uuid7(self.random, seeming)]
+        return self.random.choice(plain)
 
     def send(self, node, body, key, kind="write"):
         timeout_ms = self.random.choice(KEYED_TIMEOUTS_MS)

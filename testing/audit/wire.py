@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import time
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 
@@ -29,10 +30,9 @@ def call(port, method, path, body=None, headers=None, wait=8.0, host=None):
     except OSError:
         return Answer(connected=False)
     try:
-        try:
+        # A server may answer an oversized request without reading all of it.
+        with suppress(BrokenPipeError, ConnectionResetError):
             connection.request(method, path, body, headers or {})
-        except (BrokenPipeError, ConnectionResetError):
-            pass  # A server may answer an oversized request without reading all of it.
         response = connection.getresponse()
         content = response.read()
         names = {name.lower(): value for name, value in response.getheaders()}
