@@ -59,10 +59,13 @@ async def probes(c, expect):
     await run("O8", "a second replica on one --data", fails, "replica", "--name=b", "--region=london", "--data", a.data, f"--listen=127.0.0.1:{next(c.ports)}")
 
     def keyed(text): return {"Idempotency-Key": text}
-    for text, status in (("k" * 255, 200), ("k" * 256, 400), ('""', 400), ("tidemark:x", 400), ("tidemark:7.x", 410), ("7.x", 410),
-                         ("017f22e2-79b0-7cc3-98c4-dc0c0c07398f", 410), (f"tidemark:{int(time.time()) + 7200}.x", 400)):
+    for text, status in (("k" * 255, 200), ("k" * 256, 400), ('""', 400), ("tidemark:x", 400), ("tidemark:7.x", 410), (f"tidemark:{int(time.time()) + 7200}.x", 400)):
         got = await a.call(*write, keyed(text))
         expect("K9", f"the key {text[:40]} got {got.status}", got.status == status)
+    now, old_uuid = int(time.time()), "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
+    for text in ("7.x", "07.x", "10.0.0.7-req-1", f"{now}.x", f"tidemark:{now}.x", f"{now + 7200}.x", old_uuid, old_uuid.upper()):
+        first, again = [(await a.call(*write, keyed(text))).json() for _ in range(2)]
+        expect("K9", f"the key {text} got {first}, and then {again}", "saved" in first and not first.get("replayed") and again.get("replayed"))
     ahead, plain = keyed(f"tidemark:{int(time.time()) + 600}.once"), keyed("a plain key")
     for each in (ahead, plain): expect("K9", f"the first use of {each}", (await a.call(*write, each)).status == 200)
     expect("K9", "a key in quotes", (await a.call(*write, keyed('"a plain key"'))).json().get("replayed"))

@@ -120,7 +120,73 @@ def two_copies_get_a_first_answer(h, lines): [c.answer.pop("replayed", None) for
 
 @forges("K3")
 def a_reused_key_is_taken(h, lines):
-    line_of(lines, next(c for c in h.copies if c.status == 422)).update(status=200, answer={"saved": {"log": 0, "seq": 1}, "replayed": True})
+    line_of(lines, next(c for c in h.copies if c.answer.get("code") == "key_reused")).update(status=200, answer={"saved": {"log": 0, "seq": 1}, "replayed": True})
+
+ROW_DELETED = {"code": "row_deleted", "outcome": "refused"}
+
+@forges("K3")
+def the_same_write_is_called_a_reuse(h, lines):
+    line_of(lines, next(c for c in h.copies if c.answer.get("replayed"))).update(status=422, answer={"code": "key_reused", "outcome": "refused"})
+
+@forges("K3")
+def another_write_gets_the_row_deleted_of_its_key(h, lines): next(c for c in h.copies if c.answer.get("code") == "key_reused").answer.update(ROW_DELETED)
+
+@forges("K2")
+def a_saved_write_gets_row_deleted_when_it_is_sent_again(h, lines):
+    line_of(lines, next(c for c in h.copies if c.status == 200 and c.t0 > c.write.acked)).update(status=422, answer=ROW_DELETED | {"replayed": True})
+
+@forges("D2")
+def a_keyed_write_appears_after_row_deleted(h, lines):
+    w = next(w for w in h.writes.values() if w.key and w.fate == "saved" and any(c.status != 200 for c in w.live))
+    for c in w.copies:
+        if c.status == 200: line_of(lines, c).update(status=422, answer=ROW_DELETED)
+
+def only_copies(h):
+    """The copy of each saved change that has only one, and the deletes of its row."""
+    for w in h.writes.values():
+        if w.action == "change" and w.fate == "saved" and len(w.copies) == 1:
+            yield w.copies[0], [d for d in h.groups[w.group] if d.action == "delete" and d.landed]
+
+@forges("D22")
+def a_strong_write_is_refused_for_an_earlier_delete(h, lines):
+    c = next(c for c, gone in only_copies(h) if gone and all(d.acked < c.t0 for d in gone))
+    line_of(lines, c).update(pull="strong", status=422, answer=ROW_DELETED)
+
+@forges("D22")
+def a_write_that_is_not_strong_gets_row_deleted(h, lines):
+    c = next(c for c, gone in only_copies(h) if not history.is_strong(c) and any(d.sent < c.t1 and d.acked > c.t0 for d in gone))
+    line_of(lines, c).update(status=422, answer=ROW_DELETED)
+
+def let_it_wait(h, lines, c, later, pull):
+    """The copy seems to have been sent long before a write that it has seen."""
+    line_of(lines, c).update(t0=later.sent - 3, sent=later.sent - 3, pull=pull, session=None)
+
+def surviving_copies(h):
+    return [(c, gone) for c, gone in only_copies(h) if c.id in marks(h.final.rows[rows.contested(c.write.group)]) and c.node not in ("r0", "r1", "r3")]
+
+@forges("B8")
+def a_keyed_strong_write_revives_a_row_that_was_deleted_while_it_waited(h, lines):
+    let_it_wait(h, lines, *next((c, d) for c, gone in surviving_copies(h) for d in gone if c.write.key and d.sent > h.reads[0].t0 + 3), "strong")
+
+@forges("D11")
+def a_remove_takes_out_an_add_that_came_while_it_waited(h, lines):
+    def is_taken_out(add, w):
+        removes = [r for r in h.groups[w.group] if (r.set, r.member) == ("remove", add.member) and r.landed]
+        row = h.final.rows[rows.contested(w.group)]
+        return add.set == "add" and removes == [w] and add.id in marks(row) and add.member not in row["sets"].get("s", [])
+    cases = ((c, add) for c, _ in surviving_copies(h) for add in h.groups[c.write.group] if is_taken_out(add, c.write))
+    let_it_wait(h, lines, *next((c, add) for c, add in cases if not history.is_strong(c) and add.sent > h.reads[0].t0 + 3), "recent")
+
+@forges("K8")
+def a_key_without_the_prefix_is_taken_for_dated(h, lines):
+    line_of(lines, next(c for c in h.copies if (c.write.key or "").startswith("1042."))).update(status=410, answer={"outcome": "unknown"})
+
+@forges("D9")
+def an_older_register_wins_because_a_machine_has_a_wrong_clock(h, lines):
+    an_older_register_wins(h, lines)
+    for line in lines: line.update({"session": None, "pull": "recent"} if line["e"] == "copy" else {})
+    lines[:] = [line for line in lines if line["e"] != "read"]  # so no write has surely seen another
+    lines.append({"e": "fault", "kind": "clock", "target": "r5", "t0": 0, "since": 0, "until": 99, "t1": 99})
 
 @forges("K4")
 def a_key_expires_early(h, lines):

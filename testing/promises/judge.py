@@ -3,7 +3,7 @@
 import bisect, collections, itertools, json, sys
 sys.dont_write_bytecode = True
 import history, judge_apps, judge_repairs, rows
-from history import DEADLINE, INF, SLACK, STILL_REACHABLE, covers, marks
+from history import DEADLINE, INF, SLACK, STILL_REACHABLE, covers, decision, is_strong, marks
 
 MENDED = 70     # the compactor looks for lost files once a minute
 CHECKS = []
@@ -148,8 +148,8 @@ def deletes(j, h):
 
 @check
 def registers(j, h):
-    won, wrong_clocks = {}, any(f.kind == "clock" for f in h.all["fault"])
-    def beats(a, b): return h.surely_saw(a, b) or not wrong_clocks and a.sent > b.acked + 0.1  # all clocks are this machine's
+    won = {}
+    def beats(a, b): return h.surely_saw(a, b) or h.is_stamped_later(a, b)
     for (group, included), (row, view) in j.states.items():
         if not row: continue
         rivals, value = [w for w in included if w.id in marks(row) and w.register], row["registers"].get("r")
@@ -194,16 +194,31 @@ def if_exists(j, h):
 
 
 @check
+def row_deleted(j, h):
+    """Only a strong write gets this answer, and only for a delete that came after its arrival."""
+    for no in h.copies:
+        if decision(no) != "row_deleted": continue
+        j.judged["D22"] += 1
+        w = no.write
+        pulled = [c for c in w.copies if c.sent is not None and c.t0 < no.t1 and is_strong(c)]
+        gone = [d for d in h.groups[w.group] if d.action == "delete" and d.fate != "never" and (d.landed or not h.final) and d.sent < no.t1]
+        raced = any(h.why_seen([c], d) in (None, "D6") and (h.wrong_clocks or d.acked > c.t0) for c in pulled for d in gone)
+        due = w.lease and any(o.lease == w.lease and (o.deadline or INF) < h.run.wall + no.t1 for o in h.writes.values())
+        if no.status != 422 or not history.refused(no) or not (raced or pulled and due):
+            j.broke("D22", f"{name(no)} got row_deleted, with the deletes {[(d.id, d.sent, d.acked) for d in gone]}")
+
+
+@check
 def keys(j, h):
     for w in h.writes.values():
         if not w.key: continue
         j.judged["K3" if w.impostor else "K2"] += len(w.copies) > 1 or bool(w.impostor)
-        decided = [c for c in w.copies if c.status in (200, 409)]
+        decided = list(filter(decision, w.copies))
         if w.impostor and decided: j.broke("K3", f"{name(decided[0])} reused a key, and got {decided[0].status}")
-        if len({json.dumps(c.answer.get("saved")) for c in decided}) > 1 or sum(not c.answer.get("replayed") for c in decided) > 1:
-            j.broke("K2", f"write {w.id} got {[(c.node, c.t1, c.answer.get('saved', 'no_such_row'), c.answer.get('replayed')) for c in decided]}")
+        if len(set(map(decision, decided))) > 1 or sum(not c.answer.get("replayed") for c in decided) > 1:
+            j.broke("K2", f"write {w.id} got {[(c.node, c.t1, decision(c), c.answer.get('replayed')) for c in decided]}")
         for c in w.copies:
-            if c.status == 422 and not w.impostor: j.broke("K3", f"{name(c)} got key_reused for the same write")
+            if c.status == 422 and not decision(c) and not w.impostor: j.broke("K3", f"{name(c)} got key_reused for the same write")
             if w.good_until:
                 j.judged["K8"] += c is not w.copies[0] or bool(w.impostor)
                 if c.status == 410: j.broke("K8", f"{name(c)} got key_expired for a plain key")
@@ -270,7 +285,9 @@ def leases(j, h):
                 if not (h.has(view.front, w) if view.version else w.acked < view.t0): continue
                 j.judged["E1"] += 1
                 if marks(row).get(w.id) != 1: j.broke("E1", f"{name(view)} has {row} for lease {key}, which write {w.id} and its extensions kept until {until:.1f}")
-    calm = max([f.t1 for f in h.all["fault"]] + [c.t1 for c in h.copies])
+    # A dead replica's last clock holds expiry back until its log is retired.
+    retired = [f.since + h.run.settings["retire-after"] for f in h.all["fault"] if f.kind == "kill"]
+    calm = max([f.t1 for f in h.all["fault"]] + [c.t1 for c in h.copies] + retired)
     if h.all["leases"] and "rows" not in h.all["leases"][-1].answer: j.broke("E2", "the last look at the due rows failed")
     for page in h.all["leases"]:
         due = [row["registers"]["_expires"] - h.run.wall for row in page.answer.get("rows", []) if "_expires" in row["registers"]]

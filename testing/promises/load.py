@@ -5,6 +5,14 @@ import rows, web
 FINAL = (200, 409, 410, 422)  # answers after which a keyed write is not sent again
 
 
+def lookalikes(dice):
+    """Plain keys that seem to carry a time, in pairs that differ only in their spelling."""
+    while True:
+        born, bits = int(time.time()) + dice.choice([0, 0, -7200, 7200]), dice.getrandbits(62)
+        version_7 = str(uuid.UUID(int=born * 1000 << 80 | 0x7ABC << 64 | 2 << 62 | bits))
+        yield from (f"{born}.{bits}", f"0{born}.{bits}", version_7, version_7.upper(), f"1042.{bits}@1")
+
+
 class Session:
     def __init__(self, name, dice, node):
         self.name, self.dice, self.node, self.token, self.group = name, dice, node, None, rows.group(0)
@@ -18,6 +26,7 @@ class Load:
         self.active, self.used, self.opened, self.last_group = list(range(mix.active_groups)), {}, mix.active_groups, rows.group(0)
         self.remember, self.homes, self.leases, self.last_rare = remember, {}, [], 0
         self.highest_saved, self.last_version = {}, {}
+        self.lookalikes = lookalikes(self.dice)
 
     def spawn(self, work):
         def done(task):
@@ -71,13 +80,13 @@ class Load:
         return w
 
     def new_key(self, dice, w, node):
-        now, style = time.time(), dice.choice(["uuid", "dated", "home", "home", "plain", "plain"])
+        now, style = time.time(), dice.choice(["dated", "dated", "home", "home", "plain", "lookalike"])
         w["born"] = int(now)
-        if style == "plain":  # its write cannot take effect before now, so the key is good until at least `good_until`
-            w["key"] = dice.choice(["order {}", "é/{}@7", "{:k<255}"]).format(w["id"])
+        if style in ("plain", "lookalike"):
+            w["key"] = next(self.lookalikes) if style == "lookalike" else dice.choice(["order {}", "é/{}@7", "{:k<255}"]).format(w["id"])
+            # Its write cannot take effect before now, so the key is good until at least then.
             w["good_until"] = self.record.now() + self.remember
-        elif style == "uuid": w["key"] = str(uuid.UUID(int=int(now * 1000) << 80 | 7 << 76 | 2 << 62 | dice.getrandbits(62)))
-        else: w["key"] = dice.choice(["tidemark:", ""]) + f"{int(now)}.w{w['id']}" + (f"@{self.homes[node]}" if style == "home" and node in self.homes else "")
+        else: w["key"] = f"tidemark:{int(now)}.w{w['id']}" + (f"@{self.homes[node]}" if style == "home" and node in self.homes else "")
 
     def too_late(self, w):
         """An attempt that comes after a plain key's time is a new write, so none is sent."""
@@ -110,7 +119,7 @@ class Load:
             if status in FINAL: break
             s.node = dice.choice(self.replicas)
             await asyncio.sleep(0.05)
-        if keyed and dice.random() < 0.15: self.spawn(self.send_again(w, status in (200, 409), random.Random(dice.random())))
+        if keyed and dice.random() < 0.15: self.spawn(self.send_again(w, status in (200, 409, 422), random.Random(dice.random())))
         return status
 
     async def send_again(self, w, decided, dice):
