@@ -964,3 +964,15 @@ It imports a row without fields instead. That stores nothing either, and the dem
 | `whole_flood_closes_sent_requests` | It uses HTTP/2, which is still open. | As strict, but in CI only a unit test guards the fix for HTTP/1.1. |
 | `a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired` | A tide now includes the mended segments before the log is retired. | As strict. The old test expected "repaired" for a real loss. |
 | Four planted bugs | Each removes two defences, since a newer one hid the first. | They are easier to catch. |
+
+## The outside checkers and the changed rules for keys, waiting writes and clocks
+
+The author of these changes wrote none of the product's code. The table covers `testing/promises` and `testing/audit`.
+
+| Rule | Looser | Stricter |
+|---|---|---|
+| Only the prefix dates a key | A UUIDv7 or `N.x` need not get 410. | It must never get 410. Keys that differ only in a leading zero, in case or in the prefix must each count. |
+| A keyed write may get `row_deleted` | A keyed 422 need not be `key_reused`. | That answer must be final, replayed, and never given to another write. It needs a strong write, and a delete that counted and was not answered before the write was sent. |
+| A write keeps the past of its arrival | | It must not have seen a write that was sent after it arrived. With right clocks, a strong write must not have seen such a delete. The code before the fix fails this in the mix `sampler`. |
+| Timestamps follow the store | | Registers were not ordered at all once any clock was wrong. Now writes 1.3 s apart are, except within 10 s after a jump of the store's clock. |
+| Expiry follows the slowest clock | The minute of E2 starts `retire-after` after a kill. The audit demands a 410 no sooner than 28 s after its last pause of a replica. | The audit forbids an early 410 under wrong clocks too. |

@@ -1,6 +1,16 @@
 """The clients. They judge nothing: they send, and record all that they sent and got."""
-import asyncio, contextlib, json, math, random, time, urllib.parse, uuid
-import rows, web
+
+import asyncio
+import contextlib
+import json
+import math
+import random
+import time
+import urllib.parse
+import uuid
+
+import rows
+import web
 
 FINAL = (200, 409, 410, 422)  # answers after which a keyed write is not sent again
 
@@ -10,20 +20,49 @@ def lookalikes(dice):
     while True:
         born, bits = int(time.time()) + dice.choice([0, 0, -7200, 7200]), dice.getrandbits(62)
         version_7 = str(uuid.UUID(int=born * 1000 << 80 | 0x7ABC << 64 | 2 << 62 | bits))
-        yield from (f"{born}.{bits}", f"0{born}.{bits}", version_7, version_7.upper(), f"1042.{bits}@1")
+        yield from (
+            f"{born}.{bits}",
+            f"0{born}.{bits}",
+            version_7,
+            version_7.upper(),
+            f"1042.{bits}@1",
+        )
 
 
 class Session:
     def __init__(self, name, dice, node):
-        self.name, self.dice, self.node, self.token, self.group = name, dice, node, None, rows.group(0)
+        self.name, self.dice, self.node, self.token, self.group = (
+            name,
+            dice,
+            node,
+            None,
+            rows.group(0),
+        )
 
 
 class Load:
     def __init__(self, cluster, mix, seed, groups, remember):
-        self.cluster, self.record, self.mix, self.seed, self.groups = cluster, cluster.record, mix, seed, groups
+        self.cluster, self.record, self.mix, self.seed, self.groups = (
+            cluster,
+            cluster.record,
+            mix,
+            seed,
+            groups,
+        )
         self.replicas, self.dice = cluster.replicas, random.Random(f"{seed}/load")
-        self.tasks, self.failures, self.writing, self.writes_in_hand, self.numbered = set(), [], False, 0, 0
-        self.active, self.used, self.opened, self.last_group = list(range(mix.active_groups)), {}, mix.active_groups, rows.group(0)
+        self.tasks, self.failures, self.writing, self.writes_in_hand, self.numbered = (
+            set(),
+            [],
+            False,
+            0,
+            0,
+        )
+        self.active, self.used, self.opened, self.last_group = (
+            list(range(mix.active_groups)),
+            {},
+            mix.active_groups,
+            rows.group(0),
+        )
         self.remember, self.homes, self.leases, self.last_rare = remember, {}, [], 0
         self.highest_saved, self.last_version = {}, {}
         self.lookalikes = lookalikes(self.dice)
@@ -31,8 +70,11 @@ class Load:
     def spawn(self, work):
         def done(task):
             self.tasks.discard(task)
-            if not task.cancelled() and task.exception(): self.failures.append(task.exception())
-        self.tasks.add(task := asyncio.create_task(work)); task.add_done_callback(done)
+            if not task.cancelled() and task.exception():
+                self.failures.append(task.exception())
+
+        self.tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(done)
         return task
 
     def session(self, name):
@@ -40,22 +82,43 @@ class Load:
         return Session(name, dice, dice.choice(self.replicas))
 
     async def start(self):
-        for n in range(self.mix.sessions): self.spawn(self.user(self.session(f"s{n}")))
-        for n in range(24 if self.mix.expire else 0): self.spawn(self.tenant(self.session(f"l{n}")))
-        for node in self.replicas: self.spawn(self.probe(node))
-        watched = [("t", "0", True), ("t", "1", False), ("notes", "busy", True), ("notes", "rare", True)] * self.mix.watchers
-        for n, what in enumerate(watched): self.spawn(self.watcher(n, *what))
+        for n in range(self.mix.sessions):
+            self.spawn(self.user(self.session(f"s{n}")))
+        for n in range(24 if self.mix.expire else 0):
+            self.spawn(self.tenant(self.session(f"l{n}")))
+        for node in self.replicas:
+            self.spawn(self.probe(node))
+        watched = [
+            ("t", "0", True),
+            ("t", "1", False),
+            ("notes", "busy", True),
+            ("notes", "rare", True),
+        ] * self.mix.watchers
+        for n, what in enumerate(watched):
+            self.spawn(self.watcher(n, *what))
 
-    async def call(self, e, node, session, method, path, body=b"", headers={}, wait=7, **fields):
-        if session and session.token: headers = headers | {"Tidemark-Session": session.token}
+    async def call(self, e, node, session, method, path, body=b"", headers=None, wait=7, **fields):
+        if session and session.token:
+            headers = (headers or {}) | {"Tidemark-Session": session.token}
         t0 = self.record.now()
         got = await node.call(method, path, body, headers, wait)
         answer = got.json()
         token = answer.pop("session", None)
-        if token and session and fields.get("adopt", True): session.token = token
-        self.record.add(e, node=node.name, life=got.life, session=session and session.name, t0=t0, t1=self.record.now(),
-                        sent=got.sent and round(got.sent - self.record.began, 4), hung_up=got.hung_up, status=got.status,
-                        answer=answer, **fields)
+        if token and session and fields.get("adopt", True):
+            session.token = token
+        self.record.add(
+            e,
+            node=node.name,
+            life=got.life,
+            session=session and session.name,
+            t0=t0,
+            t1=self.record.now(),
+            sent=got.sent and round(got.sent - self.record.began, 4),
+            hung_up=got.hung_up,
+            status=got.status,
+            answer=answer,
+            **fields,
+        )
         return got.status, answer
 
     # Writes
@@ -65,28 +128,49 @@ class Load:
         n = dice.randrange(self.opened) if dice.random() < 0.15 else self.active[slot]
         self.used[n] = self.used.get(n, 0) + 1
         if self.used.get(self.active[slot], 0) >= 14 and self.opened < self.groups:
-            self.active[slot] = self.opened; self.opened += 1
+            self.active[slot] = self.opened
+            self.opened += 1
         self.numbered += 1
         w = {"id": self.numbered, "group": rows.group(n)}
-        if fixed: return w | fixed
-        if dice.random() < self.mix.deletes: w["action"] = "delete"
+        if fixed:
+            return w | fixed
+        if dice.random() < self.mix.deletes:
+            w["action"] = "delete"
         elif dice.random() < 0.9:
-            w.update(action="change", register=dice.choice(["set", "set", "unset", None]), set=dice.choice(["add", "remove", None]),
-                     member=dice.choice(rows.MEMBERS), if_exists=dice.random() < 0.3)
+            w.update(
+                action="change",
+                register=dice.choice(["set", "set", "unset", None]),
+                set=dice.choice(["add", "remove", None]),
+                member=dice.choice(rows.MEMBERS),
+                if_exists=dice.random() < 0.3,
+            )
         if not w.get("if_exists"):
-            if self.mix.ballast: w["ballast"] = self.mix.ballast
-            if time.monotonic() - self.last_rare > 13: w["note"], self.last_rare = f"rare/{w['id']}", time.monotonic()
-            elif dice.random() < 0.1: w["note"] = f"busy/{w['id']}"
+            if self.mix.ballast:
+                w["ballast"] = self.mix.ballast
+            if time.monotonic() - self.last_rare > 13:
+                w["note"], self.last_rare = f"rare/{w['id']}", time.monotonic()
+            elif dice.random() < 0.1:
+                w["note"] = f"busy/{w['id']}"
         return w
 
     def new_key(self, dice, w, node):
-        now, style = time.time(), dice.choice(["dated", "dated", "home", "home", "plain", "lookalike"])
+        now, style = (
+            time.time(),
+            dice.choice(["dated", "dated", "home", "home", "plain", "lookalike"]),
+        )
         w["born"] = int(now)
         if style in ("plain", "lookalike"):
-            w["key"] = next(self.lookalikes) if style == "lookalike" else dice.choice(["order {}", "é/{}@7", "{:k<255}"]).format(w["id"])
+            w["key"] = (
+                next(self.lookalikes)
+                if style == "lookalike"
+                else dice.choice(["order {}", "é/{}@7", "{:k<255}"]).format(w["id"])
+            )
             # Its write cannot take effect before now, so the key is good until at least then.
             w["good_until"] = self.record.now() + self.remember
-        else: w["key"] = f"tidemark:{int(now)}.w{w['id']}" + (f"@{self.homes[node]}" if style == "home" and node in self.homes else "")
+        else:
+            w["key"] = f"tidemark:{int(now)}.w{w['id']}" + (
+                f"@{self.homes[node]}" if style == "home" and node in self.homes else ""
+            )
 
     def too_late(self, w):
         """An attempt that comes after a plain key's time is a new write, so none is sent."""
@@ -96,107 +180,216 @@ class Load:
         body = {"ops": rows.operations(w), **({"if_exists": True} if w.get("if_exists") else {})}
         self.writes_in_hand += 1
         try:
-            status, answer = await self.call("copy", node, session, "POST", f"/v1/write?pull={pull}",
-                                             json.dumps(body, sort_keys=respell, indent=1 if respell else None).encode(),
-                                             {"Idempotency-Key": w["key"]} if "key" in w else {}, wait, id=w["id"], pull=pull, **fields)
-        finally: self.writes_in_hand -= 1
-        if "home" in answer: self.homes[node] = answer["home"]
+            status, answer = await self.call(
+                "copy",
+                node,
+                session,
+                "POST",
+                f"/v1/write?pull={pull}",
+                json.dumps(body, sort_keys=respell, indent=1 if respell else None).encode(),
+                {"Idempotency-Key": w["key"]} if "key" in w else {},
+                wait,
+                id=w["id"],
+                pull=pull,
+                **fields,
+            )
+        finally:
+            self.writes_in_hand -= 1
+        if "home" in answer:
+            self.homes[node] = answer["home"]
         if status == 200:
             log, seq = answer["saved"]["log"], answer["saved"]["seq"]
-            self.highest_saved[log], self.last_group = max(seq, self.highest_saved.get(log, 0)), w["group"]
+            self.highest_saved[log], self.last_group = (
+                max(seq, self.highest_saved.get(log, 0)),
+                w["group"],
+            )
         return status
 
     async def write(self, s, w):
         dice, keyed = s.dice, s.dice.random() < self.mix.keyed
         pull = "strong" if dice.random() < self.mix.strong / 2 else "recent"
-        if keyed: self.new_key(dice, w, s.node)
+        if keyed:
+            self.new_key(dice, w, s.node)
         self.record.add("write", **w)
         s.group = w["group"]
-        if keyed and dice.random() < 0.1: self.spawn(self.copy(w, dice.choice(self.replicas), s, pull, adopt=False))
+        if keyed and dice.random() < 0.1:
+            self.spawn(self.copy(w, dice.choice(self.replicas), s, pull, adopt=False))
         for _ in range(8 if keyed else 1):
-            if not self.writing or self.too_late(w): return 0
-            status = await self.copy(w, s.node, s, pull, dice.uniform(0.02, 1.2) if dice.random() < (0.15 if keyed else 0.03) else 7)
-            if status in FINAL: break
+            if not self.writing or self.too_late(w):
+                return 0
+            status = await self.copy(
+                w,
+                s.node,
+                s,
+                pull,
+                dice.uniform(0.02, 1.2) if dice.random() < (0.15 if keyed else 0.03) else 7,
+            )
+            if status in FINAL:
+                break
             s.node = dice.choice(self.replicas)
             await asyncio.sleep(0.05)
-        if keyed and dice.random() < 0.15: self.spawn(self.send_again(w, status in (200, 409, 422), random.Random(dice.random())))
+        if keyed and dice.random() < 0.15:
+            self.spawn(self.send_again(w, status in (200, 409, 422), random.Random(dice.random())))
         return status
 
     async def send_again(self, w, decided, dice):
-        """Much later and from elsewhere: the same write spelt differently, or another write under its key."""
+        """Much later and from elsewhere: the same write spelt differently, or another write
+        under its key."""
         last_moment = w["good_until"] - 0.5 - self.record.now() if "good_until" in w else math.inf
         await asyncio.sleep(min(dice.uniform(0, 7) ** 2, last_moment))
-        if not self.writing or self.too_late(w): return
+        if not self.writing or self.too_late(w):
+            return
         if decided and dice.random() < 0.15:
-            w = self.plan(dice, impostor=True, **{k: w[k] for k in ("key", "born", "good_until") if k in w})
+            w = self.plan(
+                dice, impostor=True, **{k: w[k] for k in ("key", "born", "good_until") if k in w}
+            )
             self.record.add("write", **w)
         await self.copy(w, dice.choice(self.replicas), None, respell=True)
 
     # Reads
 
     async def read(self, node, session, kind, target, pull, wait=7, **fields):
-        quote = lambda key: urllib.parse.quote(key, safe="")
+        def quote(key):
+            return urllib.parse.quote(key, safe="")
+
         method, body = "GET", b""
-        if kind == "get": path = f"/v1/tables/{target[0]}/rows/{quote(target[1])}?"
-        if kind == "fields": path = f"/v1/tables/{target[0]}/fields?key={quote(target[1])}&"
-        if kind == "scan": path = f"/v1/tables/t/rows?{urllib.parse.urlencode(target)}&"
-        if kind == "batch": method, path, body = "POST", "/v1/read?", {"rows": [{"table": t, "key": k} for t, k in target]}
-        if kind == "digest": path = "/v1/digest?timeout_ms=30000&"
-        return await self.call("read", node, session, method, f"{path}pull={pull}", body, wait=wait, kind=kind, target=target, pull=pull, **fields)
+        if kind == "get":
+            path = f"/v1/tables/{target[0]}/rows/{quote(target[1])}?"
+        if kind == "fields":
+            path = f"/v1/tables/{target[0]}/fields?key={quote(target[1])}&"
+        if kind == "scan":
+            path = f"/v1/tables/t/rows?{urllib.parse.urlencode(target)}&"
+        if kind == "batch":
+            method, path, body = (
+                "POST",
+                "/v1/read?",
+                {"rows": [{"table": t, "key": k} for t, k in target]},
+            )
+        if kind == "digest":
+            path = "/v1/digest?timeout_ms=30000&"
+        return await self.call(
+            "read",
+            node,
+            session,
+            method,
+            f"{path}pull={pull}",
+            body,
+            wait=wait,
+            kind=kind,
+            target=target,
+            pull=pull,
+            **fields,
+        )
 
     async def user(self, s):
         dice = s.dice
         while True:
             await asyncio.sleep(dice.expovariate(1 / (0.1 if self.writing else 0.5)))
-            if dice.random() < 0.15: s.node = dice.choice(self.replicas)
+            if dice.random() < 0.15:
+                s.node = dice.choice(self.replicas)
             if self.writing and dice.random() < 0.45:
-                await self.write(s, self.plan(dice)); continue
-            g = dice.choice([s.group, s.group, rows.group(dice.choice(self.active)), rows.group(dice.randrange(self.opened))])
+                await self.write(s, self.plan(dice))
+                continue
+            g = dice.choice(
+                [
+                    s.group,
+                    s.group,
+                    rows.group(dice.choice(self.active)),
+                    rows.group(dice.randrange(self.opened)),
+                ]
+            )
             three = [rows.ledger(g), rows.contested(g), rows.mirror(g)]
-            kind, target = dice.choice([("batch", three)] * 5 + [("get", dice.choice(three))] * 2 + [
-                ("fields", dice.choice(three)), ("scan", {"prefix": g + "/"}), ("scan", {"after": g, "limit": 6})])
-            pull = "strong" if dice.random() < self.mix.strong else dice.choice(["recent", "recent", "none"])
+            kind, target = dice.choice(
+                [("batch", three)] * 5
+                + [("get", dice.choice(three))] * 2
+                + [
+                    ("fields", dice.choice(three)),
+                    ("scan", {"prefix": g + "/"}),
+                    ("scan", {"after": g, "limit": 6}),
+                ]
+            )
+            pull = (
+                "strong"
+                if dice.random() < self.mix.strong
+                else dice.choice(["recent", "recent", "none"])
+            )
             status, _ = await self.read(s.node, s, kind, target, pull)
-            if status != 200: s.node = dice.choice(self.replicas)
+            if status != 200:
+                s.node = dice.choice(self.replicas)
 
     async def tenant(self, s):
-        """Takes a lease, extends it at the last moment a few times, and then cancels the deadline or lets it pass."""
+        """Takes a lease, extends it at the last moment a few times, and then cancels the
+        deadline or lets it pass."""
         dice = s.dice
         while True:
             await asyncio.sleep(0.2)
-            if not self.writing: continue
+            if not self.writing:
+                continue
             self.leases.append(lease := f"{s.name}-{len(self.leases)}")
             deadline = int(time.time())
             for cancel in [False] * dice.randint(1, 3) + [True] * (dice.random() < 0.5):
-                s.node, before = dice.choice(self.replicas), deadline
-                deadline = None if cancel else max(deadline, int(time.time())) + dice.choice([2, 3, 4, 8])
+                s.node = dice.choice(self.replicas)
+                deadline = (
+                    None if cancel else max(deadline, int(time.time())) + dice.choice([2, 3, 4, 8])
+                )
                 status = await self.write(s, self.plan(dice, lease=lease, deadline=deadline))
-                if status != 200 or cancel or time.time() > deadline: break
+                if status != 200 or cancel or time.time() > deadline:
+                    break
                 while (left := deadline - time.time()) > 1.2:
-                    await self.read(dice.choice(self.replicas), None, "get", ("leases", dice.choice(self.leases[-60:])), "recent", wait=left - 1)
+                    await self.read(
+                        dice.choice(self.replicas),
+                        None,
+                        "get",
+                        ("leases", dice.choice(self.leases[-60:])),
+                        "recent",
+                        wait=left - 1,
+                    )
                     await asyncio.sleep(0.15)
                 await asyncio.sleep(max(0, deadline - time.time() - dice.uniform(0.1, 1)))
 
     async def probe(self, node):
-        """Without a token and without waiting for answers: reads, plain writes and /readyz. These time the deadlines."""
+        """Without a token and without waiting for answers: reads, plain writes and /readyz.
+        These time the deadlines."""
         dice, in_hand = random.Random(f"{self.seed}/{node.name}"), set()
+
         async def read():
-            status, answer = await self.read(node, None, "get", rows.ledger(self.last_group), dice.choice(["recent", "none"]), probe=True)
-            if status == 200: self.last_version[node] = node.life, answer.get("version")
+            status, answer = await self.read(
+                node,
+                None,
+                "get",
+                rows.ledger(self.last_group),
+                dice.choice(["recent", "none"]),
+                probe=True,
+            )
+            if status == 200:
+                self.last_version[node] = node.life, answer.get("version")
+
         async def write():
             self.record.add("write", **(w := self.plan(dice, probe=True)))
-            if self.writing: await self.copy(w, node, None)
-        for beat in range(10 ** 9):
+            if self.writing:
+                await self.copy(w, node, None)
+
+        for beat in range(10**9):
             await asyncio.sleep(0.1)
-            if len(in_hand) > 100 or node.frozen and beat % 9 or not node.expected_to_run: continue
+            if len(in_hand) > 100 or (node.frozen and beat % 9) or not node.expected_to_run:
+                continue
             jobs = [read()] + ([write()] if self.writing and beat % 3 == 0 else [])
-            if beat % 10 == 0: jobs.append(self.call("ready", node, None, "GET", "/readyz"))
+            if beat % 10 == 0:
+                jobs.append(self.call("ready", node, None, "GET", "/readyz"))
             for job in jobs:
-                in_hand.add(task := self.spawn(job)); task.add_done_callback(in_hand.discard)
+                in_hand.add(task := self.spawn(job))
+                task.add_done_callback(in_hand.discard)
 
     def shows_all(self, node):
         life, v = self.last_version.get(node, (0, None))
-        return life == node.life and v and all(log < v["next_log"] and v["logs"].get(str(log), seq) >= seq for log, seq in self.highest_saved.items())
+        return (
+            life == node.life
+            and v
+            and all(
+                log < v["next_log"] and v["logs"].get(str(log), seq) >= seq
+                for log, seq in self.highest_saved.items()
+            )
+        )
 
     # Watches
 
@@ -207,31 +400,65 @@ class Load:
         path = f"/v1/tables/{table}/watch?prefix={prefix}" + ("" if with_rows else "&rows=false")
         while True:
             node = dice.choice(self.replicas)
-            stream = dict(watcher=number, node=node.name, life=node.life, t0=self.record.now(), status=0, heard=[], ended="by us", resumed=dict(place))
+            stream = dict(
+                watcher=number,
+                node=node.name,
+                life=node.life,
+                t0=self.record.now(),
+                status=0,
+                heard=[],
+                ended="by us",
+                resumed=dict(place),
+            )
             try:
-                async with asyncio.timeout(dice.choice([1, 3, 8, 20])): await self.listen(node, path, stream, place, dice)
-            except TimeoutError: pass
-            except web.BROKEN: stream["ended"] = "by the replica"
-            finally: self.record.add("stream", t1=self.record.now(), **stream)
-            await asyncio.sleep(dice.choice([0.05, 0.05, 0.5, 3]) if self.writing and stream["status"] == 200 else 0.1)
+                async with asyncio.timeout(dice.choice([1, 3, 8, 20])):
+                    await self.listen(node, path, stream, place, dice)
+            except TimeoutError:
+                pass
+            except web.BROKEN:
+                stream["ended"] = "by the replica"
+            finally:
+                self.record.add("stream", t1=self.record.now(), **stream)
+            await asyncio.sleep(
+                dice.choice([0.05, 0.05, 0.5, 3])
+                if self.writing and stream["status"] == 200
+                else 0.1
+            )
 
     async def listen(self, node, path, stream, place, dice):
         reader, writer = await node.connect()
         with contextlib.closing(writer):
-            writer.write(web.encode("GET", path, headers={"Last-Event-ID": place["id"]} if place else {}))
+            writer.write(
+                web.encode("GET", path, headers={"Last-Event-ID": place["id"]} if place else {})
+            )
             words, headers, _ = await web.read_head(reader)
             stream.update(status=int(words[1]), opened=self.record.now())
             if stream["status"] != 200:
-                stream["answer"] = json.loads(await web.read_body(reader, headers)); return
+                stream["answer"] = json.loads(await web.read_body(reader, headers))
+                return
             text = b""
             while chunk := await web.read_chunk(reader):
                 *events, text = (text + chunk).split(b"\n\n")
                 stream["heard"].append(now := self.record.now())
                 for event in events:
-                    fields = {k: v.strip() for k, _, v in (line.partition(":") for line in event.decode().split("\n"))}
-                    if "event" in fields or "id" in fields and not place:
-                        self.record.add("event", watcher=stream["watcher"], node=node.name, life=stream["life"], t0=stream["t0"], t1=now,
-                                        type=fields.get("event", "start"), answer=json.loads(fields.get("data") or "{}"), resumed=dict(place))
-                    if "id" in fields: place.update(id=fields["id"], node=node.name, t=now)
-                    if self.writing and "event" in fields and dice.random() < 0.01: return
+                    fields = {
+                        k: v.strip()
+                        for k, _, v in (line.partition(":") for line in event.decode().split("\n"))
+                    }
+                    if "event" in fields or ("id" in fields and not place):
+                        self.record.add(
+                            "event",
+                            watcher=stream["watcher"],
+                            node=node.name,
+                            life=stream["life"],
+                            t0=stream["t0"],
+                            t1=now,
+                            type=fields.get("event", "start"),
+                            answer=json.loads(fields.get("data") or "{}"),
+                            resumed=dict(place),
+                        )
+                    if "id" in fields:
+                        place.update(id=fields["id"], node=node.name, t=now)
+                    if self.writing and "event" in fields and dice.random() < 0.01:
+                        return
             stream["ended"] = "by the replica"

@@ -1,5 +1,8 @@
-"""All that the check knows of the objects in the bucket. Only the mixes that lose objects use it."""
-import re, urllib.parse
+"""All that the check knows of the objects in the bucket. Only the mixes that lose objects use
+it."""
+
+import re
+import urllib.parse
 
 ROOT = "/b/db/"
 SEAL = 22  # bytes; everything else is larger
@@ -7,16 +10,22 @@ SEAL = 22  # bytes; everything else is larger
 
 def kind(path, size):
     key, seal = path.removeprefix(ROOT), size <= SEAL
-    if key.startswith("snapshots/"): return "file"
-    if key.startswith("logs/"): return "log-seal" if seal else "segment"
-    if key.startswith("tides/"): return "tide-seal" if seal else "tide"
-    if re.match(r"copies/\w+/(tide|seal)-", key): return "tide-seal-copy" if seal else "tide-copy"
-    if re.match(r"copies/\w+/manifest-", key): return "manifest-copy"
+    if key.startswith("snapshots/"):
+        return "file"
+    if key.startswith("logs/"):
+        return "log-seal" if seal else "segment"
+    if key.startswith("tides/"):
+        return "tide-seal" if seal else "tide"
+    if re.match(r"copies/\w+/(tide|seal)-", key):
+        return "tide-seal-copy" if seal else "tide-copy"
+    if re.match(r"copies/\w+/manifest-", key):
+        return "manifest-copy"
 
 
 def content(path):
     """The same for an object and its copy."""
-    if "/tides/" in path or "/copies/" in path: return re.search(r"(?<![0-9a-f])\d{12}(?![0-9a-f])", path)[0]
+    if "/tides/" in path or "/copies/" in path:
+        return re.search(r"(?<![0-9a-f])\d{12}(?![0-9a-f])", path)[0]
     return path.removesuffix("-twin")
 
 
@@ -26,7 +35,10 @@ async def listed(store, folder):
     while True:
         text = (await store.call("GET", f"/b?list-type=2&prefix=db/{folder}/{more}")).body.decode()
         for item in re.findall("<Contents>(.*?)</Contents>", text):
-            found["/b/" + re.search("<Key>(.*?)</Key>", item)[1]] = int(re.search(r"<Size>(\d+)", item)[1])
+            found["/b/" + re.search("<Key>(.*?)</Key>", item)[1]] = int(
+                re.search(r"<Size>(\d+)", item)[1]
+            )
         token = re.search("<NextContinuationToken>(.*?)<", text)
-        if not token: return found
+        if not token:
+            return found
         more = "&continuation-token=" + urllib.parse.quote(token[1])

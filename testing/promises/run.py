@@ -1,86 +1,166 @@
 #!/usr/bin/env python3
-"""Runs Tidemark under load and faults, records what its clients saw, and checks that against the promises in README.md.
+"""Runs Tidemark under load and faults, records what its clients saw, and checks that against the
+promises in README.md.
 Exits with 0 if every promise held, 1 if one broke, and 2 if the run could not be made."""
-import argparse, asyncio, contextlib, gc, json, os, random, shutil, signal, subprocess, sys, tempfile, time, traceback, urllib.parse
-sys.dont_write_bytecode = True
-import contract, judge, rows
+
+import argparse
+import asyncio
+import contextlib
+import gc
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import urllib.parse
+
+import contract
+import judge
+import rows
 from cluster import REGIONS, Cluster, Record
+from judge_deadlines import most_objects
 from load import Load
 from mixes import MIXES, SIZES
+
+MENDED = 70  # the compactor looks for lost files once a minute
 
 
 class Run:
     def __init__(self, binary, name, seed, seconds, folder):
-        self.name, self.mix, self.seed, self.seconds, self.folder = name, MIXES[name], seed, seconds, folder
+        self.name, self.mix, self.seed, self.seconds, self.folder = (
+            name,
+            MIXES[name],
+            seed,
+            seconds,
+            folder,
+        )
         self.dice, self.record = random.Random(f"{seed}/{name}"), Record(folder + "/record.jsonl")
         self.cluster, self.groups = Cluster(binary, folder, self.record, seed), 4000 + 30 * seconds
         self.settings = self.mix.settings[(seed - 1) % len(self.mix.settings)]
-        self.latency = self.mix.latencies[(seed - 1) // len(self.mix.settings) % len(self.mix.latencies)]
+        self.latency = self.mix.latencies[
+            (seed - 1) // len(self.mix.settings) % len(self.mix.latencies)
+        ]
         self.load = Load(self.cluster, self.mix, seed, self.groups, self.settings["remember"])
         self.loaded, self.dumps = 0, 0
 
     async def set_up(self):
         c, mix = self.cluster, self.mix
-        self.record.add("run", mix=self.name, seed=self.seed, wall=self.record.wall, groups=self.groups, settings=self.settings,
-                        latency=self.latency, expire=mix.expire, gives_up=mix.gives_up, sizes={f"r{n}": size for n, size in enumerate(mix.sizes)})
+        self.record.add(
+            "run",
+            mix=self.name,
+            seed=self.seed,
+            wall=self.record.wall,
+            groups=self.groups,
+            settings=self.settings,
+            latency=self.latency,
+            expire=mix.expire,
+            gives_up=mix.gives_up,
+            sizes={f"r{n}": size for n, size in enumerate(mix.sizes)},
+        )
         c.store.command += ["--latency", self.latency]
         c.fake_clocks = mix.clocks
-        c.start(c.store); assert await c.until_ok(c.store, "/_store/healthz", 10), "the store did not start"
-        with open(self.folder + "/import.jsonl", "w") as file: file.writelines(json.dumps(row) + "\n" for row in rows.imported(self.groups))
-        for command in (["init", *(f"--{k}={v}s" for k, v in self.settings.items())], ["import", file.name]):
-            status, said = await c.cli(*command); assert status == 0, said
+        c.start(c.store)
+        assert await c.until_ok(c.store, "/_store/healthz", 10), "the store did not start"
+        with open(self.folder + "/import.jsonl", "w") as file:
+            file.writelines(json.dumps(row) + "\n" for row in rows.imported(self.groups))
+        for command in (
+            ["init", *(f"--{k}={v}s" for k, v in self.settings.items())],
+            ["import", file.name],
+        ):
+            status, said = await c.cli(*command)
+            assert status == 0, said
         if mix.partition:
-            await c.stop(c.store); c.store.command += ["--partition", mix.partition]
-            c.start(c.store); await c.until_ok(c.store, "/_store/healthz", 10)
+            await c.stop(c.store)
+            c.store.command += ["--partition", mix.partition]
+            c.start(c.store)
+            await c.until_ok(c.store, "/_store/healthz", 10)
         if mix.front:
-            c.front = c.add("front", "front", None); c.start(c.front); await c.until_ok(c.front, "/_store/healthz", 10)
-        c.compactors += [c.add(f"c{n}", "compactor", "us-east", *["--expire"] * mix.expire) for n in range(2)]
-        c.replicas += [c.add(f"r{n}", "replica", REGIONS[n % 3], *SIZES[size]) for n, size in enumerate(mix.sizes)]
-        for node in c.compactors + c.replicas: c.start(node)
+            c.front = c.add("front", "front", None)
+            c.start(c.front)
+            await c.until_ok(c.front, "/_store/healthz", 10)
+        c.compactors += [
+            c.add(f"c{n}", "compactor", "us-east", *["--expire"] * mix.expire) for n in range(2)
+        ]
+        c.replicas += [
+            c.add(f"r{n}", "replica", REGIONS[n % 3], *SIZES[size])
+            for n, size in enumerate(mix.sizes)
+        ]
+        for node in c.compactors + c.replicas:
+            c.start(node)
         self.load.spawn(c.supervise())
-        assert all(await asyncio.gather(*(c.until_ok(node, "/readyz") for node in c.replicas))), "a replica never became ready"
+        assert all(await asyncio.gather(*(c.until_ok(node, "/readyz") for node in c.replicas))), (
+            "a replica never became ready"
+        )
         await self.load.start()
         if mix.apps:
             from apps import Apps  # only this mix needs the Python client, and its httptools
+
             Apps(self.load).start()
 
     async def stop_writes(self):
-        if not self.load.writing: return
+        if not self.load.writing:
+            return
         self.load.writing = False
         self.record.add("writing", t0=self.round_began, t1=self.record.now())
         self.loaded += self.record.now() - self.round_began
-        while self.load.writes_in_hand: await asyncio.sleep(0.02)
+        while self.load.writes_in_hand:
+            await asyncio.sleep(0.02)
 
     async def converge(self):
-        """Waits while the probes time each replica, and takes every digest once 10 s have passed."""
-        if self.converged: return
+        """Waits while the probes time each replica, and takes every digest once 10 s have
+        passed."""
+        if self.converged:
+            return
         self.converged, began, replicas = True, self.record.now(), self.cluster.replicas
         await asyncio.sleep(10)
-        while self.record.now() - began < 40 and not all(self.load.shows_all(n) for n in replicas if not n.process_fault): await asyncio.sleep(0.2)
-        await asyncio.gather(*(self.load.read(n, None, "digest", None, "recent", wait=32) for n in replicas if not n.process_fault))
+        while self.record.now() - began < 40 and not all(
+            self.load.shows_all(n) for n in replicas if not n.process_fault
+        ):
+            await asyncio.sleep(0.2)
+        await asyncio.gather(
+            *(
+                self.load.read(n, None, "digest", None, "recent", wait=32)
+                for n in replicas
+                if not n.process_fault
+            )
+        )
         self.record.add("quiet", t0=began, t1=self.record.now())
 
     async def operator(self):
         while True:
-            await asyncio.sleep(self.dice.uniform(4, 10)); await self.export("export")
-            await asyncio.sleep(self.dice.uniform(4, 10)); await self.verify()
+            await asyncio.sleep(self.dice.uniform(4, 10))
+            await self.export("export")
+            await asyncio.sleep(self.dice.uniform(4, 10))
+            await self.verify()
 
     async def verify(self):
-        t0 = self.record.now(); status, said = await self.cluster.cli("verify", who="us-east.admin")
+        t0 = self.record.now()
+        status, said = await self.cluster.cli("verify", who="us-east.admin")
         self.record.add("verify", t0=t0, t1=self.record.now(), status=status, said=said[-3000:])
         return status == 0
 
     @contextlib.contextmanager
     def dump(self, source, final):
-        """A file for every row of the database. It is recorded with the `status` that the caller sets."""
+        """A file for every row of the database. It is recorded with the `status` that the caller
+        sets."""
         self.dumps += 1
-        entry = dict(source=source, final=final, file=f"dump-{self.dumps}.jsonl", t0=self.record.now())
-        with open(f"{self.folder}/{entry['file']}", "w") as file: yield file, entry
+        entry = dict(
+            source=source, final=final, file=f"dump-{self.dumps}.jsonl", t0=self.record.now()
+        )
+        with open(f"{self.folder}/{entry['file']}", "w") as file:
+            yield file, entry
         self.record.add("dump", t1=self.record.now(), **entry)
 
     async def export(self, source, final=False):
         with self.dump(source, final) as (file, entry):
-            entry["status"], entry["said"] = await self.cluster.cli("export", "--temp", self.folder, who="us-east.admin", stdout=file)
+            entry["status"], entry["said"] = await self.cluster.cli(
+                "export", "--temp", self.folder, who="us-east.admin", stdout=file
+            )
 
     async def scan(self, node):
         with self.dump(f"a scan of {node.name}", True) as (file, entry):
@@ -88,81 +168,127 @@ class Run:
             for table in ("apps", "ballast", "leases", "mirror", "notes", "t"):
                 query = {"limit": 1000, "pull": "strong", "timeout_ms": 20000}
                 while True:
-                    got = await node.call("GET", f"/v1/tables/{table}/rows?{urllib.parse.urlencode(query)}", wait=22)
-                    if got.status != 200 and time.monotonic() > end: entry.update(status=1, said=got.body.decode()); return
-                    if got.status != 200: await asyncio.sleep(0.3); continue
-                    page = got.json(); file.writelines(json.dumps(row) + "\n" for row in page["rows"])
-                    if page["next"] is None: break
+                    got = await node.call(
+                        "GET", f"/v1/tables/{table}/rows?{urllib.parse.urlencode(query)}", wait=22
+                    )
+                    if got.status != 200 and time.monotonic() > end:
+                        entry.update(status=1, said=got.body.decode())
+                        return
+                    if got.status != 200:
+                        await asyncio.sleep(0.3)
+                        continue
+                    page = got.json()
+                    file.writelines(json.dumps(row) + "\n" for row in page["rows"])
+                    if page["next"] is None:
+                        break
                     query.update(after=page["next"], pull="recent")
 
     async def wind_down(self):
-        """With no fault left: due rows go, the bucket shrinks, and everything is read out, also with every process dead."""
+        """With no fault left: due rows go, the bucket shrinks, and everything is read out, also
+        with every process dead."""
         c, began = self.cluster, self.record.now()
         while self.mix.expire and self.record.now() - began < 65 + self.settings["retire-after"]:
-            _, page = await self.load.call("leases", c.replicas[0], None, "GET", "/v1/tables/leases/rows?limit=1000")
-            if "rows" in page and not any("_expires" in row["registers"] for row in page["rows"]): break
+            _, page = await self.load.call(
+                "leases", c.replicas[0], None, "GET", "/v1/tables/leases/rows?limit=1000"
+            )
+            if "rows" in page and not any("_expires" in row["registers"] for row in page["rows"]):
+                break
             await asyncio.sleep(1)
         began = self.record.now()
         while self.settings["keep"] <= 5:
             objects = (await c.store.call("GET", "/_store/stats")).json()["objects"]
             self.record.add("bucket", t=self.record.now(), objects=objects)
-            if objects <= judge.most_objects(self.settings) or self.record.now() - began > 45: break
+            if objects <= most_objects(self.settings) or self.record.now() - began > 45:
+                break
             await asyncio.sleep(1)
-        while c.lost and not await self.verify() and self.record.now() - began < judge.MENDED: await asyncio.sleep(5)
-        await asyncio.gather(self.scan(c.replicas[0]), self.scan(c.replicas[4]), self.verify(), asyncio.sleep(6))
+        while c.lost and not await self.verify() and self.record.now() - began < MENDED:
+            await asyncio.sleep(5)
+        await asyncio.gather(
+            self.scan(c.replicas[0]), self.scan(c.replicas[4]), self.verify(), asyncio.sleep(6)
+        )
+
         async def digest(node):
             for _ in range(5):
-                if (await self.load.read(node, None, "digest", None, "strong", wait=32, final=True))[0] == 200: break
+                if (
+                    await self.load.read(node, None, "digest", None, "strong", wait=32, final=True)
+                )[0] == 200:
+                    break
                 await asyncio.sleep(1)
+
         await asyncio.gather(*map(digest, c.replicas))
-        for task in (tasks := list(self.load.tasks)): task.cancel()
+        for task in (tasks := list(self.load.tasks)):
+            task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        for node in c.compactors + c.replicas: await c.stop(node)
+        for node in c.compactors + c.replicas:
+            await c.stop(node)
         await self.export("an export with every process dead", final=True)
         for node in c.compactors + c.replicas:
             with open(f"{self.folder}/{node.name}.log", errors="replace") as log:
                 for line in log:
-                    if "panicked" in line: self.record.add("crash", node=node.name, t=self.record.now(), why=line)
-                    if " ERROR " in line: self.record.add("alarm", node=node.name, said=line[:20000])
+                    if "panicked" in line:
+                        self.record.add("crash", node=node.name, t=self.record.now(), why=line)
+                    if " ERROR " in line:
+                        self.record.add("alarm", node=node.name, said=line[:20000])
 
     async def main(self):
         c = self.cluster
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
         self.load.spawn(self.record.note_stalls())
         try:
-            async with asyncio.timeout(self.seconds * 4 + 900), contextlib.AsyncExitStack() as lasting:
-                if self.mix.partition: await lasting.enter_async_context(c.throttled())
+            async with (
+                asyncio.timeout(self.seconds * 4 + 900),
+                contextlib.AsyncExitStack() as lasting,
+            ):
+                if self.mix.partition:
+                    await lasting.enter_async_context(c.throttled())
                 await self.set_up()
-                operator = self.load.spawn(self.operator() if not self.mix.partition else asyncio.sleep(0))
+                operator = self.load.spawn(
+                    self.operator() if not self.mix.partition else asyncio.sleep(0)
+                )
                 while self.loaded < self.seconds and not (self.loaded and self.mix.gives_up):
-                    self.load.writing, self.converged, self.round_began = True, False, self.record.now()
+                    self.load.writing, self.converged, self.round_began = (
+                        True,
+                        False,
+                        self.record.now(),
+                    )
                     if not self.loaded:
                         await asyncio.sleep(2)
                         for node in c.replicas:
-                            async with c.frozen(node): await c.save_disk(node)
+                            async with c.frozen(node):
+                                await c.save_disk(node)
                     await self.mix.round(self, c, self.dice)
-                    await self.stop_writes(); await self.converge()
+                    await self.stop_writes()
+                    await self.converge()
                 operator.cancel()
-                await lasting.aclose(); await self.wind_down()
-            if self.load.failures: raise self.load.failures[0]
+                await lasting.aclose()
+                await self.wind_down()
+            if self.load.failures:
+                raise self.load.failures[0]
         finally:
-            for task in (tasks := list(self.load.tasks)): task.cancel()
+            for task in (tasks := list(self.load.tasks)):
+                task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            c.close(); self.record.file.close()
+            c.close()
+            self.record.file.close()
 
 
 def one(args):
     folder = args.out or tempfile.mkdtemp(prefix=f"promises-{args.mix}-{args.seed}-")
     os.makedirs(folder, exist_ok=True)
     assert not os.listdir(folder), f"{folder} is not empty"
-    if args.mix == "contract": broken = asyncio.run(contract.main(args.binary, folder))
+    if args.mix == "contract":
+        broken = asyncio.run(contract.main(args.binary, folder))
     else:
-        gc.freeze(); gc.set_threshold(50000, 50, 1000)  # collections would stall the recorder
+        gc.freeze()
+        gc.set_threshold(50000, 50, 1000)  # collections would stall the recorder
         asyncio.run(Run(args.binary, args.mix, args.seed, args.seconds, folder).main())
         broken = judge.report(folder)
-    if not broken and not args.out: shutil.rmtree(folder); return 0
+    if not broken and not args.out:
+        shutil.rmtree(folder)
+        return 0
     for entry in os.scandir(folder):
-        if entry.is_dir(): shutil.rmtree(entry.path)
+        if entry.is_dir():
+            shutil.rmtree(entry.path)
     print("The record and the logs are in", folder)
     return int(bool(broken))
 
@@ -171,20 +297,59 @@ def every(args):
     worst = 0
     for name in [n for n in MIXES if n not in ("ten-minutes", "sampler")] + ["contract"]:
         out = ["--out", f"{args.out}/{name}-{args.seed}"] if args.out else []
-        worst = max(worst, subprocess.call([sys.executable, __file__, "--binary", args.binary, "--mix", name, "--seed", str(args.seed),
-                                            "--seconds", str(args.seconds), *out]))
+        worst = max(
+            worst,
+            subprocess.call(
+                [
+                    sys.executable,
+                    __file__,
+                    "--binary",
+                    args.binary,
+                    "--mix",
+                    name,
+                    "--seed",
+                    str(args.seed),
+                    "--seconds",
+                    str(args.seconds),
+                    *out,
+                ]
+            ),
+        )
     return worst
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
-                                     epilog="mixes:\n" + "".join(f"  {n:20}{m.round.__doc__.splitlines()[0]}\n" for n, m in MIXES.items())
-                                     + f"  {'contract':20}{contract.__doc__.splitlines()[0]}\n  {'all':20}Each in turn.")
-    parser.add_argument("--binary", default=os.environ.get("TIDEMARK_BIN", "target/release/tidemark"), type=os.path.abspath)
-    parser.add_argument("--mix", default="storm", choices=[*MIXES, "contract", "all"], metavar="MIX")
-    parser.add_argument("--seed", type=int, default=1, help="picks the faults and the traffic; 1 to 6 go through the settings and latencies")
-    parser.add_argument("--seconds", type=int, default=50, help="of load, at least; whole rounds are run")
-    parser.add_argument("--out", help="keep the record and the logs here (otherwise only if a promise breaks)")
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        epilog="mixes:\n"
+        + "".join(f"  {n:20}{' '.join(m.round.__doc__.split())}\n" for n, m in MIXES.items())
+        + f"  {'contract':20}{contract.__doc__.splitlines()[0]}\n  {'all':20}Each in turn.",
+    )
+    parser.add_argument(
+        "--binary",
+        default=os.environ.get("TIDEMARK_BIN", "target/release/tidemark"),
+        type=os.path.abspath,
+    )
+    parser.add_argument(
+        "--mix", default="storm", choices=[*MIXES, "contract", "all"], metavar="MIX"
+    )
+    parser.add_argument(
+        "--seed",
+        type=int,
+        default=1,
+        help="picks the faults and the traffic; 1 to 6 go through the settings and latencies",
+    )
+    parser.add_argument(
+        "--seconds", type=int, default=50, help="of load, at least; whole rounds are run"
+    )
+    parser.add_argument(
+        "--out", help="keep the record and the logs here (otherwise only if a promise breaks)"
+    )
     args = parser.parse_args()
-    try: sys.exit(every(args) if args.mix == "all" else one(args))
-    except (Exception, asyncio.CancelledError): traceback.print_exc(); print("The run could not be made."); sys.exit(2)
+    try:
+        sys.exit(every(args) if args.mix == "all" else one(args))
+    except (Exception, asyncio.CancelledError):
+        traceback.print_exc()
+        print("The run could not be made.")
+        sys.exit(2)

@@ -1,0 +1,129 @@
+"""The checks of what the database keeps: at the end, in exports, after losses, and until
+deadlines."""
+
+import collections
+
+import rows
+from history import (
+    INF,
+    STILL_REACHABLE,
+    marks,
+    name,
+)
+
+
+def final_state(j, h):
+    for dump in h.all["dump"]:
+        if dump.final and dump.status != 0:
+            j.broke(
+                "B9" if "scan" in dump.source else "O1",
+                f"{dump.source} failed with no fault left: {dump.said}",
+            )
+    for dump in h.dumps:
+        if not dump.final:
+            continue
+        for w in h.writes.values():
+            if w.fate == "saved" and w.id not in marks(dump.rows[rows.ledger(w.group)]):
+                j.broke("B2", f"{name(dump)} lacks write {w.id}, saved at {w.acked}")
+        for row in dump.rows.keys() | h.final.rows.keys():
+            due = any(
+                (d.rows.get(row) or {}).get("registers", {}).get("_expires", INF) - h.run.wall
+                <= max(dump.t1, h.final.t1)
+                for d in (dump, h.final)
+            )
+            if dump.rows.get(row) != h.final.rows.get(row) and not due:
+                j.broke("B7", f"{name(dump)} and {name(h.final)} differ in {row}")
+
+
+def exports(j, h):
+    for dump in h.dumps:
+        j.judged["O1"] += 1
+        for w in h.writes.values():
+            if w.acked < dump.t0 and w.id not in marks(dump.rows[rows.ledger(w.group)]):
+                j.broke("O1", f"{name(dump)} lacks write {w.id}, saved at {w.acked}")
+    for run in h.all["verify"] + [d for d in h.all["dump"] if d.source == "export"]:
+        j.judged["O3"] += run.e == "verify"
+        if run.e == "verify" and named_losses(h, run):
+            continue
+        if run.status != 0 and not [
+            f
+            for f in h.faults["all"]
+            if f.t0 <= run.t1 and f.t1 >= run.t0 and f.kind not in STILL_REACHABLE
+        ]:
+            if run.e == "verify":
+                j.broke(
+                    "O3",
+                    f"verify at {run.t0:.1f}-{run.t1:.1f}, of a sound database, ended with "
+                    f"{run.status}: {run.said}",
+                )
+            elif run.status is None:
+                j.broke("L7", f"the export at {run.t0:.1f} hung")
+
+
+def named_losses(h, verify):
+    return [loss for loss in h.all["loss"] if loss.t0 < verify.t1 and loss.key in verify.said]
+
+
+def losses(j, h):
+    """Each lost object is put back, or is no longer needed. That nothing skipped it is shown by
+    the other checks."""
+    j.judged["O5"] += len(h.all["loss"])
+    for last in h.all["verify"][-1:]:
+        for loss in named_losses(h, last) if last.status != 0 else []:
+            j.broke(
+                "O5",
+                f"the {loss.kind} {loss.key}, lost at {loss.t1:.1f}, is still missing at "
+                f"{last.t0:.1f}: {last.said}",
+                how="not put back",
+            )
+
+
+def leases(j, h):
+    chains, safe = collections.defaultdict(list), {}
+    for w in h.writes.values():
+        if w.lease:
+            chains[w.lease].append(w)
+    # The writes that were saved in time, and until when they keep the row.
+    for lease, chain in chains.items():
+        kept, until = [], INF
+        for w in chain:
+            if w.fate != "saved" or w.acked >= until:
+                break
+            kept.append(w)
+            until = w.deadline - h.run.wall if w.deadline else INF
+        if kept:
+            safe[lease] = kept, until
+    for view in h.views:
+        for (table, key), row in view.rows.items():
+            kept, until = safe.get(key, ([], 0)) if table == "leases" else ([], 0)
+            for w in kept if view.t1 < until else []:
+                if not (h.has(view.front, w) if view.version else w.acked < view.t0):
+                    continue
+                j.judged["E1"] += 1
+                if marks(row).get(w.id) != 1:
+                    j.broke(
+                        "E1",
+                        f"{name(view)} has {row} for lease {key}, which write {w.id} and its "
+                        f"extensions kept until {until:.1f}",
+                    )
+    # A dead replica's last clock holds expiry back until its log is retired.
+    retired = [f.since + h.run.settings["retire-after"] for f in h.all["fault"] if f.kind == "kill"]
+    calm = max([f.t1 for f in h.all["fault"]] + [c.t1 for c in h.copies] + retired)
+    if h.all["leases"] and "rows" not in h.all["leases"][-1].answer:
+        j.broke("E2", "the last look at the due rows failed")
+    for page in h.all["leases"]:
+        due = [
+            row["registers"]["_expires"] - h.run.wall
+            for row in page.answer.get("rows", [])
+            if "_expires" in row["registers"]
+        ]
+        j.timed(
+            "E2",
+            max(calm, min(due, default=0)),
+            page.t0 if due else min(page.t0, calm + 60),
+            60,
+            lambda: f"{len(due)} due rows are still there",
+        )
+
+
+CHECKS = [final_state, exports, losses, leases]
