@@ -1,0 +1,192 @@
+"""Processes on a database that is loaded from an archive, or saved to one."""
+
+import io
+import json
+import re
+import subprocess
+import tarfile
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlsplit
+
+from cluster import BUCKET, DATABASE, PROGRAM, REGIONS, ROOT, Cluster, answers, wait_until
+
+Json = dict[str, Any]
+Rows = dict[str, Json]
+"""Whole rows, by `TABLE/KEY`."""
+
+ARCHIVES = Path(__file__).parent / "format-3"
+
+
+def exchange(
+    method: str, url: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
+) -> tuple[int, list[tuple[str, str]], bytes]:
+    """The status, the headers and the body of the answer to one request."""
+    host = urlsplit(url).netloc
+    with closing(HTTPConnection(host, timeout=70)) as connection:
+        connection.request(method, url.partition(host)[2], body, headers or {})
+        answer = connection.getresponse()
+        return answer.status, answer.getheaders(), answer.read()
+
+
+def call(
+    url: str, body: Json | None = None, key: str | None = None, session: str | None = None
+) -> Json:
+    """Calls the API, with time enough for a busy machine. An error's answer has a `code`."""
+    headers = {"Idempotency-Key": key, "Tidemark-Session": session}
+    if not url.endswith(("/readyz", "/v1/status")):
+        url += ("&" if "?" in url else "?") + "timeout_ms=60000"
+    sent = None if body is None else json.dumps(body).encode()
+    given = {name: value for name, value in headers.items() if value}
+    answer: Json = json.loads(exchange("POST" if sent else "GET", url, sent, given)[2])
+    return answer
+
+
+def op(kind: str, row: str, field: str | None = None, **rest: Any) -> Json:
+    table, _, key = row.partition("/")
+    return {"op": kind, "table": table, "key": key, **({"field": field} if field else {}), **rest}
+
+
+def by_name(rows: list[Json]) -> Rows:
+    named = {f"{row['table']}/{row['key']}": row for row in rows}
+    assert len(named) == len(rows), "a row came twice"
+    return named
+
+
+def scan(url: str, tables: set[str]) -> Rows:
+    rows = []
+    for table in tables:
+        after: str | None = ""
+        while after is not None:
+            start = f"&after={quote(after)}" if after else ""
+            page = call(f"{url}/v1/tables/{table}/rows?limit=1000&pull=strong{start}")
+            assert "rows" in page, page
+            rows += page["rows"]
+            after = page["next"]
+    return by_name(rows)
+
+
+def save_archive(name: str, objects: dict[str, bytes], record: Json) -> None:
+    files = {f"objects/{key}": content for key, content in objects.items()}
+    files["record.json"] = json.dumps(record).encode()
+    with tarfile.open(ARCHIVES / f"{name}.tar.xz", "w:xz") as archive:
+        for path, content in files.items():
+            entry = tarfile.TarInfo(path)
+            entry.size = len(content)
+            archive.addfile(entry, io.BytesIO(content))
+
+
+def open_archive(name: str) -> tuple[dict[str, bytes], Json]:
+    with tarfile.open(ARCHIVES / f"{name}.tar.xz") as archive:
+        files = {it.name: file.read() for it in archive if (file := archive.extractfile(it))}
+    record = json.loads(files.pop("record.json"))
+    return {path.removeprefix("objects/"): content for path, content in files.items()}, record
+
+
+def libfaketime() -> Path:
+    """The installed library, or else the one that `testing/known-bugs/prepare` unpacks."""
+    for root in (Path("/"), ROOT / "target/known-bugs/debian"):
+        for library in root.glob("usr/lib/*/faketime/libfaketimeMT.so.1"):
+            return library
+    raise RuntimeError("install libfaketime, or run testing/known-bugs/prepare")
+
+
+class Fleet(Cluster):
+    """A cluster whose processes are started one by one, and whose clocks run from `date`."""
+
+    def __init__(self, folder: Path, date: float) -> None:
+        super().__init__(folder)
+        self._offset = round(date - time.time())
+        self.variables = {
+            "LD_PRELOAD": str(libfaketime()),
+            "FAKETIME": f"{self._offset:+}",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_DISABLE_SHM": "1",
+        }
+
+    def now(self) -> float:
+        return time.time() + self._offset
+
+    @property
+    def store(self) -> str:
+        return self._store
+
+    def start_store(self, latency: str) -> None:
+        self._spawn("store", "local", self.store, f"--latency={latency}")
+        wait_until(lambda: answers(f"{self.store}/_store/healthz"))
+
+    def add(self, role: str, count: int, *flags: str) -> list[str]:
+        """Starts compactors or replicas, and returns their URLs once they are ready."""
+        urls = []
+        for index in range(count):
+            name, url = f"{role}-{len(self.members)}", f"http://{self.free_address()}"
+            region = REGIONS[index % len(REGIONS)] if role == "replica" else REGIONS[0]
+            place = [f"--region={region}"] if role == "replica" else []
+            self._spawn(name, region, url, BUCKET, f"--name={name}", *place, *flags)
+            urls.append(url)
+        wait_until(lambda: all(answers(f"{url}/readyz") for url in urls))
+        return urls
+
+    def name_of(self, url: str) -> str:
+        return next(name for name, member in self.members.items() if member.url == url)
+
+    def end(self, urls: list[str], signal: int) -> None:
+        processes = [self.members[self.name_of(url)].process for url in urls]
+        for process in processes:
+            process.send_signal(signal)
+        for process in processes:
+            process.wait()
+
+    def command(self, *arguments: str, store: str | None = None) -> subprocess.Popen[str]:
+        variables = self._environment("local.admin") | {"AWS_ENDPOINT_URL": store or self.store}
+        pipe = subprocess.PIPE
+        line = [PROGRAM, *arguments, BUCKET]
+        return subprocess.Popen(line, env=variables, stdout=pipe, stderr=pipe, encoding="utf-8")
+
+    def attempt(self, *arguments: str) -> tuple[int, str, str]:
+        """Runs a command, and returns its exit status, its stdout and its stderr."""
+        with self.command(*arguments) as process:
+            try:
+                printed, logged = process.communicate(timeout=60)
+            finally:
+                process.kill()
+        return process.returncode, printed, logged
+
+    def run(self, *arguments: str) -> str:
+        status, printed, logged = self.attempt(*arguments)
+        assert status == 0, f"{arguments[0]} failed: {printed[-2000:]}{logged}"
+        return printed
+
+    def export(self) -> Rows:
+        return by_name([json.loads(line) for line in self.run("export").split("\n") if line])
+
+    def objects(self) -> dict[str, bytes]:
+        bucket, _, prefix = DATABASE.partition("/")
+        listing = f"{self.store}/{bucket}?list-type=2&prefix={prefix}/&start-after={prefix}/"
+        keys: list[str] = []
+        while page := re.findall(
+            f"<Key>{prefix}/(.*?)</Key>",
+            exchange("GET", listing + max(keys, default=""))[2].decode(),
+        ):
+            keys += page
+        return {key: exchange("GET", f"{self.store}/{DATABASE}/{key}")[2] for key in keys}
+
+    def load(self, objects: dict[str, bytes]) -> None:
+        for key, content in objects.items():
+            self.overwrite(key, content)
+
+
+@contextmanager
+def running(folder: Path, date: float, latency: str = "none") -> Iterator[Fleet]:
+    """A fleet that has only an empty store so far."""
+    folder.mkdir(exist_ok=True)
+    fleet = Fleet(folder, date)
+    try:
+        fleet.start_store(latency)
+        yield fleet
+    finally:
+        fleet.stop()

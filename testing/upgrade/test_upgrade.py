@@ -1,0 +1,193 @@
+"""`tidemark upgrade` on databases of format 3, judged only through the commands and the API."""
+
+import json
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from signal import SIGKILL
+
+import pytest
+from cluster import wait_until
+from fleet import Fleet, Json, Rows, call, op, open_archive, running, scan
+from interrupter import run_until_change
+from writes import together
+
+# These only guard against a hang. A test waits for several takeovers and snapshots.
+pytestmark = pytest.mark.timeout(600)
+
+Loader = Callable[[str], tuple[Fleet, Json]]
+
+
+@pytest.fixture
+def old(tmp_path: Path) -> Iterator[Loader]:
+    """Loads an archive into a store. Gives the fleet, and the record of the old program."""
+    with ExitStack() as stack:
+
+        def load(name: str) -> tuple[Fleet, Json]:
+            objects, record = open_archive(name)
+            fleet = stack.enter_context(running(tmp_path, record["date"]))
+            fleet.load(objects)
+            return fleet, record
+
+        yield load
+
+
+def tables(record: Json) -> set[str]:
+    return {row["table"] for row in record["rows"].values()}
+
+
+def assert_equal(rows: Rows, expected: Rows) -> None:
+    wrong = sorted(name for name in rows | expected if rows.get(name) != expected.get(name))
+    shown = [f"{name}: {rows.get(name)!s:.400}, not {expected.get(name)!s:.400}" for name in wrong]
+    assert not wrong, "\n".join(shown[:5])
+
+
+def assert_whole(rows: Rows, record: Json) -> None:
+    """A keyed write that had no answer may be absent until it is sent again."""
+    absent = {name for name in record["rows"] if name.startswith("undecided/")} - rows.keys()
+    assert_equal(rows, {name: row for name, row in record["rows"].items() if name not in absent})
+
+
+def send_again(url: str, write: Json, record: Json) -> None:
+    first, key = write["answer"], write["key"]
+    answer = call(f"{url}/v1/write", write["body"], key)
+    is_plain = write["kind"].startswith("plain")
+    if not (is_plain or record["remembers_dated_keys"]) and answer.get("code") == "key_expired":
+        return
+    assert answer.get("code") == ("no_such_row" if write["body"]["if_exists"] else None), key
+    if first:
+        assert answer.get("replayed"), (key, answer)
+        # A backup does not keep the places of its writes.
+        assert record["backup"] or answer.get("saved") == first.get("saved"), key
+    other = call(f"{url}/v1/write", {"ops": [op("incr", "keyed/other", "n", by=1)]}, key)
+    assert other.get("code") == "key_reused", (key, other)
+
+
+def send_all_again(urls: list[str], record: Json) -> None:
+    # A backup of format 3 has no receipts of dated keys, and only the prefix now shows a date.
+    writes = [it for it in record["keyed"] if not (record["backup"] and "bare" in it["kind"])]
+    together(partial(send_again, url, write, record) for write in writes for url in urls)
+
+
+def wait_for_snapshot(url: str) -> None:
+    """Waits until the snapshot has every write that is saved now."""
+    tide = call(f"{url}/v1/tables/any/rows/any?pull=strong")["version"]["tide"]
+    wait_until(lambda: call(f"{url}/v1/status")["snapshot"]["tide"] >= tide)
+
+
+def change_every_row(url: str, record: Json) -> Rows:
+    """New writes have seen all old ones, whatever their timestamps. Gives the rows to expect."""
+    expected, ops = {}, []
+    deleted = {name: {"table": name.split("/")[0]} for name in record["deleted"]}
+    for index, (name, row) in enumerate((record["rows"] | deleted).items()):
+        if index % 7 == 6:
+            ops.append(op("delete", name))
+            continue
+        registers, counters, sets = (row.get(it, {}) for it in ("registers", "counters", "sets"))
+        ops += [op("set", name, "status", value="upgraded"), op("unset", name, "driver")]
+        ops += [op("incr", name, "scans", by=1), op("add", name, "tags", member="z")]
+        ops += [op("remove", name, "tags", member="a")]
+        expected[name] = {
+            "table": row["table"],
+            "key": name.partition("/")[2],
+            "registers": {f: v for f, v in registers.items() if f != "driver"}
+            | {"status": "upgraded"},
+            "counters": counters | {"scans": counters.get("scans", 0) + 1},
+            "sets": sets | {"tags": sorted({*sets.get("tags", []), "z"} - {"a"})},
+        }
+    batches = [ops[start : start + 1000] for start in range(0, len(ops), 1000)]
+    for batch in [*batches, [op("delete", "any/any")]]:
+        answer = call(f"{url}/v1/write", {"ops": batch})
+        assert "saved" in answer, answer
+    return expected
+
+
+def check_upgraded(fleet: Fleet, record: Json) -> None:
+    fleet.run("verify")
+    assert_whole(fleet.export(), record)
+
+    compactors = fleet.add("compactor", 1)
+    urls = fleet.add("replica", 1, "--hold=all") + fleet.add("replica", 1, "--hold=hot")
+    for url in urls:
+        assert_whole(scan(url, tables(record)), record)
+    for token in [*record["tokens"], ".".join(record["tokens"][-3:])]:
+        answer = call(f"{urls[1]}/v1/tables/hot/rows/0", session=token)
+        assert "row" in answer, answer
+    for token in record["tokens"][:1] + record["tokens"][-4:]:
+        answer = call(f"{urls[1]}/v1/write", {"ops": [op("delete", "any/any")]}, session=token)
+        assert "saved" in answer, answer
+
+    send_all_again(urls, record)
+    for url in urls:
+        assert_equal(scan(url, tables(record)), record["rows"])
+        assert call(f"{url}/v1/digest?pull=strong")["digest"] == record["digest"]
+
+    expected = change_every_row(urls[1], record)
+    assert_equal(scan(urls[0], tables(record)), expected)
+    wait_for_snapshot(urls[0])
+    urls += fleet.add("replica", 1, "--hold=hot")
+    send_all_again(urls[2:], record)
+    assert_equal(scan(urls[2], tables(record)), expected)
+
+    fleet.end(urls + compactors, SIGKILL)
+    fleet.run("upgrade")
+    fleet.run("verify")
+    assert_equal(fleet.export(), expected)
+
+
+@pytest.mark.parametrize("name", ["killed", "stopped", "ahead", "restored", "empty"])
+def test_rows_tokens_and_keys_survive_the_upgrade(old: Loader, name: str) -> None:
+    fleet, record = old(name)
+    fleet.run("upgrade")
+    fleet.run("upgrade")
+    check_upgraded(fleet, record)
+
+
+def test_an_upgrade_that_is_killed_again_and_again_loses_nothing(old: Loader) -> None:
+    fleet, record = old("killed")
+    kills = 0
+    while (ended := run_until_change(fleet, 1 + kills**2 // 16, "upgrade"))[0] == -SIGKILL:
+        kills += 1
+    assert ended[0] == 0, ended[1]
+    assert kills > 0
+    check_upgraded(fleet, record)
+
+
+def test_deadlines_survive_the_upgrade(old: Loader) -> None:
+    fleet, record = old("killed")
+    holds = {name: row for name, row in record["rows"].items() if row["table"] == "holds"}
+    kept = {name: row for name, row in holds.items() if name.startswith("holds/kept")}
+    assert 0 < len(kept) < len(holds)
+    fleet.run("upgrade")
+    fleet.add("compactor", 1, "--expire")
+    [url] = fleet.add("replica", 1)
+    # The dead replicas' clocks count until their logs are retired.
+    wait_until(lambda: len(json.loads(fleet.run("status", "--json"))["logs"]) <= 2)
+    wait_until(lambda: scan(url, {"holds"}).keys() <= kept.keys())
+    assert_equal(scan(url, {"holds"}), kept)
+
+
+def test_before_the_upgrade_nothing_changes_the_database(old: Loader) -> None:
+    fleet, _ = old("killed")
+    objects = fleet.objects()
+    server = [f"--listen={fleet.free_address()}", f"--data={fleet.folder}/early", "--name=early"]
+    for command in (
+        ["replica", *server, "--region=london"],
+        ["compactor", *server[:1]],
+        ["export"],
+    ):
+        status, _, logged = fleet.attempt(*command)
+        assert status != 0
+        assert "tidemark upgrade" in logged
+    fleet.run("upgrade", "--dry-run")
+    assert fleet.objects() == objects
+
+
+def test_an_old_backup_is_imported_with_its_receipts(tmp_path: Path) -> None:
+    _, record = open_archive("restored")
+    (backup := tmp_path / "backup").write_text(record["backup"], "utf-8")
+    with running(tmp_path, record["date"]) as fleet:
+        fleet.run("init", "--snapshot-every=1s")
+        fleet.run("import", str(backup))
+        check_upgraded(fleet, record)
