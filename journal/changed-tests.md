@@ -976,3 +976,7 @@ The author of these changes wrote none of the product's code. The table covers `
 | A write keeps the past of its arrival | | It must not have seen a write that was sent after it arrived. With right clocks, a strong write must not have seen such a delete. The code before the fix fails this in the mix `sampler`. |
 | Timestamps follow the store | | Registers were not ordered at all once any clock was wrong. Now writes 1.3 s apart are, except within 10 s after a jump of the store's clock. |
 | Expiry follows the slowest clock | The minute of E2 starts `retire-after` after a kill. The audit demands a 410 no sooner than 28 s after its last pause of a replica. | The audit forbids an early 410 under wrong clocks too. |
+
+## The price of bytes from Sydney
+
+`requests_and_bytes_are_counted_for_each_client` expects a higher bill, since the five bytes that leave Sydney now cost their list price of $0.098 a GB, and not $0.02.
