@@ -7,7 +7,7 @@
 use std::fmt;
 
 use tidemark_bucket::format::{Features, JoinRequest, Manifest};
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::LogId;
 use tidemark_log::WITHDRAWN_JOIN;
 

@@ -196,10 +196,15 @@ fn writes_stay_in_order_while_every_machine_is_years_ahead() {
 }
 
 #[test]
-fn a_store_whose_clock_is_years_ahead_changes_nothing() {
+fn a_store_whose_clock_is_years_ahead_orders_writes_less_exactly_and_only_while_it_is() {
     run_scenario(Plan::default(), async |world| {
+        let [us_east, _, sydney] = regions(world);
         world.skew_store_clock(TEN_YEARS_MS);
         all_ready(world).await?;
+        assert_in_order(world, us_east, sydney).await;
+        assert_times_are_right(world).await;
+        world.skew_store_clock(0);
+        sleep(secs(2)).await;
         later_write_wins(world).await?;
         world.quiesce().await
     });
@@ -337,7 +342,7 @@ fn a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others
 }
 
 #[test]
-fn the_clock_makes_up_a_long_outage_although_machines_are_far_behind() {
+fn times_are_right_after_a_long_outage_although_machines_are_far_behind() {
     // A machine that is behind by less than the outage knows that only if it keeps running.
     let outages = [
         (Node::kill as fn(&Node), -TEN_YEARS_MS),
@@ -352,7 +357,8 @@ fn the_clock_makes_up_a_long_outage_although_machines_are_far_behind() {
             world.nodes().for_each(outage);
             sleep(secs(600)).await;
             world.heal();
-            sleep(secs(30)).await;
+            // The logs of killed machines count for 80 s.
+            sleep(secs(if skew_ms == -TEN_YEARS_MS { 90 } else { 30 })).await;
             assert_times_are_right(world).await;
             Ok(())
         });
@@ -376,7 +382,9 @@ fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_orde
                 world.client().write(london, set("other", "booked")).await.unwrap();
                 sleep(secs(1)).await;
             }
-            assert!(world.last_timestamp() <= world.true_time_ms());
+            assert_in_order(world, london, &world.replicas[0]).await;
+            world.skew_store_clock(0);
+            sleep(secs(2)).await;
             assert_times_are_right(world).await;
             later_write_wins(world).await
         });
@@ -496,19 +504,19 @@ fn a_jump_of_the_timer_is_not_taken_for_an_outage_although_the_store_is_ahead() 
         sleep(secs(2)).await;
         save_after_jump(world, london).await;
         sleep(secs(2)).await;
-        assert!(world.last_timestamp() < world.true_time_ms());
+        assert!(world.last_timestamp() < world.true_time_ms() + TEN_YEARS_MS as u64);
         Ok(())
     });
 }
 
 #[test]
-fn a_slow_replica_that_starts_after_an_outage_does_not_follow_a_store_that_is_ahead() {
+fn a_slow_replica_that_starts_after_an_outage_does_not_pass_a_store_that_is_ahead() {
     timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, TEN_YEARS_MS);
     timestamps_after_an_outage_do_not_lead(-800, 2_500);
 }
 
 #[test]
-fn a_very_slow_replica_does_not_follow_a_store_that_is_two_seconds_ahead() {
+fn a_very_slow_replica_does_not_pass_a_store_that_is_two_seconds_ahead() {
     timestamps_after_an_outage_do_not_lead(-TEN_YEARS_MS, 2_500);
 }
 
@@ -525,8 +533,9 @@ fn timestamps_after_an_outage_do_not_lead(replica_skew_ms: i64, store_skew_ms: i
         for _ in 0..10 {
             world.client().write(london, set("S1", "booked")).await.ok();
             sleep(millis(100)).await;
-            let lead_ms = world.last_timestamp().saturating_sub(world.true_time_ms());
-            assert!(lead_ms < 500, "a write is stamped {lead_ms} ms ahead");
+            let store_ms = world.true_time_ms().saturating_add_signed(store_skew_ms);
+            let lead_ms = world.last_timestamp().saturating_sub(store_ms);
+            assert!(lead_ms == 0, "a write is stamped {lead_ms} ms ahead");
         }
         Ok(())
     };
@@ -578,7 +587,9 @@ fn a_replica_that_holds_the_clock_back_does_not_slow_the_uptime() {
         sleep(secs(60)).await;
         let before = world.newest_tide().keys.uptime;
         sleep(secs(200)).await;
-        let counted = world.newest_tide().keys.uptime - before;
+        let keys = world.newest_tide().keys;
+        assert!(keys.uptime - keys.confirmed_uptime < millis(MAX_READING_AGE_MS));
+        let counted = keys.uptime - before;
         assert!((secs(192)..=secs(201)).contains(&counted), "{counted:?} in 200 s");
         Ok(())
     });
@@ -599,7 +610,7 @@ fn a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_repl
 }
 
 #[test]
-fn a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_outage() {
+fn a_home_takes_keys_with_the_true_time_although_a_slow_machine_holds_expiry_back() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, london, _] = regions(world);
         restart_with_slow_clock(world, london).await?;
@@ -610,7 +621,8 @@ fn a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_ou
             sleep(secs(1)).await;
         }
         london.skew_clock(0);
-        sleep(secs(45)).await;
+        // The logs from before the outage count for 80 s.
+        sleep(secs(55)).await;
         assert_times_are_right(world).await;
         Ok(())
     });
@@ -649,7 +661,7 @@ fn a_duration_is_refused_until_timestamps_have_followed_a_suspension_of_all_mach
 }
 
 #[test]
-fn the_clock_keeps_time_although_the_timer_of_the_gatherer_is_slow() {
+fn times_are_right_although_the_timer_of_the_gatherer_is_slow() {
     for rate in [0.9, 0.5] {
         run_scenario(Plan::default(), async |world| {
             all_ready(world).await?;
@@ -664,7 +676,7 @@ fn the_clock_keeps_time_although_the_timer_of_the_gatherer_is_slow() {
 }
 
 #[test]
-fn the_clock_keeps_time_through_many_takeovers_although_a_machine_is_behind() {
+fn times_are_right_through_many_takeovers_although_a_machine_is_behind() {
     for lag_ms in [0, 8_000, 20_000] {
         run_scenario(Plan::default(), async |world| {
             all_ready(world).await?;
@@ -690,12 +702,14 @@ async fn assert_stamped_on_time(world: &World, replica: &Node, after: Duration) 
     replica.reconnect();
     sleep(secs(4)).await;
     let error_ms = world.last_timestamp() as i64 - sent_ms as i64;
-    assert!(error_ms.abs() <= 1_000, "the timestamp is off by {error_ms} ms");
+    // The timer adds at most a second to the last date, which came up to a probe before the delay.
+    let lag_ms = (after + millis(500)).as_millis() as i64;
+    assert!((-lag_ms..=0).contains(&error_ms), "the timestamp is off by {error_ms} ms");
 }
 
 /// Found by the random run `keyed-mixed` 500000184.
 #[test]
-fn a_replica_whose_wall_clock_stands_still_stamps_by_its_timer_while_answers_are_late() {
+fn a_replica_whose_wall_clock_stands_still_stamps_by_its_last_date_while_answers_are_late() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, ..] = regions(world);
         us_east.skew_clock(-10 * TEN_YEARS_MS);
@@ -731,7 +745,7 @@ fn a_replica_whose_wall_clock_stands_still_does_not_stamp_far_ahead_by_a_wrong_t
 
 /// Found by the random run `clocks` 700002865.
 #[test]
-fn a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock() {
+fn a_fast_timer_adds_under_a_second_to_the_timestamps_of_a_correct_wall_clock() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, ..] = regions(world);
         all_ready(world).await?;
@@ -742,7 +756,7 @@ fn a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock() {
             world.client().write(us_east, set("other", "booked")).await.unwrap();
             sleep(secs(2)).await;
             let lead_ms = world.last_timestamp().saturating_sub(sent_ms);
-            assert!(lead_ms < 50, "{lead_ms} ms");
+            assert!(lead_ms < 1_000, "{lead_ms} ms");
         }
         Ok(())
     });

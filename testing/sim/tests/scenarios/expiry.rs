@@ -353,7 +353,7 @@ fn no_row_expires_early_although_the_store_and_a_replica_are_a_few_seconds_ahead
 }
 
 #[test]
-fn a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp() {
+fn a_reaper_that_starts_years_ahead_together_with_the_store_deletes_only_what_is_due() {
     run_scenario(Plan { compactors: 1, ..expiring() }, async |world| {
         all_ready(world).await?;
         let [us_east, ..] = regions(world);
@@ -364,7 +364,6 @@ fn a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp(
         world.compactors[0].restart();
         sleep(secs(120)).await;
         assert!(!shows(world, us_east, "S1").await && shows(world, us_east, "S2").await);
-        assert!(world.last_timestamp() <= world.true_time_ms());
         Ok(())
     });
 }
@@ -418,7 +417,8 @@ fn one_correct_machine_keeps_the_store_and_all_others_from_creeping_ahead() {
                     assert!(tide.keys.horizon <= true_ms / 1000 + 1 - tide.keys.remember.as_secs());
                 }
                 assert!(world.true_time_ms() < deadline_ms && shows(world, sydney, "S1").await);
-                sleep(secs(70)).await;
+                // The log of a reaper that was killed counts for 20 s after its retirement.
+                sleep(secs(if takeovers { 70 + 20 } else { 70 })).await;
                 assert!(!shows(world, sydney, "S1").await);
                 Ok(())
             });
@@ -604,7 +604,7 @@ fn a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_
                 sleep(secs(52)).await;
                 assert!(!shows(world, sydney, "due").await);
                 let behind_ms = world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
-                assert!(behind_ms < lag_ms as u64 + 2_500, "{behind_ms} ms");
+                assert!(behind_ms < lag_ms as u64 + MAX_READING_AGE_MS, "{behind_ms} ms");
             }
             let uptime = world.newest_tide().keys.uptime - before;
             // The first report after a pause looks as much later, so the time rises and falls once.
@@ -639,29 +639,34 @@ fn a_replica_that_runs_slow_delays_expiry_only_by_its_lag_and_only_while_it_runs
         for second in 1..400 {
             london.skew_clock(-100 * second);
             sleep(secs(1)).await;
-            assert!(lag_ms() < 3_000 + 100 * second as u64);
+            assert!(lag_ms() < MAX_READING_AGE_MS + 100 * second as u64);
         }
         london.kill();
-        sleep(secs(45)).await;
-        assert!(lag_ms() < 3_000);
+        sleep(secs(60 + 20 + 2)).await;
+        assert!(lag_ms() < MAX_READING_AGE_MS);
         Ok(())
     });
 }
 
 #[test]
-fn a_replica_whose_wall_clock_stands_still_does_not_stop_expiry() {
+fn a_replica_whose_wall_clock_stands_still_stops_expiry_until_it_is_corrected_and_is_named() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
         let [_, london, _] = regions(world);
         let lag_ms = || world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
-        // Frequent reports keep the agreed time close to that clock.
         let _writers = keep_writing(world, set("busy", "booked"));
         for tenth in 1..900 {
             london.skew_clock(-100 * tenth);
             sleep(crate::millis(100)).await;
-            assert!(lag_ms() < 30_000);
+            assert!(lag_ms() < MAX_READING_AGE_MS + 100 * tenth as u64);
         }
-        assert!(lag_ms() < 3_000);
+        assert!(lag_ms() > 75_000);
+        let logs = world.replicas[0].replica_status().unwrap().logs;
+        let behind = logs.iter().filter(|log| log.clock_lag_s > 75).map(|log| log.name.as_str());
+        assert_eq!(Vec::from_iter(behind), [london.name()]);
+        london.skew_clock(0);
+        sleep(millis(MAX_READING_AGE_MS)).await;
+        assert!(lag_ms() < MAX_READING_AGE_MS);
         Ok(())
     });
 }
@@ -669,7 +674,7 @@ fn a_replica_whose_wall_clock_stands_still_does_not_stop_expiry() {
 /// A known issue that no rule can cure without deleting rows early: every process sees the same as
 /// if London were right and all else ran fast.
 #[test]
-#[should_panic(expected = "confirmed_clock_ms() + 3_000 > world.true_time_ms()")]
+#[should_panic(expected = "expiry is late")]
 fn one_replica_that_runs_slow_does_not_delay_expiry() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
@@ -678,14 +683,15 @@ fn one_replica_that_runs_slow_does_not_delay_expiry() {
         for second in 1..400 {
             london.skew_clock(-100 * second);
             sleep(secs(1)).await;
-            assert!(world.newest_tide().clocks.slowest_ms() + 3_000 > world.true_time_ms());
+            let lag_ms = world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
+            assert!(lag_ms < MAX_READING_AGE_MS, "expiry is late");
         }
         Ok(())
     });
 }
 
 #[test]
-fn the_dead_logs_of_many_takeovers_do_not_hold_expiry_back() {
+fn the_dead_logs_of_many_takeovers_hold_expiry_back_no_further_than_one() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
         for _ in 0..30 {
@@ -695,7 +701,7 @@ fn the_dead_logs_of_many_takeovers_do_not_hold_expiry_back() {
             sleep(secs(12)).await;
             last.start();
             let lag_ms = world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
-            assert!(lag_ms < 30_000, "{lag_ms} ms");
+            assert!(lag_ms < 60_000 + 20_000 + 10_000, "{lag_ms} ms");
         }
         Ok(())
     });

@@ -19,6 +19,7 @@ mod holes;
 mod keyed;
 mod large_tides;
 mod late_recovery;
+mod links;
 mod log_ends;
 mod lost_segments;
 mod lost_tides;
@@ -45,6 +46,7 @@ mod throttled_recovery;
 mod throttling;
 mod twins;
 mod waiting_writes;
+mod wrong_times;
 
 use std::num::NonZero;
 use std::ops::{ControlFlow, Range};

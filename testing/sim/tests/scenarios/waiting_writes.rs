@@ -614,14 +614,24 @@ fn a_write_that_waits_need_not_know_whether_a_later_value_counts() {
     });
 }
 
-/// Puts the highest timestamp 20 s ahead, so that the writes between two tides share one.
+/// Sets all clocks back by a few seconds, just after a write at each replica. The writes of those
+/// seconds then share one timestamp.
 async fn put_timestamps_ahead(world: &World) {
-    let [_, london, _] = regions(world);
-    world.skew_store_clock(20_000);
-    london.skew_clock(20_000);
+    let skew_all = |skew_ms| {
+        world.skew_store_clock(skew_ms);
+        world.nodes().for_each(|node| node.skew_clock(skew_ms));
+    };
+    let write = |replica| write_after(world, 0, replica, set("ahead", "booked"));
+    skew_all(4_900);
     sleep(secs(10)).await;
-    world.client().write(london, set("ahead", "booked")).await.unwrap();
-    sleep(secs(2)).await;
+    let shared_ms = world.true_time_ms() + 4_900;
+    futures::future::join_all(world.replicas.iter().map(write)).await;
+    skew_all(0);
+    sleep(secs(1)).await;
+    for replica in &world.replicas {
+        write(replica).await;
+        assert_eq!(world.last_timestamp(), shared_ms);
+    }
 }
 
 #[test]
@@ -1032,7 +1042,6 @@ fn three_writes_with_one_timestamp_are_in_one_order() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         put_timestamps_ahead(world).await;
-        world.replicas[1].skew_clock(0);
         let mut nodes = regions(world).each_ref();
         nodes.sort_by_key(|it| it.home());
         let [lowest, middle, highest] = nodes;
