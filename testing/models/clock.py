@@ -307,7 +307,7 @@ class Homes:
                 replica.unsent.append(born)
             return
         if not is_admitted:
-            self.future_logs_open_from = max(self.future_logs_open_from, replica.open_from)
+            self.future_logs_open_from = max(self.future_logs_open_from, replica.open_from + FAST_PATH)
         open_from = self.gathered[log] if is_admitted else self.future_logs_open_from
         if born < (replica.open_from if self.run.switch == "closed_by_own_clock" else open_from):
             self.receipts.add((log, born))

@@ -385,8 +385,11 @@ fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_orde
             assert_in_order(world, london, &world.replicas[0]).await;
             world.skew_store_clock(0);
             sleep(secs(2)).await;
+            later_write_wins(world).await?;
+            // The log of a replica that was killed counts for 80 s.
+            sleep(secs(50)).await;
             assert_times_are_right(world).await;
-            later_write_wins(world).await
+            Ok(())
         });
     }
 }

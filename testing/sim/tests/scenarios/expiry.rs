@@ -691,18 +691,25 @@ fn one_replica_that_runs_slow_does_not_delay_expiry() {
 }
 
 #[test]
-fn the_dead_logs_of_many_takeovers_hold_expiry_back_no_further_than_one() {
+fn the_dead_logs_of_many_takeovers_hold_expiry_back_little_longer_than_the_tidemark() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
+        let _writers = keep_writing(world, set("busy", "booked"));
+        let mut tides = vec![world.newest_tide()];
         for _ in 0..30 {
             let last = crate::gatherer(world);
             last.kill();
-            world.replicas[0].restart();
+            world.replicas[1].restart();
             sleep(secs(12)).await;
             last.start();
-            let lag_ms = world.true_time_ms() - world.newest_tide().clocks.slowest_ms();
-            assert!(lag_ms < 60_000 + 20_000 + 10_000, "{lag_ms} ms");
+            tides.push(world.newest_tide());
         }
+        // Three rounds have over 20 s in which tides are stored.
+        for (earlier, later) in tides.iter().zip(&tides[3..]) {
+            let stable = tides.iter().rfind(|it| it.tide <= earlier.tidemark);
+            assert!(stable.is_none_or(|it| it.clocks.store.time_s <= later.clocks.slowest_s));
+        }
+        assert!(tides[30].clocks.slowest_s > tides[15].clocks.store.time_s);
         Ok(())
     });
 }

@@ -13,7 +13,7 @@ fn row() -> RowKey {
 }
 
 fn floors(tide: TideNo) -> Floors {
-    Floors { applied: TideId { term: Nonce(1), tide }, oldest_seen: tide, open_from: 0 }
+    Floors { applied: TideId { term: Nonce(1), tide }, oldest_seen: tide, open_from: 100 + tide }
 }
 
 /// Adds an ordinary write that has not waited, at the tide `applied`.
@@ -59,6 +59,7 @@ fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
         assert!(log.has_unsent());
         let (cut_seq, segment) = cut(&mut log, 9);
         assert_eq!((cut_seq, segment.writes.len(), segment.floor), (seq, writes, floor));
+        assert_eq!(segment.open_from, 100 + floor);
     }
     assert!(!log.has_unsent());
 }
