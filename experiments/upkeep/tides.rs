@@ -1,5 +1,6 @@
 //! The size of a tide, and the time to encode it and to apply it, on unlike workloads.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use tidemark_bucket::format::{Entry, JoinRequest, Owner, SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Nonce, Result};
 use tidemark_crdt::{
-    Change, CommitMode, Decision, Json, LogId, Op, Receipt, RowKey, Write, WriteKey, gather,
+    Change, CommitMode, Decision, Json, LogId, Op, Position, Receipt, RowKey, Write, WriteKey, gather,
 };
 
 use crate::shipments::Shipments;
@@ -18,6 +19,8 @@ const NOW_MS: u64 = 1_800_000_000_000;
 const REPEATS: usize = 25;
 /// A replica is taken to have cached one in this many of a tide's rows.
 const CACHED_ONE_IN: usize = 100;
+/// The saved segments of a log that its replica shows on top of the tides.
+const UNCOVERED_SEGMENTS: usize = 3;
 const WORDS: [&str; 12] = [
     "the", "order", "was", "sent", "late", "please", "check", "with", "our", "depot", "on", "time",
 ];
@@ -30,7 +33,7 @@ pub fn measure() -> Result<()> {
         "| Workload | Writes | Logs | Header | Rows | Receipts | Encode | Header | Apply | No row | One row | All rows |"
     );
     let standard: Workload = |_, shipments| shipments.write();
-    let trials: [(&str, Workload, usize, LogId); 11] = [
+    let trials: [(&str, Workload, usize, LogId); 12] = [
         ("standard", standard, 1, 3),
         ("standard", standard, 10, 3),
         ("standard", standard, 100, 30),
@@ -40,6 +43,7 @@ pub fn measure() -> Result<()> {
         ("documents", documents, 1500, 300),
         ("many tables", many_tables, 1500, 300),
         ("hot rows", hot_rows, 1500, 300),
+        ("hot counters", hot_counters, 1500, 300),
         ("big sets", big_sets, 1500, 300),
         ("deletes", deletes, 1500, 300),
     ];
@@ -128,7 +132,28 @@ fn writes(
         let write = Write::new(seen, timestamp, workload(random, &mut shipments));
         (log, Write { commit_mode: CommitMode { is_proposal: false, receipt }, ..write })
     };
-    (0..count).map(write).collect()
+    let mut writes: Vec<_> = (0..count).map(write).collect();
+    for of_log in writes.chunk_by_mut(|a, b| a.0 == b.0) {
+        let earlier = (0..UNCOVERED_SEGMENTS * of_log.len()).flat_map(|_| workload(random, &mut shipments));
+        stamp(of_log, header, &Vec::from_iter(earlier));
+    }
+    writes
+}
+
+/// Stamps one segment's writes as a replica would whose own uncovered segments have `earlier`.
+fn stamp(writes: &mut [(LogId, Write)], header: &TideHeader, earlier: &[Op]) {
+    let (half, mut arrivals) = (writes.len() / 2, BTreeMap::new());
+    for (index, (log, write)) in writes.iter_mut().enumerate() {
+        write.seq = header.vector.logs[log];
+        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 2).or_insert(0);
+        let saved = Position { log: *log, seq: write.seq - 2 - u64::from(index < half) };
+        write.past = write.past.clone().with(saved);
+        let is_affected = |op: &Op| {
+            let replaces = !matches!(op.change, Change::Incr { .. } | Change::Add { .. });
+            earlier.iter().any(|it| it.row == op.row && (replaces || it.change == Change::Delete))
+        };
+        write.needs_only_tides = !write.ops.iter().any(is_affected);
+    }
 }
 
 fn op(table: &str, key: &str, change: Change) -> Op {
@@ -169,6 +194,10 @@ fn hot_rows(random: &mut SmallRng, _: &mut Shipments) -> Vec<Op> {
     let key = random.random_range(0..5).to_string();
     let change = Change::Incr { field: "views".into(), by: random.random_range(1..100) };
     vec![op("totals", &key, change), op("totals", &key, set("last", random.random::<u16>()))]
+}
+
+fn hot_counters(random: &mut SmallRng, shipments: &mut Shipments) -> Vec<Op> {
+    hot_rows(random, shipments)[..1].to_vec()
 }
 
 fn big_sets(random: &mut SmallRng, _: &mut Shipments) -> Vec<Op> {

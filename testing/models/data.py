@@ -14,6 +14,8 @@ guard, (log, seen). Guards go when a merge lowers `lo`, NOT when the tidemark pa
     reg   {guard: (ts, log, value)}     one candidate per guard; value None is an unset
     adds  {(member, log, guard): tide}  under the tidemark: (member, None, guard): 0
     rems  {(member, guard)}             for older layers only; the bottom layer keeps none
+
+Here every write has seen all of its own log before it. waiting.py has the other pasts.
 """
 
 import random
@@ -44,7 +46,7 @@ MUST_FAIL = {
     "winner_only": "a layer keeps only the highest (timestamp, dot)",
     "stop_at_tomb": "a read ignores layers beneath the newest tombstone",
     "no_clock_in_manifest": "the manifest does not carry the highest timestamp",
-    "if_exists_saved_only": "if_exists looks at tides and own SAVED segments",
+    "if_exists_sees_less": "if_exists overlooks own writes that its write has seen",
     "if_exists_then_stamp": "if_exists is checked, and `seen` taken after a later pull",
 }
 MUST_PASS = {
@@ -258,7 +260,7 @@ class World:
     def write(s, p):
         kind, row = s.r.choice(s.kinds), s.r.choice(s.rows)
         if kind != "delete" and s.r.random() < 0.2:  # if_exists
-            own = s.own(p, p.saved if SW == "if_exists_saved_only" else None)
+            own = s.own(p, p.saved if SW == "if_exists_sees_less" else None)
             if value(s.state(p, p.cache, own).get(row, EMPTY)) == value(EMPTY):
                 return
             if SW == "if_exists_then_stamp":

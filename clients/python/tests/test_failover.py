@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 from cluster import Cluster
 
-from tidemark import Client, RowId, WriteRefused, WriteUnknown
+from tidemark import Client, RowDeleted, RowId, WriteRefused, WriteUnknown
 from tidemark._health import Condition, Health
 
 S1 = RowId("shipments", "S1")
@@ -50,6 +50,27 @@ def test_a_refused_write_goes_elsewhere_or_waits(cluster: Cluster, connect: type
     threading.Timer(0.5, cluster.heal).start()
     connect(urls[0]).write([S1.incr("scans")])
     assert scans(db) == 2
+
+
+def test_a_write_whose_row_was_deleted_is_not_sent_again(connect: type[Client]) -> None:
+    attempts = []
+
+    class Refusing(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            attempts.append(self.rfile.read(int(self.headers["content-length"])))
+            body = b'{"code":"row_deleted","detail":"deleted","outcome":"refused"}'
+            self.send_response(422)
+            self.send_header("content-type", "application/problem+json")
+            self.send_header("content-length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Refusing) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(RowDeleted):
+            connect(f"http://127.0.0.1:{server.server_port}").write([S1.incr("n")], pull="strong")
+        server.shutdown()
+    assert len(attempts) == 1
 
 
 def test_a_write_whose_answer_is_lost_is_sent_again_and_counts_once(

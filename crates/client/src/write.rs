@@ -167,3 +167,17 @@ fn key_header(key: &str) -> Vec<u8> {
     let needs_quotes = key.starts_with([' ', '"']) || key.ends_with(' ');
     if needs_quotes { format!("\"{key}\"").into() } else { key.into() }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_deleted_refuses_every_attempt_and_is_not_retried() {
+        let (replica, detail) = Default::default();
+        let cause = Error::Answered { replica, code: Code::RowDeleted, detail };
+        assert!(!cause.is_transient());
+        let attempts = Attempts { key: Some("k".into()), may_be_stored: true, was_redated: false };
+        assert!(matches!(attempts.into_error(cause), WriteError::Refused(_)));
+    }
+}

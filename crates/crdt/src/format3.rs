@@ -46,11 +46,10 @@ impl From<OldContext> for Past {
 
 impl Metadata for Past {
     type Format3 = OldContext;
-    type Format3Proposed = OldContext;
 }
 
 #[derive(Deserialize)]
-pub(crate) struct OldOrigin {
+pub struct OldOrigin {
     log: LogId,
     seen: Option<TideNo>,
     tide: TideNo,
@@ -76,7 +75,6 @@ impl From<OldStamp> for Stamp {
 
 impl Metadata for Stamp {
     type Format3 = OldStamp;
-    type Format3Proposed = OldStamp;
 }
 
 impl From<OldStamp> for Origin {
@@ -85,16 +83,12 @@ impl From<OldStamp> for Origin {
     }
 }
 
-/// Only a proposal's add had an origin without a timestamp.
-impl From<OldOrigin> for Origin {
-    fn from(origin: OldOrigin) -> Self {
-        origin.at(0)
-    }
-}
-
 impl Metadata for Origin {
     type Format3 = OldStamp;
-    type Format3Proposed = OldOrigin;
+
+    fn of_proposed_add(origin: OldOrigin) -> Option<Self> {
+        Some(origin.at(0))
+    }
 }
 
 #[derive(Deserialize)]
@@ -122,5 +116,4 @@ impl From<OldTombstone> for Tombstone {
 
 impl Metadata for Tombstone {
     type Format3 = OldTombstone;
-    type Format3Proposed = OldTombstone;
 }

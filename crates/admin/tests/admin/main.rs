@@ -22,4 +22,5 @@ mod status;
 mod store;
 mod test_db;
 mod ungathered;
+mod upgrade;
 mod verify;

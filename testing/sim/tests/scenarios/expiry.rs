@@ -2,7 +2,7 @@
 
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
-use tidemark_replica::{Error, Outcome, Pull};
+use tidemark_replica::Pull;
 use tidemark_sim::{
     Client, Damage, Failure, Level, Node, Plan, Request, RequestKind, Violation, Workload, World,
     simulate,
@@ -793,8 +793,8 @@ fn a_reaper_whose_timer_jumps_raises_no_timestamp() {
 
 /// Other rows expire all the time and every log is busy, so the tidemark does not delay the reaper.
 #[test]
-fn an_extension_that_arrives_in_time_and_waits_for_its_key_holds_or_is_refused() {
-    for (key_age_s, is_saved) in [(0, true), (-5, true), (-12, false)] {
+fn an_extension_that_arrives_in_time_and_waits_for_its_key_holds() {
+    for key_age_s in [0, -5, -12] {
         run_scenario(expiring(), async |world| {
             all_ready(world).await?;
             let ([us_east, london, _], mut client) = (regions(world), world.client());
@@ -817,15 +817,9 @@ fn an_extension_that_arrives_in_time_and_waits_for_its_key_holds_or_is_refused()
             client.timeout = secs(20);
             let key = world.new_key(key_age_s, london.home());
             let write = world.keyed_write(&client, key, expires_in(world, "S1", 1_000), false);
-            let result = client.send(us_east, &write).await.result;
-            if is_saved {
-                result.unwrap();
-                sleep(secs(20)).await;
-                assert!(shows(world, us_east, "S1").await);
-            } else {
-                let failure = result.unwrap_err();
-                assert_eq!((failure.outcome, failure.error), (Outcome::Refused, Error::Timeout));
-            }
+            client.send(us_east, &write).await.result.unwrap();
+            sleep(secs(20)).await;
+            assert!(shows(world, us_east, "S1").await);
             Ok(())
         });
     }

@@ -111,7 +111,7 @@ fn a_write_that_waits_holds_the_tidemark_back() {
         };
         futures::join!(client.send(sydney, &write), later).0.result.unwrap();
         assert_eq!(status(world, "S1").await, None);
-        world.quiesce().await
+        world.converge().await
     });
 }
 

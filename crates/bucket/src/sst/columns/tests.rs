@@ -101,6 +101,13 @@ fn a_tombstone_beside_a_set_without_members_round_trips() {
     assert_round_trip(&vec![(vec![0], vec![3, 0, 0, 0, 0, 1, 0, 0, 0])]);
 }
 
+#[test]
+fn a_directory_is_not_taken_for_a_row() {
+    let directory = [2, 0, 0, 0, 0, 0, 0, 0, 0];
+    assert!(Value::is_split(&directory));
+    assert!(Row::decode(&directory).is_err() && !Row::is_only_tombstone(&directory));
+}
+
 proptest! {
     #[test]
     fn gathered_rows_are_cut_into_cells_and_round_trip(writes in vec(any_write(MAX_SEQ_IN_CELLS), 1..60)) {
