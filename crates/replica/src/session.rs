@@ -88,6 +88,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_longest_token_of_format_3_means_the_same_without_its_timestamp() {
+        let at = Position { log: u32::MAX, seq: u64::MAX };
+        let (database, tide) = (Nonce(u64::MAX), TideId { term: Nonce(u64::MAX), tide: u64::MAX });
+        let mut bytes = postcard::to_stdvec(&(database, tide, Some((at, u64::MAX)))).unwrap();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let session = Session { database, tide, own_segment: Some(at) };
+        assert_eq!(URL_SAFE_NO_PAD.encode(bytes).parse(), Ok(session));
+    }
+
+    #[test]
     fn a_token_survives_a_round_trip_and_notices_tampering() {
         let own_segment = Some(Position { log: u32::MAX, seq: u64::MAX });
         let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };

@@ -55,7 +55,7 @@ impl History {
     }
 
     pub fn write(&mut self, log: usize, row: usize, change: Change) {
-        // Skewed, but above all that it has seen, as a hybrid clock would be.
+        // Skewed, but above all that it has seen.
         let (seen, ops) = (self.seen[log], vec![Op { row: key(row), change }]);
         let own = self.writes.len() as u64 + 10_000 * self.newest();
         self.writes.push((log as LogId, Write::new(seen, own + 1_000 * log as u64, ops)));

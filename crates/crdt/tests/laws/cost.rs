@@ -85,6 +85,13 @@ fn a_register_with_many_candidates_that_outrank_many_writes_without_context() {
 }
 
 #[test]
+fn a_register_with_many_values_and_many_writes_that_have_each_seen_one() {
+    let older = (1..=MANY).rev().map(|log| in_log(log, 2, MANY + log, set("r".into(), log)));
+    let newer = (2..=MANY).map(|log| in_log(log, 3, 1, set("r".into(), 0)));
+    assert_eq!(read(gathered(9, older.chain(newer))).registers["r"], Json::of(&1).unwrap());
+}
+
+#[test]
 fn a_member_with_many_adds_and_many_removes_that_have_each_seen_one() {
     let (field, member) = (Text::from("s"), Text::from("m"));
     let add = Change::Add { field: field.clone(), member: member.clone() };

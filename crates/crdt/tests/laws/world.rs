@@ -96,7 +96,6 @@ pub struct Tide {
     pub layer: Layer,
     pub events: Vec<Event>,
     tidemark: TideNo,
-    max_timestamp: u64,
 }
 
 struct Replica {
@@ -123,7 +122,7 @@ pub struct World {
 impl World {
     pub fn new(skews: [u64; 3]) -> Self {
         let layer = Layer::of(1, [].iter());
-        let first = Tide { layer: layer.clone(), events: vec![], tidemark: 1, max_timestamp: 0 };
+        let first = Tide { layer: layer.clone(), events: vec![], tidemark: 1 };
         let mut world =
             Self { tides: vec![first], runs: vec![layer], replicas: vec![], next_log: 1, now: 0 };
         world.replicas = skews.map(|skew| world.start(skew)).into();
@@ -221,10 +220,7 @@ impl World {
             if let Some(last) = own.last() {
                 write.past = write.past.with(Position { log: reader.log, seq: last.write.seq });
             }
-            for seen in pulled.iter().chain(&own) {
-                write.timestamp = write.timestamp.max(seen.write.timestamp + 1);
-                past.insert(seen.id);
-            }
+            past.extend(pulled.iter().chain(&own).map(|seen| seen.id));
         }
         let replica = &mut self.replicas[index];
         replica.waiting.push(Event { id: self.now, log: replica.log, write, past });
@@ -263,10 +259,8 @@ impl World {
             let seen = left.into_iter().chain(&replica.waiting).map(|event| event.write.past.seen);
             tidemark = seen.fold(tidemark.min(replica.cache.span.upto), TideNo::min);
         }
-        let stamps = events.iter().map(|event| event.write.timestamp);
-        let max_timestamp = stamps.fold(self.tide(self.newest()).max_timestamp, u64::max);
         let layer = Layer::of(self.newest() + 1, events.iter());
-        self.tides.push(Tide { layer, events, tidemark, max_timestamp });
+        self.tides.push(Tide { layer, events, tidemark });
     }
 
     /// Every replica reads every row, from its cache and from the snapshot, as the oracle does.

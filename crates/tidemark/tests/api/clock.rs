@@ -13,7 +13,8 @@ use tidemark_lab::cluster::{Cluster, Node};
 use crate::client::Client;
 use crate::{BINARY, FIRST, config, eventually, set};
 
-/// A library that moves the wall clock by `$CLOCK_YEARS` while the file `$CLOCK_FAULT` exists.
+const YEAR_S: i64 = 365 * 86_400;
+/// A library that moves the wall clock by `$CLOCK_SECONDS` while the file `$CLOCK_FAULT` exists.
 const LIBRARY: &str = r#"
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -23,21 +24,22 @@ const LIBRARY: &str = r#"
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_REALTIME && access(getenv("CLOCK_FAULT"), F_OK) == 0)
-        time->tv_sec += atol(getenv("CLOCK_YEARS")) * 365 * 24 * 3600;
+        time->tv_sec += atol(getenv("CLOCK_SECONDS"));
     return result;
 }
 "#;
 
-/// The file that moves the clock by so many `years`, and the environment of a process that has that
+/// The file that moves the clock by so many `seconds`, and the environment of a process that has that
 /// clock.
-fn faulty_clock(dir: &Path, years: i32) -> (PathBuf, Vec<(String, String)>) {
+fn faulty_clock(dir: &Path, seconds: i64) -> (PathBuf, Vec<(String, String)>) {
     let [source, library, fault] = ["clock.c", "clock.so", "fault"].map(|name| dir.join(name));
     fs::write(&source, LIBRARY).unwrap();
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
     assert!(compiler.status().unwrap().success());
     let [library, path] = [&library, &fault].map(|path| path.display().to_string());
-    let env = [("LD_PRELOAD", library), ("CLOCK_FAULT", path), ("CLOCK_YEARS", years.to_string())];
+    let env =
+        [("LD_PRELOAD", library), ("CLOCK_FAULT", path), ("CLOCK_SECONDS", seconds.to_string())];
     let env = env.map(|(name, value)| (name.to_owned(), value)).to_vec();
     (fault, env)
 }
@@ -45,7 +47,7 @@ fn faulty_clock(dir: &Path, years: i32) -> (PathBuf, Vec<(String, String)>) {
 #[tokio::test]
 async fn servers_say_that_the_clock_is_wrong_and_recover_with_it() {
     let dir = tempfile::tempdir().unwrap();
-    let (fault, env) = faulty_clock(dir.path(), -100);
+    let (fault, env) = faulty_clock(dir.path(), -100 * YEAR_S);
     let mut config = config(1, &[]);
     (config.replica.env, config.compactor.env) = (env.clone(), env);
     let cluster = Cluster::start(config).await.unwrap();
@@ -80,7 +82,7 @@ async fn servers_say_that_the_clock_is_wrong_and_recover_with_it() {
 #[test]
 fn a_command_says_that_the_clock_is_wrong() {
     let dir = tempfile::tempdir().unwrap();
-    let (fault, env) = faulty_clock(dir.path(), -100);
+    let (fault, env) = faulty_clock(dir.path(), -100 * YEAR_S);
     fs::write(fault, "").unwrap();
     let mut status = Command::new(BINARY);
     let output = status.args(["status", "--bucket", "s3://b/db"]).envs(env).output().unwrap();
@@ -88,14 +90,48 @@ fn a_command_says_that_the_clock_is_wrong() {
     assert!(output.status.code() == Some(1) && message.contains("before 1970"), "{message}");
 }
 
-#[tokio::test]
-async fn servers_that_are_all_years_ahead_report_it_and_keep_the_time_of_the_store() {
-    let dir = tempfile::tempdir().unwrap();
-    let (fault, env) = faulty_clock(dir.path(), 10);
+/// A replica and a compactor whose clocks are both off by so many `seconds`.
+async fn start_with_clocks_off(dir: &Path, seconds: i64) -> Cluster {
+    let (fault, env) = faulty_clock(dir, seconds);
     fs::write(fault, "").unwrap();
     let mut config = config(1, &[]);
     (config.replica.env, config.compactor.env) = (env.clone(), env);
-    let cluster = Cluster::start(config).await.unwrap();
+    Cluster::start(config).await.unwrap()
+}
+
+#[tokio::test]
+async fn servers_that_are_far_behind_say_that_they_hold_expiry_back_and_refuse_a_duration() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = start_with_clocks_off(dir.path(), -600).await;
+    let client = Client::of(&cluster, FIRST);
+    let lag = async || client.metric("tidemark_slowest_clock_lag_seconds").await;
+    eventually("the metric shows it", async || lag().await > Some(590.0)).await;
+    let expire = [json!({"op": "expire", "table": "t", "key": "k", "after_s": 60})];
+    let is_refused = async || {
+        let problem = client.write(&expire).await.problem(503, "not_ready");
+        problem["detail"].as_str().unwrap().contains("15 s apart")
+    };
+    eventually("it names the cause", is_refused).await;
+}
+
+#[tokio::test]
+async fn a_duration_counts_from_the_later_of_two_clocks_that_are_a_little_apart() {
+    for seconds in [-8, 8] {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = start_with_clocks_off(dir.path(), seconds).await;
+        let client = Client::of(&cluster, FIRST);
+        let sent = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
+        let expire = [json!({"op": "expire", "table": "t", "key": "k", "after_s": 600})];
+        eventually("it is saved", async || client.write(&expire).await.status == 200).await;
+        let read = client.get("/v1/tables/t/rows/k").await.ok();
+        assert!(read["row"]["registers"]["_expires"].as_i64() >= Some(sent + seconds.max(0) + 600));
+    }
+}
+
+#[tokio::test]
+async fn servers_that_are_all_years_ahead_report_it_and_keep_the_time_of_the_store() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = start_with_clocks_off(dir.path(), 10 * YEAR_S).await;
 
     for node in [FIRST, Node::Compactor(0)] {
         let skew = Client::of(&cluster, node).metric("tidemark_clock_skew_seconds").await.unwrap();

@@ -112,6 +112,23 @@ fn the_keys_of_a_library_work_at_their_home_and_elsewhere_during_and_after_any_w
 }
 
 #[test]
+fn a_home_whose_clocks_are_set_back_does_not_count_a_key_again() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let key = library_key(us_east, "once");
+        let write = world.keyed_write(&world.client(), key, set("S", "booked"), false);
+        world.client().send(us_east, &write).await.result.unwrap();
+        sleep(secs(15)).await;
+        world.skew_store_clock(-20_000);
+        us_east.skew_clock(-20_000);
+        sleep(secs(2)).await;
+        assert!(world.client().send(us_east, &write).await.replayed);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_slow_replica_that_gets_the_log_which_a_used_key_names_does_not_count_that_key_again() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, london, _] = regions(world);
