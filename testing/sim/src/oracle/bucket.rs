@@ -297,7 +297,11 @@ impl Oracle {
         ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
         self.tally.remember_changes += u64::from(keys.remember != before.remember);
         let cut_after = self.tide(header.acknowledged).unwrap_or(&self.tides[0]).stored;
-        self.clocks.check_tide(&self.tides[0].header, &header, cut_after)?;
+        let live = Vec::from_iter(header.owners.iter().map(|(log, owner)| {
+            let process = self.logs.get(log).and_then(|log| log.owner.as_ref());
+            process.map_or(owner.join.name.as_str(), |it| &it.name)
+        }));
+        self.clocks.check_tide(&self.tides[0].header, &header, &live, cut_after)?;
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),

@@ -118,7 +118,7 @@ impl World {
             self.compactors.iter().take(1).for_each(Node::start);
         }
         // A clock that is behind delays expiry by its whole lag. All other clocks stay as they are.
-        if self.plan().expire || !self.plain_writes().is_empty() {
+        if self.plan().expire || !self.context.keyed_writes.lock().is_empty() {
             let is_behind = |node: &&Node| node.wall_clock_ms() < self.true_time_ms();
             self.nodes().filter(is_behind).for_each(|node| node.skew_clock(0));
         }
