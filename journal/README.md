@@ -18,7 +18,9 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 |---|---|---|
 | [sealed-log](sealed-log.md) | Decision | How a paused writer is fenced without a lease. |
 | [gathering](gathering.md) | Decision | One sequencer, measured against every replica reading every log. |
-| [causal-context](causal-context.md) | Decision | One tide number as a write's causal context, and how a delete wins. |
+| [causal-context](causal-context.md) | Decision, partly superseded by [pasts](pasts.md) | One tide number as a write's causal context, and how a delete wins. |
+| [pasts](pasts.md) | Decision | A write's past is a session token, so that waiting changes nothing. |
+| [format-4](format-4.md) | Decision | An upgrade that rewrites only the manifest. |
 | [takeover](takeover.md) | Decision | Replacing a dead gatherer quickly, and letting a slow one finish. |
 | [strong-reads](strong-reads.md) | Decision | The drain, a read barrier over all logs. |
 | [sweeping](sweeping.md) | Decision | Garbage collection that is safe when a DELETE takes effect late. |

@@ -980,3 +980,21 @@ The author of these changes wrote none of the product's code. The table covers `
 ## The price of bytes from Sydney
 
 `requests_and_bytes_are_counted_for_each_client` expects a higher bill, since the five bytes that leave Sydney now cost their list price of $0.098 a GB, and not $0.02.
+
+## A write's past is a session token
+
+[The rules changed](pasts.md), and so did these tests. The author of the outside checkers read the changes to the oracle, the scenarios and the lab.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's oracle | A past is `seen` and `plus`. No operation may be left out. Without a pull, a write may have seen nothing that was sent later, whatever the clocks. A keyed strong write is no longer excused for a later delete. `row_deleted` needs a cause. `if_exists` is judged at `checked`. | Stricter, apart from the values that a strong write sees. |
+| Five strong writes in `waiting_writes` | They expect `row_deleted`, and that no part of the write shows. One of them allows it, and then sends the write again. | A write is refused as a whole, where operations were left out. |
+| `…more_tides_than_fit_in_memory…`, `…whether_a_later_value_counts`, `an_extension_that_arrives_in_time…` | The write must be saved, and undo nothing. | It was refused. |
+| `…the_earlier_writes_of_its_replica…` | The unsaved delete and add win, and the register goes by arrival. | Unsaved writes are concurrent. |
+| `three_writes_with_one_timestamp…`, `short_memory`, `…behind_a_lost_tide…` | They are no longer expected to fail. | Fixed. |
+| The scripts in `known-bugs/answers` | Replaced by the scenarios in `pasts`. The cases `register` and `remove` are gone. | No rule can fix those two. |
+| The laws of the join | Writes wait, carry tokens, and are saved later than they are stamped. | More pasts. |
+| The lab's checkers | Writes of one segment have not seen each other. A refused delete is no excuse for `no_such_row`. | Stricter. |
+| The planted bug `if_exists_saved_only` | Removed. The model's switch is now `if_exists_sees_less`. | It is the rule now. |
+| `keyed_writes_begin_when_their_feature_is_switched_on`, `…the_value_timestamp_of_each_write` | Removed. | Format 4 has neither that switch nor a second timestamp. |
+| The fixtures | Format 4 has its own. Those of format 3 are checked in `formats/format3.rs`, and are still fuzzed. | |

@@ -9,7 +9,8 @@ use rand::{RngExt, SeedableRng};
 use tidemark_bucket::format::{Entry, JoinRequest, Owner, SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Nonce, Result};
 use tidemark_crdt::{
-    Change, CommitMode, Decision, Json, LogId, Op, Position, Receipt, RowKey, Write, WriteKey, gather,
+    Change, CommitMode, Decision, Json, LogId, Op, Position, Receipt, RowKey, Write, WriteKey,
+    gather,
 };
 
 use crate::shipments::Shipments;
@@ -134,7 +135,8 @@ fn writes(
     };
     let mut writes: Vec<_> = (0..count).map(write).collect();
     for of_log in writes.chunk_by_mut(|a, b| a.0 == b.0) {
-        let earlier = (0..UNCOVERED_SEGMENTS * of_log.len()).flat_map(|_| workload(random, &mut shipments));
+        let earlier =
+            (0..UNCOVERED_SEGMENTS * of_log.len()).flat_map(|_| workload(random, &mut shipments));
         stamp(of_log, header, &Vec::from_iter(earlier));
     }
     writes

@@ -181,7 +181,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
-| [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | Open: after a lost tide, a healthy replica refuses a write that was waiting |
+| [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
@@ -281,7 +281,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [waiting_plain_write_revives_row](waiting_plain_write_revives_row.md) | A write that waited brought a deleted row back |
 | [waiting_proposal_beats_later_proposal](waiting_proposal_beats_later_proposal.md) | A keyed write that waited beat a later keyed write that no tide had decided |
 | [waiting_remove_takes_out_later_keyed_add](waiting_remove_takes_out_later_keyed_add.md) | A remove that waited took out a later add with a plain key |
-| [waiting_write_gets_429_for_old_tides](waiting_write_gets_429_for_old_tides.md) | Open: a replica with little memory refuses a small write that waits |
+| [waiting_write_gets_429_for_old_tides](waiting_write_gets_429_for_old_tides.md) | A replica with little memory refused a small write that waited |
 | [waiting_write_overwrites_later_value](waiting_write_overwrites_later_value.md) | A write that waited overwrote a later value that its replica already showed |
 | [waiting_write_revives_row_at_equal_timestamp](waiting_write_revives_row_at_equal_timestamp.md) | A write that waited brought back a row whose later delete had the same timestamp |
 | [waiting_write_undoes_later_changes](waiting_write_undoes_later_changes.md) | A write that waited for its session undid later changes |

@@ -1,6 +1,7 @@
 # A strong write undoes what was written just after it arrived
 
-This bug is narrower now, and **still open**.
+**Fixed** by [storing the past of the arrival](../pasts.md): a keyed strong write is now refused with `row_deleted` too. It may still win over values and adds, which no rule can prevent.
+The test is `a_keyed_strong_write_brings_no_row_back_and_every_attempt_is_told_so`. What follows is the first, partial fix.
 
 **How it showed.** In `keyed_strong_write_revives_row`, a keyed strong write in Sydney brings back a row that US-East deleted 100 ms after the write had arrived.
 In `waiting_write_undoes_later_changes` a strong write undoes a later value and a later add.

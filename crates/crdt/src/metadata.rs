@@ -45,7 +45,9 @@ pub fn deserialize<'de, T: Metadata, D: Deserializer<'de>>(from: D) -> Result<Op
     Ok(match Tagged::<T, T::Format3, OldOrigin>::deserialize(from)? {
         Tagged::Absent => None,
         Tagged::Format3(old) => Some(old.into()),
-        Tagged::Format3ProposedAdd(old) => Some(T::of_proposed_add(old).ok_or_else(|| D::Error::custom("unknown tag"))?),
+        Tagged::Format3ProposedAdd(old) => {
+            Some(T::of_proposed_add(old).ok_or_else(|| D::Error::custom("unknown tag"))?)
+        }
         Tagged::Present(piece) => Some(piece),
     })
 }

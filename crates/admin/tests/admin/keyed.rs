@@ -111,7 +111,8 @@ async fn a_restore_gives_every_plain_key_a_whole_remember_and_shortens_none() {
 #[tokio::test]
 async fn a_backup_keeps_why_a_keyed_write_was_refused() {
     for why in ["no_such_row", "row_deleted"] {
-        let line = format!(r#"{{"tidemark_receipt":"order","checksum":1,"until":90000,"{why}":2}}"#);
+        let line =
+            format!(r#"{{"tidemark_receipt":"order","checksum":1,"until":90000,"{why}":2}}"#);
         let (db, _) = imported(&backup(r#""clock":1000,"uptime_ms":0"#, &line)).await;
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("backup");

@@ -35,7 +35,8 @@ async fn holds_seal(db: &TestDb, key: ObjectKey) -> bool {
 async fn seals_of(db: &TestDb, log: u32) -> Vec<u64> {
     let mut seals = Vec::new();
     for seq in 1..10 {
-        seals.extend(holds_seal(db, ObjectKey::Segment(Position { log, seq })).await.then_some(seq));
+        seals
+            .extend(holds_seal(db, ObjectKey::Segment(Position { log, seq })).await.then_some(seq));
     }
     seals
 }

@@ -235,7 +235,8 @@ impl World {
         let shown = BTreeSet::from_iter(pulled.iter().chain(&own).map(|event| event.id));
         let Replica { waiting, events, sent, cache, .. } = &mut self.replicas[index];
         let first = first.min(waiting.len());
-        let is_reached = |it: &mut Event| it.write.past.seen <= cache.span.upto && it.past.is_subset(&shown);
+        let is_reached =
+            |it: &mut Event| it.write.past.seen <= cache.span.upto && it.past.is_subset(&shown);
         for mut event in waiting.extract_if(first.., is_reached) {
             event.write.seq = *sent + 1;
             events.push(event);

@@ -1,8 +1,8 @@
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use tidemark_crdt::{
-    Change, CommitMode, Decision, Json, LogId, Op, Past, Position, Receipt, RowKey, Write, WriteKey, gather,
-    visit_cells,
+    Change, CommitMode, Decision, Json, LogId, Op, Past, Position, Receipt, RowKey, Write,
+    WriteKey, gather, visit_cells,
 };
 
 use super::*;
@@ -68,8 +68,15 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
         prop::option::of((any::<u16>(), prop_oneof![0..1u64 << 30, 0..=max_seq], any::<u64>()));
     let seq = || prop_oneof![0..4u64, any::<u64>()];
     let plus = vec((log.clone(), seq()).prop_map(|(log, seq)| Position { log, seq }), 0..3);
-    (log, (TIDE - 3..TIDE, plus, seq()), any::<(u64, u32)>(), vec(any_op(), 1..4), any::<bool>(), receipt).prop_map(
-        |(log, (seen, plus, seq), (timestamp, tie), ops, is_proposal, receipt)| {
+    (
+        log,
+        (TIDE - 3..TIDE, plus, seq()),
+        any::<(u64, u32)>(),
+        vec(any_op(), 1..4),
+        any::<bool>(),
+        receipt,
+    )
+        .prop_map(|(log, (seen, plus, seq), (timestamp, tie), ops, is_proposal, receipt)| {
             let receipt = receipt.map(|(name, seq, checksum)| {
                 let key = WriteKey::new(1_800_000_000, &format!("{name}@7")).unwrap();
                 let decision = Decision::SavedAtHome(seq);
@@ -81,8 +88,7 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
             let commit_mode = CommitMode { is_proposal, receipt };
             let past = plus.into_iter().fold(Past::of_tides(seen), Past::with);
             (log, Write { past, seq, tie, commit_mode, ..Write::new(seen, timestamp, ops) })
-        },
-    )
+        })
 }
 
 #[test]

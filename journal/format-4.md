@@ -1,0 +1,38 @@
+# The upgrade to format 4
+
+## The problem
+
+[The new pasts](pasts.md) change segments, headers, the columns of tides, and the metadata in rows. An old process cannot run beside a new one. A database of 400 million rows
+must be upgraded in place within a minute, so its snapshot cannot be rewritten. Its fleet may have been killed or paused at any step, and the upgrade may be too.
+
+## The options
+
+These were compared by reasoning. Only the chosen ones were built.
+
+**For the rows in snapshot files:**
+
+| Option | Why not |
+|---|---|
+| Rewrite the files that have metadata | The upper runs are up to a third of the snapshot, and under load most bottom files have some metadata too. |
+| Mark each old file in the manifest, and convert its blocks as they are read | Every reader of blocks and parts needs that mark, also the caches on disk. A cold read would convert a whole block for one row. |
+| **Give the new metadata another tag than the old** | Chosen. Each piece was optional, and so had a tag already. Rows without metadata keep their bytes. |
+
+**For the tides after the snapshot, and the segments in no tide:**
+
+| Option | Why not |
+|---|---|
+| The upgrade gathers and folds them, and deletes the old objects | It would be a second gatherer, with its own handling of carriers, holes, copies and damage. Its time would grow with the backlog. It needs a state between the two formats, in which `repair` must work too. Watches would lose their bookmarks. |
+| **Convert them when they are decoded** | Chosen. The first new gatherer, `verify`, `repair` and `export` treat them like any others. |
+
+So the upgrade is one swap of the manifest, and then seals. There is no state between the formats. The seals protect no data, since a segment that an old process
+stores after the swap is converted like the rest. They make sure that a paused replica confirms nothing once the command has ended, and they let the first gatherer retire the old logs at once.
+The term's seal names a successor that follows from the database's id, so a second run finds it and stores nothing.
+
+An old write had seen all of its log, and no old row names a segment. So all old writes count as segment 1 of their log, and as having seen segment 1. The join meets a log's
+writes in order, so it gives the old results without any code for the old rule.
+
+## What went wrong
+
+- The tag 2 was an add of a proposal in format 3, and is also the first byte of a large row's directory. The first version accepted it for every kind of metadata,
+  so a directory could pass for a row that has only a tombstone, and a scan would have skipped it. The property test of the columns found it.
+- The upgrade first deleted old join requests. An operator's policy does not allow that, and such a request costs no more than that of any process that died while joining.
