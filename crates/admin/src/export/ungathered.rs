@@ -67,8 +67,7 @@ impl Ungathered {
         // Any time is safe, since a backup has the receipts of all later keys. But one that is ahead
         // would make the imported database reject new keys.
         let clocks = &header.clocks;
-        let limit_s =
-            clocks.fastest_machine_s.min(clocks.slowest_s.saturating_add(MAX_READING_AGE_S));
+        let limit_s = clocks.slowest_s.saturating_add(MAX_READING_AGE_S);
         Self {
             writes: Vec::new(),
             vector: header.vector.clone(),

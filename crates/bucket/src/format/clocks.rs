@@ -28,8 +28,6 @@ pub struct Clocks {
     pub ended: BTreeMap<Reading, Duration>,
     /// The lowest time of all clocks that count. Rows and dated keys expire by it. It may fall.
     pub slowest_s: u64,
-    /// The highest time of the gatherer and the live logs.
-    pub fastest_machine_s: u64,
 }
 
 impl Clocks {
@@ -40,7 +38,6 @@ impl Clocks {
             gatherer: reading,
             ended: BTreeMap::new(),
             slowest_s: reading.time_s,
-            fastest_machine_s: reading.time_s,
         }
     }
 

@@ -83,7 +83,6 @@ fn header(tide: u64) -> TideHeader {
             )]
             .into(),
             slowest_s: 1_799_999_997,
-            fastest_machine_s: 1_800_000_001,
         },
         keys: KeyWindow {
             remember: Duration::from_secs(90),

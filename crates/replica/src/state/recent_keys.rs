@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::MAX_TIMER_DRIFT;
-use tidemark_crdt::{GATHERER_LOG, LogId, Position, Receipt, RowKey, WriteKey};
+use tidemark_crdt::{LogId, Position, Receipt, RowKey, WriteKey};
 use tokio::time::Instant;
 
 use super::times::Times;
@@ -56,10 +56,10 @@ impl RecentKeys {
     }
 
     /// The log for the next segment to name, because a write waits for `home`, unless that was done
-    /// recently. A client can invent any number of homes, so the gatherer's log stands for all that
-    /// are not live in `header`.
+    /// recently. A client can invent any number of homes, so the next log stands for all that
+    /// `header` has not admitted.
     pub fn name_for(&mut self, home: LogId, header: &TideHeader, now: Instant) -> Option<LogId> {
-        let log = if header.vector.logs.contains_key(&home) { home } else { GATHERER_LOG };
+        let log = home.min(header.vector.next_log);
         let is_due = self.asked.get(&log).is_none_or(|at| now - *at >= REQUEST_INTERVAL);
         if is_due {
             self.asked.insert(log, now);
@@ -92,24 +92,24 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_live_homes_and_the_gatherer_are_named_and_remembered() {
+    async fn only_live_homes_and_the_next_log_are_named_and_remembered() {
         let (mut keys, mut header) = (RecentKeys::default(), TideHeader::first(Nonce(1)));
-        header.vector.logs.insert(7, 0);
+        header.vector.next_log = 8;
         for _ in 0..2 {
-            let homes = (1..1000).chain(1..1000);
+            let homes = (7..1000).chain(7..1000);
             let named: Vec<_> =
                 homes.filter_map(|home| keys.name_for(home, &header, Instant::now())).collect();
-            assert_eq!((named, keys.asked.len()), (vec![GATHERER_LOG, 7], 2));
+            assert_eq!((named, keys.asked.len()), (vec![7, 8], 2));
             tokio::time::advance(REQUEST_INTERVAL).await;
         }
     }
 
     #[test]
-    fn keys_go_on_closing_at_their_pace_whether_the_store_jumps_forward_or_back() {
+    fn keys_go_on_closing_at_their_pace_after_the_store_is_set_back() {
         let (mut keys, header) = (RecentKeys::default(), TideHeader::first(Nonce(1)));
         let began = Instant::now();
         let closed =
-            [(0, 1000), (10, 9010), (20, 1020), (21, 21), (31, 31)].map(|(second, store_s)| {
+            [(0, 1000), (10, 1010), (20, 1020), (21, 21), (31, 31)].map(|(second, store_s)| {
                 let times = Times { wall_ms: (1000 + second) * 1000, store_ms: store_s * 1000 };
                 keys.close_old_keys(times, &header, began + Duration::from_secs(second));
                 keys.open_from()

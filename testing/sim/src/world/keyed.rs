@@ -33,9 +33,7 @@ pub struct KeyedWrite {
 impl World {
     /// A new key with this `home`, which was born `age` seconds ago.
     pub fn new_key(&self, age: i64, home: Option<LogId>) -> WriteKey {
-        // As a client's key does, it follows a horizon that wrong clocks have carried ahead.
-        let now = (self.true_time_ms() / 1000).max(self.newest_tide().keys.horizon);
-        let born = now.saturating_add_signed(-age);
+        let born = (self.true_time_ms() / 1000).saturating_add_signed(-age);
         let home = home.map(|log| format!("@{log}")).unwrap_or_default();
         WriteKey::new(born, &format!("{:x}{home}", self.rng().bits())).expect("it is a good key")
     }

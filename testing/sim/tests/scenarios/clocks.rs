@@ -202,7 +202,6 @@ fn a_store_whose_clock_is_years_ahead_orders_writes_less_exactly_and_only_while_
         world.skew_store_clock(TEN_YEARS_MS);
         all_ready(world).await?;
         assert_in_order(world, us_east, sydney).await;
-        assert_times_are_right(world).await;
         world.skew_store_clock(0);
         sleep(secs(2)).await;
         later_write_wins(world).await?;

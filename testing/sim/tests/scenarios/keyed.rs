@@ -194,12 +194,12 @@ fn a_replica_that_shuts_down_knows_that_its_attempt_was_not_the_first() {
 }
 
 #[test]
-fn one_clock_that_is_ahead_admits_no_key_whose_receipt_would_never_expire() {
-    for (machine_ms, store_ms) in [(TEN_YEARS_MS, 0), (0, TEN_YEARS_MS)] {
+fn one_machine_that_is_ahead_admits_no_key_whose_receipt_would_never_expire() {
+    for (machine_ms, gatherer_ms) in [(TEN_YEARS_MS, 0), (0, TEN_YEARS_MS)] {
         run_scenario(Plan::default(), async |world| {
             let [_, london, _] = regions(world);
             london.skew_clock(machine_ms);
-            world.skew_store_clock(store_ms);
+            world.compactors.iter().for_each(|node| node.skew_clock(gatherer_ms));
             all_ready(world).await?;
             let next_year = world.new_key(-TEN_YEARS_MS / 10_000, None);
             let write = world.keyed_write(&world.client(), next_year, incr(1), false);

@@ -100,8 +100,8 @@ fn the_keys_of_a_library_work_at_their_home_and_elsewhere_during_and_after_any_w
                     let saved = world.client().send(first, &write).await.result.unwrap().position;
                     let again = world.client().send(second, &write).await;
                     assert_eq!((again.result.unwrap().position, again.replayed), (saved, true));
-                    // Only if both were ahead has the home closed the keys of the true time.
-                    if !is_wrong && first.name() == us_east.name() && machines_ms != store_ms {
+                    // A home that has followed a store far ahead has closed the keys of today.
+                    if !is_wrong && first.name() == us_east.name() && store_ms <= 0 {
                         assert_ne!(saved.log, GATHERER_LOG, "the fast path stays closed");
                     }
                 }

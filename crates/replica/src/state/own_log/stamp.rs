@@ -2,8 +2,10 @@
 
 use tidemark_crdt::{LogId, Past, Seq, Timestamp};
 
-use crate::state::times::{MAX_DISAGREEMENT_MS, Times};
+use crate::state::times::Times;
 
+/// Of two clocks that are this far apart, one is wrong.
+const MAX_DISAGREEMENT_MS: u64 = 15_000;
 /// The store's time may seem to fall by this much, since its bounds may be that wide.
 const MAX_JITTER_MS: u64 = 5000;
 
