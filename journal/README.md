@@ -27,7 +27,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [keyed-writes](keyed-writes.md) | Decision | Writes that take effect once: receipts, proposals and homes. |
 | [plain-keys](plain-keys.md) | Decision | Any string as an idempotency key. |
 | [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
-| [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
+| [clock](clock.md) | Decision, superseded by [no-clock](no-clock.md) | The database's clock: first a vote, then two witnesses. |
+| [no-clock](no-clock.md) | Decision | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
 

@@ -998,3 +998,25 @@ The author of these changes wrote none of the product's code. The table covers `
 | The planted bug `if_exists_saved_only` | Removed. The model's switch is now `if_exists_sees_less`. | It is the rule now. |
 | `keyed_writes_begin_when_their_feature_is_switched_on`, `…the_value_timestamp_of_each_write` | Removed. | Format 4 has neither that switch nor a second timestamp. |
 | The fixtures | Format 4 has its own. Those of format 3 are checked in `formats/format3.rs`, and are still fuzzed. | |
+
+## No clock of the database's own
+
+[The rules changed](no-clock.md), and so did these tests. The author of the outside checkers read the changes, and had two excuses of the oracle limited in time.
+
+| Test | Looser | Stricter |
+|---|---|---|
+| The oracle, on timestamps | One may follow a store that is ahead, and need not be above those that its write has seen. Reads must still show that it beats them. | A lead must end with the store's, and only the writer's own machine excuses one. A wrong machine's timestamp may be only 5 s behind. |
+| The oracle, on expiry | The time of expiry may fall, so any earlier tide's time excuses a delete. | That time may be ahead only as far as *every* clock that counts has been, where the store and any one machine were enough. No timer excuses anything. |
+| The oracle, on keys | | A home must not take the fast path with a key that it has closed. |
+| The liveness phase | If a run has keys or deadlines, the clocks that are behind are corrected before the bucket must shrink. The uptime may wait for idle and dead logs. | `clocks` checks the order of writes at once, and also after timestamps were years ahead. |
+| Keys and deadlines in the simulator | They carry the true time, and not the last tide's. | |
+| Scenarios that read the header's clock | They allow the 13 s of an idle log's reading, the lag of a slow machine, and 80 s for a dead log. | They check `clock` at every replica, and allow no lead. Those in which all else runs fast allowed 12 s, and first took 10 s from the uptime. |
+| Six scenarios with a store that is ahead | Timestamps may reach the store's time, and are in order to 1.5 s. | They are in exact order again 2 s after it is corrected. |
+| `a_fast_timer_adds…`, `…stands_still_stamps_by…` | A timestamp may be a second ahead, or as old as the last answer. | The second may not be ahead at all. |
+| `…wall_clock_stands_still…` in `expiry` | It stops expiry. | The status must name it, and expiry must resume. |
+| `the_dead_logs_of_many_takeovers…`, `…from_creeping_ahead` | Expiry may be 20 s later than the tidemark allows. | |
+| `one_clock_that_is_ahead_admits_no_key…` | A store that is ahead admits a key with its time. | A gatherer that is ahead does not. |
+| Four scenarios in which writes share a timestamp | They get it by setting all clocks back, since none is inherited. | They assert that it is shared. |
+| The laws of the join, and the model of waiting writes | Two switches about raised timestamps are gone. | Writes may have lower timestamps than those that they have seen. |
+| Five known issues | | They must pass. |
+| Planted bugs | Those in deleted code are gone. | Each new rule has one. |

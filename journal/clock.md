@@ -1,9 +1,9 @@
 # Wrong wall clocks
 
-**Partly superseded.** The database's clock was first decided by a vote of the machines. It now needs
+**Superseded.** The database [no longer has a clock](no-clock.md). It was first decided by a vote of the machines. It then needed
 [two witnesses](#two-witnesses-and-no-vote), the store and one machine. The sections before that one
 describe the vote, and why it failed. Later, [timers and single dates](bugs/one_timer_jump_turns_keys_away.md) lost their
-say, and [any correct machine](bugs/store_and_one_machine_delete_rows.md) got a veto, [also on expiry](bugs/store_and_most_machines_run_fast.md). `testing/models/clock.py` has none of these changes.
+say, and [any correct machine](bugs/store_and_one_machine_delete_rows.md) got a veto, [also on expiry](bugs/store_and_most_machines_run_fast.md).
 
 ## The problem
 

@@ -167,6 +167,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the store's."
 
+      - alert: TidemarkClockHoldsExpiry
+        expr: max by (database) (tidemark_slowest_clock_lag_seconds) > 300
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A clock that is behind delays the expiry of rows and keys by {{ $value | humanizeDuration }}."
+
       - alert: TidemarkStoreErrors
         expr: |
           sum without (kind) (rate(tidemark_store_failures_total[5m]))

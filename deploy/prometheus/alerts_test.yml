@@ -69,6 +69,20 @@ tests:
             exp_annotations:
               summary: r has read an object that fails its checksum.
 
+  - name: a clock holds expiry back further than a dead replica does
+    interval: 1m
+    input_series:
+      - series: tidemark_slowest_clock_lag_seconds{job="tidemark-replica", instance="r", database="d"}
+        values: 80x14 600x15
+    alert_rule_test:
+      - { alertname: TidemarkClockHoldsExpiry, eval_time: 24m, exp_alerts: [] }
+      - alertname: TidemarkClockHoldsExpiry
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { database: d, severity: ticket }
+            exp_annotations:
+              summary: A clock that is behind delays the expiry of rows and keys by 10m 0s.
+
   - name: a clock is behind the store's
     interval: 1m
     input_series:

@@ -37,6 +37,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [damaged_segment_is_skipped](damaged_segment_is_skipped.md) | A strong read skipped a damaged segment that held a saved write |
 | [damaged_tide_makes_far_replica_refuse_writes](damaged_tide_makes_far_replica_refuse_writes.md) | A damaged tide or seal made far replicas refuse writes |
 | [damaged_twin_is_found_only_by_verify](damaged_twin_is_found_only_by_verify.md) | Damage to a twin that kept its size was found only by `verify` |
+| [database_clock_misleads](database_clock_misleads.md) | With wrong clocks, later writes lost after an outage, and rows and keys expired early |
 | [deaf_standby_locks_out_compactor](deaf_standby_locks_out_compactor.md) | A standby whose writes landed unanswered kept the healthy compactor out |
 | [death_after_cpu_stalls_stalls_fleet](death_after_cpu_stalls_stalls_fleet.md) | A gatherer that died after others had stalled in their computation was replaced late |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |

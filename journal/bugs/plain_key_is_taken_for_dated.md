@@ -8,7 +8,12 @@ answered as a repeat of `N.x`, so it was dropped while its client was told that 
 **Fix.** Only the prefix `tidemark:` makes a key dated. Zeros before `BORN` are kept in the receipt's key, after the ten digits by which receipts sort. So the key can be
 spelled from its receipt, and two strings cannot share one.
 
-**Tried on paper.** To reject leading zeros is shorter, but breaks a program that pads its numbers.
+**The upgrade.** Such a key may have counted in format 3, and be sent again in format 4. So for `remember` of uptime after the upgrade, the dated receipts of that moment are kept,
+and an attempt first looks under the key that the old parser gives. It takes only a receipt from a log of before the upgrade, so `N.x` is never answered from a later `tidemark:N.x`.
+Two spellings of a key that was used before the upgrade remain one key for that time: the receipt does not say which was sent.
+
+**Tried on paper.** To let the old receipts expire by the horizon loses one whose key was born 59 minutes before the upgrade, a minute after it. To hold the horizon back instead
+accepts dated keys that should get 410. To reject leading zeros is shorter, but breaks a program that pads its numbers.
 
 **Tests.** `a_key_that_only_looks_dated_is_plain_and_no_two_spellings_are_one_key`, and those in `write_key.rs`.
 

@@ -4,10 +4,10 @@
     python3 clock.py [RUNS]          the design, then every switch
     python3 clock.py SWITCH SEED     one history, with its trace
 
-There are three small worlds. In `registers`, machines with any clocks set one register. In `Expiry`,
-one clock is right, and all others jump, stand still or run up to twice as fast, timers included. In
-`Homes`, one dated key after another is sent to its home and to other replicas. Tides are taken as
-protocol.py shows them to be, and proposals as once.py does. Times are in seconds.
+There are three small worlds. In `registers`, machines with any clocks set one register. In
+`Expiry`, one clock is right, and all others jump, stand still or run up to twice as fast, timers
+included. In `Homes`, one dated key after another is sent to its home and to other replicas. Tides
+are taken as protocol.py shows them to be, and proposals as once.py does. Times are in seconds.
 """
 
 import random
@@ -86,7 +86,9 @@ def winner(run: Run, writes: list[Set]) -> Set:
     """T1: joins `writes` one by one, as layers are joined."""
     values: list[Set] = []
     for write in writes:
-        values = [it for it in values if it.sent not in write.past or run.switch == "rank_all_values"]
+        values = [
+            it for it in values if it.sent not in write.past or run.switch == "rank_all_values"
+        ]
         values = [max([*values, write])] if run.switch == "drop_losers" else [*values, write]
     return max(values)
 
@@ -110,7 +112,9 @@ def registers(run: Run) -> None:
         if takes_expire and 0 in (store_error, errors[machine]):
             check(abs(stamp - now) < MAX_DISAGREEMENT, "one wrong clock has set a wrong deadline")
         if run.switch == "inherit_timestamps":
-            stamp = max([stamp] + [it.timestamp + 0.001 for it in writes if it.sent in known[machine]])
+            stamp = max(
+                [stamp] + [it.timestamp + 0.001 for it in writes if it.sent in known[machine]]
+            )
         writes.append(Set(stamp, now, known[machine], not store_error))
         known[machine] |= {now}
         run.say(f"{now:.1f}: machine {machine} sets a value at {stamp:.1f}")
@@ -139,11 +143,13 @@ class Clock:
 
 
 class Expiry:
-    """The clocks in the tides' headers. A takeover changes nothing, since the header has them all."""
+    """T3 and T4. A takeover changes nothing, since a tide's header has all of this state."""
 
     def __init__(self, run: Run) -> None:
         self.run, self.now, self.worked = run, 10.0**9, 0.0
-        self.store, self.gatherer, *self.replicas = self.clocks = [Clock(self.now) for _ in range(5)]
+        self.store, self.gatherer, *self.replicas = self.clocks = [
+            Clock(self.now) for _ in range(5)
+        ]
         self.right = run.choice(self.clocks)
         first = Reading(int(self.now), 0)
         self.own = {"store": first, "gatherer": first}
@@ -211,7 +217,9 @@ class Expiry:
         for name, clock in ("store", self.store), ("gatherer", self.gatherer):
             self.own[name] = self.after(self.own[name], clock.time)
         slowest = min(it.time for it in self.readings())
-        self.slowest = self.after(self.slowest, max(slowest, self.slowest.time * (switch == "never_falls")))
+        self.slowest = self.after(
+            self.slowest, max(slowest, self.slowest.time * (switch == "never_falls"))
+        )
         others = {"uptime_by_timer": self.uptime, "uptime_by_slowest": self.slowest.uptime}
         counted = others.get(switch, min(it.uptime for it in self.readings()))
         self.confirmed = max(self.confirmed, min(counted, self.confirmed + 2 * elapsed))
@@ -224,13 +232,18 @@ class Expiry:
     def second(self) -> None:
         self.wait(1)
         self.cut()
-        self.run.say(f"{self.worked}: off by {self.slowest.time - self.now}", self.confirmed, self.readings())
+        self.run.say(
+            f"{self.worked}: off by {self.slowest.time - self.now}", self.confirmed, self.readings()
+        )
         check(self.slowest.time <= self.now, "a row or a dated key has expired early")
         self.receipts.append((self.uptime + REMEMBER + MARGIN, self.now, self.worked))
         while self.receipts and self.receipts[0][0] <= self.confirmed:
             _, accepted, worked = self.receipts.pop(0)
             check(self.now - accepted >= REMEMBER, "a plain key was forgotten early")
-            check(self.worked - worked >= REMEMBER or not self.timer_was_right, "an outage has used up a key")
+            check(
+                self.worked - worked >= REMEMBER or not self.timer_was_right,
+                "an outage has used up a key",
+            )
 
     def faults(self) -> None:
         run, wrong = self.run, [it for it in self.clocks if it is not self.right]
@@ -271,7 +284,9 @@ class Expiry:
         healed = self.now
         for _ in range(REMEMBER + MARGIN + MAX_UNCONFIRMED + RETIRE_AFTER + GRACE):
             self.second()
-        check(self.now - self.slowest.time <= REPORT_EVERY, "rows stay although all clocks are right")
+        check(
+            self.now - self.slowest.time <= REPORT_EVERY, "rows stay although all clocks are right"
+        )
         check(self.receipts[0][1] > healed, "plain keys stay although all clocks are right")
 
 
@@ -285,7 +300,7 @@ class Home:
 
 
 class Homes:
-    """K4. A proposal counts at once if there is no receipt, since the gatherer would drop it otherwise."""
+    """K4. A proposal counts at once, unless there is a receipt."""
 
     def __init__(self, run: Run) -> None:
         self.run, self.now = run, 1000
@@ -296,7 +311,9 @@ class Homes:
 
     def close(self, home: Home) -> None:
         by_clock = self.now + home.error - FAST_PATH + 1
-        home.open_from = by_clock if self.run.switch == "home_reopens" else max(home.open_from, by_clock)
+        home.open_from = (
+            by_clock if self.run.switch == "home_reopens" else max(home.open_from, by_clock)
+        )
         home.taken = {born for born in home.taken if born >= home.open_from}
 
     def attempt(self, replica: Home, log: int, born: int) -> None:
@@ -307,7 +324,9 @@ class Homes:
                 replica.unsent.append(born)
             return
         if not is_admitted:
-            self.future_logs_open_from = max(self.future_logs_open_from, replica.open_from + FAST_PATH)
+            self.future_logs_open_from = max(
+                self.future_logs_open_from, replica.open_from + FAST_PATH
+            )
         open_from = self.gathered[log] if is_admitted else self.future_logs_open_from
         if born < (replica.open_from if self.run.switch == "closed_by_own_clock" else open_from):
             self.receipts.add((log, born))
@@ -335,7 +354,9 @@ class Homes:
                 replica.error = run.choice((-30, -4, 0, 0, 4))
             self.close(replica)
             key = run.randrange(len(self.homes) + 1), self.now - run.randrange(6)
-            run.say(f"{self.now}: log {log}, which is open from {replica.open_from}, gets the key {key}")
+            run.say(
+                f"{self.now}: log {log}, which is open from {replica.open_from}, gets the key {key}"
+            )
             self.attempt(replica, *key)
             if run.chance(0.3):
                 self.push(replica)

@@ -32,10 +32,8 @@ MUST_FAIL = {
     "one_floor": "it holds back the same floor that resent writes wait for",
     "guard_by_seen": "the gatherer judges a proposal by `seen`, and not by `checked`",
     "one_delete": "a tombstone has the segment of its newest delete only",
-    "timestamp_ignores_token": "the timestamp is not raised above what the token covers",
     "timestamp_at_stamp": "the timestamp is taken at the end of the wait",
     "strong_sees_delete": "a strong write is not refused for a delete that came after its arrival",
-    "strong_trusts_clock": "a strong write keeps the timestamp of its arrival",
     "deletion_leaves_no_receipt": "`row_deleted` is not recorded for the key",
 }
 ROWS, LOGS = "ab", (1, 2, 3)
@@ -60,9 +58,15 @@ def zeros() -> ByLog:
     return dict.fromkeys(LOGS, 0)
 
 
+class Candidate(NamedTuple):
+    rank: tuple[int, ...]
+    origin: tuple[int, int, int]  # Its log, segment and tide.
+    writer: int
+
+
 class Row(NamedTuple):
     deletes: dict[int, tuple[int, int]]  # For each log, the segment and tide of its newest delete.
-    register: tuple[tuple[int, ...], int, int] | None = None  # Its rank, tide and writer.
+    register: frozenset[Candidate] = frozenset()
     counter: int = 0
     adds: frozenset[tuple[int, int, int]] = frozenset()  # Each add's log, segment and tide.
 
@@ -71,12 +75,10 @@ class Token(NamedTuple):
     seen: int
     plus: ByLog
     writes: frozenset[int]  # For the oracle only.
-    top: int  # The highest timestamp.
 
     def join(self, other: "Token") -> "Token":
         plus = {log: max(self.plus[log], other.plus[log]) for log in LOGS}
-        writes, top = self.writes | other.writes, max(self.top, other.top)
-        return Token(max(self.seen, other.seen), plus, writes, top)
+        return Token(max(self.seen, other.seen), plus, self.writes | other.writes)
 
 
 @dataclass
@@ -112,7 +114,6 @@ class Write:
 @dataclass
 class Tide:
     writes: frozenset[int] = frozenset()
-    top: int = 0
     rows: dict[str, Row] = field(default_factory=lambda: {row: Row({}) for row in ROWS})
     receipts: frozenset[int] = frozenset()
     vector: ByLog = field(default_factory=zeros)
@@ -184,8 +185,9 @@ class World:
                 rows[name] = Row({**deletes, log: (seq, tide)})
             elif all(sees(other, *at) for other, at in deletes.items()):
                 rank = (write.timestamp, *write.dot)
-                if kind == "set" and (not register or register[0] < rank):
-                    register = (rank, tide, write.id)
+                if kind == "set":
+                    register = frozenset(it for it in register if not sees(*it.origin))
+                    register |= {Candidate(rank, (log, seq, tide), write.id)}
                 elif kind == "add":
                     adds |= {(log, seq, tide)}
                 elif kind == "remove":
@@ -202,20 +204,14 @@ class World:
     def token(self, replica: Replica) -> Token:
         tide, own = self.tides[replica.applied], self.own_writes(replica)
         plus = zeros() | {replica.log: replica.saved if own else 0}
-        top = max([tide.top, *(write.timestamp for write in own)])
-        return Token(replica.applied, plus, tide.writes | {write.id for write in own}, top)
-
-    def see(self, write: Write, token: Token, unless_switch: str) -> None:
-        write.past = write.past.join(token)
-        if self.switch != unless_switch:
-            write.timestamp = max(write.timestamp, token.top + 1)
+        return Token(replica.applied, plus, tide.writes | {write.id for write in own})
 
     def read(self, replica: Replica) -> None:
         rows, token = self.tides[replica.applied].rows, self.token(replica)
         for write in self.own_writes(replica):
             rows = self.apply(rows, write, replica.applied + 1)
         for name, (_, register, counter, adds) in rows.items():
-            got = register[2] if register else None, counter, bool(adds)
+            got = max(register).writer if register else None, counter, bool(adds)
             expected = oracle([self.counted[it] for it in token.writes], name)
             require(got == expected, f"row {name} reads {got}, and should be {expected}")
         self.tokens.append(token)
@@ -237,11 +233,11 @@ class World:
             return
         call, past = self.new_call(replica), self.token(replica)
         pull = {log: it.saved for log, it in self.replicas.items()} if call.is_strong else None
-        timestamp = max(self.now + replica.skew, past.top + 1)
+        timestamp = self.now + replica.skew
         write = Write(self.now, call, call.ops, self.now, replica.applied, past, timestamp, pull)
         count = min(len(self.tokens), self.random.randint(0, 2))
         for token in self.random.sample(self.tokens[-4:], count):
-            self.see(write, token, "timestamp_ignores_token")
+            write.past = write.past.join(token)
         replica.waiting.append(write)
         self.say("arrives at", replica.log, write)
 
@@ -274,7 +270,7 @@ class World:
         unseen = (self.counted[it] for it in token.writes - write.past.writes)
         is_deleted = any(it.timestamp >= write.timestamp and write.undoes(it) for it in unseen)
         write.is_refused, write.pull = is_deleted and self.switch != "strong_sees_delete", None
-        self.see(write, token, "strong_trusts_clock")
+        write.past = write.past.join(token)
 
     def stamp(self, replica: Replica, write: Write, is_fast: bool) -> None:
         write.dot = replica.log, len(replica.segments) + 1, len(replica.unsent)
@@ -336,7 +332,6 @@ class World:
                 tide.receipts |= {write.call.key}
             tide.rows = self.apply(tide.rows, write, number)
             tide.writes |= {write.id}
-            tide.top = max(tide.top, write.timestamp)
         tidemark = min(tide.oldest_seen.values())
         tide.rows = {name: drop_stable(row, tidemark) for name, row in tide.rows.items()}
         self.tides.append(tide)
@@ -385,8 +380,8 @@ class World:
 
 def drop_stable(row: Row, tidemark: int) -> Row:
     deletes, register, counter, adds = row
-    if register and register[1] <= tidemark:
-        register = ((), register[1], register[2])
+    stable = sorted(it for it in register if it.origin[2] <= tidemark)
+    register = register.difference(stable[:-1])
     deletes = {log: at for log, at in deletes.items() if at[1] > tidemark}
     adds = frozenset(add if add[2] > tidemark else (0, 1, 0) for add in adds)
     return Row(deletes, register, counter, adds)
