@@ -106,7 +106,13 @@ fn header(logs: LogId, random: &mut SmallRng) -> TideHeader {
         let region = ["us-east", "eu-west", "ap-south"][random.random_range(0..3)];
         let join = JoinRequest::new(&format!("replica-{}", random.random_range(0..logs)), region);
         let floor = TIDE - random.random_range(2..10);
-        header.owners.insert(log, Owner::new(floor, Nonce(random.random()), join));
+        let read_at_ms = NOW_MS + 300 - 50 * (TIDE - floor);
+        let time_s = read_at_ms / 1000;
+        let clock = Reading { time_s, uptime_s: time_s - NOW_MS / 1000 + TIDE / 20 };
+        let owner = Owner::new(floor, Nonce(random.random()), join);
+        header
+            .owners
+            .insert(log, Owner { clock, open_from: WriteKey::open_from(read_at_ms), ..owner });
         header.vector.logs.insert(log, 60_000 + random.random_range(0..6000));
     }
     header
@@ -147,7 +153,7 @@ fn stamp(writes: &mut [(LogId, Write)], header: &TideHeader, earlier: &[Op]) {
     let (half, mut arrivals) = (writes.len() / 2, BTreeMap::new());
     for (index, (log, write)) in writes.iter_mut().enumerate() {
         write.seq = header.vector.logs[log];
-        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 2).or_insert(0);
+        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 1).or_insert(0);
         let saved = Position { log: *log, seq: write.seq - 2 - u64::from(index < half) };
         write.past = write.past.clone().with(saved);
         let is_affected = |op: &Op| {

@@ -76,7 +76,8 @@ fn the_only_right_clock_limits_the_uptime_although_it_is_not_the_slowest_and_res
         }
         fleet.report(right, START_S + second);
         let keys = fleet.last.keys;
-        assert!((second.saturating_sub(3)..=second).contains(&keys.confirmed_uptime.as_secs()));
+        // Its ended log counts for 20 s of the fast timer.
+        assert!((second.saturating_sub(11)..=second).contains(&keys.confirmed_uptime.as_secs()));
         assert!(keys.uptime <= keys.confirmed_uptime + MAX_UNCONFIRMED);
     }
 }

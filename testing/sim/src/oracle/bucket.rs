@@ -10,6 +10,7 @@ use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
+use super::clocks::LogClock;
 use super::{Oracle, Promise, Violation, WriteId, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
@@ -296,12 +297,7 @@ impl Oracle {
         ensure!(runs_on, Tides, "tide {tide} sets the uptime back");
         ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
         self.tally.remember_changes += u64::from(keys.remember != before.remember);
-        let cut_after = self.tide(header.acknowledged).unwrap_or(&self.tides[0]).stored;
-        let live = Vec::from_iter(header.owners.iter().map(|(log, owner)| {
-            let process = self.logs.get(log).and_then(|log| log.owner.as_ref());
-            process.map_or(owner.join.name.as_str(), |it| &it.name)
-        }));
-        self.clocks.check_tide(&self.tides[0].header, &header, &live, cut_after)?;
+        self.check_times(&header)?;
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),
@@ -326,6 +322,23 @@ impl Oracle {
         self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;
         Ok(())
+    }
+
+    /// Checks the times in the `header` of the next tide.
+    fn check_times(&mut self, header: &TideHeader) -> Result<(), Violation> {
+        let stored = |tide| self.tide(tide).unwrap_or(&self.tides[0]).stored;
+        let live = header.owners.iter().map(|(&log, owner)| {
+            let process = self.logs.get(&log).and_then(|log| log.owner.as_ref());
+            let machine = process.map_or(owner.join.name.as_str(), |it| &it.name);
+            // The reading in a join request may be of any age.
+            let is_new = header.vector.logs[&log] == 0;
+            let max_age = if is_new { Duration::MAX } else { stored(owner.floor).elapsed() };
+            LogClock { log, machine, max_age }
+        });
+        // A damaged join request has no name, so its machine is known only from its first segment.
+        let live = Vec::from_iter(live.filter(|it| !it.machine.is_empty()));
+        let cut_after = stored(header.acknowledged);
+        self.clocks.check_tide(&self.tides[0].header, header, &live, cut_after)
     }
 
     /// Checks and records that `tide` retires a log, of which the earlier tides have all before `end`.
