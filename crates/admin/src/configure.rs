@@ -6,14 +6,12 @@
 use std::time::Duration;
 
 use tidemark_bucket::Bucket;
-use tidemark_bucket::format::Manifest;
 use tokio::time::{Instant, sleep};
 
+use crate::change::change_manifest;
 use crate::walk::Walk;
 use crate::{Error, Result};
 
-/// Each attempt can lose the swap to the compactor's next manifest.
-const MAX_ATTEMPTS: usize = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// With no tide for this long, no gatherer is running. A takeover, even by a replica, is quicker.
 const NO_TIDE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -34,7 +32,7 @@ pub struct Configured {
 /// Stores the setting `remember`. If there is a gatherer, waits until that has adopted it.
 pub async fn set_remember(bucket: &Bucket, remember: Duration) -> Result<Configured> {
     let before = bucket.manifest().await?.value.settings.remember;
-    store(bucket, remember).await?;
+    change_manifest(bucket, |manifest| manifest.settings.remember = remember).await?;
     let deadline = Instant::now() + ADOPTION_TIMEOUT;
     let mut walk = Walk::to_end(bucket, &mut ()).await?;
     // If the tides have the value already, the gatherer has not yet put the manifest's earlier value
@@ -58,24 +56,4 @@ pub async fn set_remember(bucket: &Bucket, remember: Duration) -> Result<Configu
         }
     }
     Ok(Configured { before, is_in_use: walk.head.keys.remember == remember })
-}
-
-async fn store(bucket: &Bucket, remember: Duration) -> Result<()> {
-    for _ in 0..MAX_ATTEMPTS {
-        let old = bucket.manifest().await?;
-        // A swap that reported no success may have taken effect.
-        if old.value.settings.remember == remember {
-            return Ok(bucket.store_manifest_copy(&old.value).await?);
-        }
-        // The compactor's next swap fails, which ends its epoch. With the manifest vacant, it or a
-        // standby claims the next one without waiting.
-        let mut new = Manifest { compactor: String::new(), ..Manifest::clone(&old.value) };
-        new.settings.remember = remember;
-        if let Some(published) = bucket.swap_manifest(&old, new).await? {
-            return Ok(bucket.store_manifest_copy(&published.value).await?);
-        }
-    }
-    Err(Error::TooSlow(
-        "the manifest changes faster than it can be swapped; run this near the bucket",
-    ))
 }

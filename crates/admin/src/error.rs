@@ -41,6 +41,20 @@ pub enum Error {
     /// An import was sent, and whether it took effect cannot be told.
     #[error("the import may or may not have taken effect, since {0}; look with `tidemark status`")]
     Unknown(String),
+    /// A list of places cannot be used.
+    #[error("{0}. Nothing was changed")]
+    BadPlaces(String),
+    /// A list of places is in use, but one of its mirrors does not get the snapshot.
+    #[error(
+        "the list of places is in use, but the mirror {mirror} is not filled: {why}. Its region \
+         reads from the home meanwhile. Correct that and run this again, or leave the mirror out"
+    )]
+    NotFilled {
+        /// The mirror's name.
+        mirror: String,
+        /// What is known of the cause.
+        why: String,
+    },
     /// The database changes faster than it can be read from here.
     #[error("{0}")]
     TooSlow(&'static str),

@@ -4,7 +4,7 @@
 //!   `backup` is the file format by which an import knows that it has all of an export.
 //! - [`verify`] looks for damage, and [`repair`] lets a stalled database continue.
 //! - [`status`] says who is doing what, [`configure`] changes a setting, and [`upgrade`] switches
-//!   new format features on.
+//!   new format features on. [`places`] adds and removes mirrors.
 //!
 //! All but `import` must work while the database is busy, and a reader pins nothing: any object may
 //! be swept between learning its name and asking for it. So they all follow one rule. A 404 means
@@ -13,11 +13,14 @@
 //! snapshot.
 
 mod backup;
+mod change;
 pub mod configure;
 mod error;
 pub mod export;
 mod files;
 pub mod import;
+mod mirrors;
+pub mod places;
 mod progress;
 pub mod repair;
 mod salvage;

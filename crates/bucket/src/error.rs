@@ -72,6 +72,15 @@ impl Error {
         matches!(self, Self::Unreachable(why) if why.ends_with(NO_BUCKET))
     }
 
+    /// This error, for a bucket that has never answered. If the store does not know that bucket, the
+    /// URL is wrong, and waiting will not help.
+    pub fn at_first_contact(self) -> Self {
+        match self.is_missing_bucket() {
+            true => Self::Misconfigured(format!("{NO_BUCKET}; check the URL")),
+            false => self,
+        }
+    }
+
     /// Whether a process that meets this error must stop using the bucket.
     pub fn is_fatal(&self) -> bool {
         matches!(self, Self::Incompatible(_) | Self::Diverged(_))

@@ -67,13 +67,7 @@ pub async fn init_with_gateways(
         // Another `init` may have created the database since the first GET.
         return Err(if has_manifest().await? { InitError::Exists } else { error });
     }
-    let keys: Vec<_> = (0..=RACES).map(|_| ObjectKey::Scratch(bucket.env().random())).collect();
-    let gateways: Vec<_> = once(bucket).chain(gateways).collect();
-    let tested = test_store(&gateways, &keys).await;
-    // Gateways that fail the test may each have objects of their own.
-    let cleaned_up = try_join_all(gateways.iter().map(|gateway| gateway.delete(&keys))).await;
-    tested?;
-    cleaned_up?;
+    prove_store(bucket, gateways).await?;
 
     let nonce = || Nonce(bucket.env().random());
     // If the clock began at 0, a first machine that is behind could keep it from the true time.
@@ -87,6 +81,18 @@ pub async fn init_with_gateways(
         return Ok(bucket.store_manifest_copy(&manifest).await?);
     }
     Err(InitError::Exists)
+}
+
+/// Tests that the store honours conditional writes, also across its `gateways`. Leaves no object.
+pub async fn prove_store(bucket: &Bucket, gateways: &[Bucket]) -> Result<(), InitError> {
+    let keys: Vec<_> = (0..=RACES).map(|_| ObjectKey::Scratch(bucket.env().random())).collect();
+    let gateways: Vec<_> = once(bucket).chain(gateways).collect();
+    let tested = test_store(&gateways, &keys).await;
+    // Gateways that fail the test may each have objects of their own.
+    let cleaned_up = try_join_all(gateways.iter().map(|gateway| gateway.delete(&keys))).await;
+    tested?;
+    cleaned_up?;
+    Ok(())
 }
 
 /// Looks for a database that has lost its manifest.

@@ -7,6 +7,7 @@ use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_gatherer::Gatherer;
 use tidemark_log::{CatchUp, Step, TideReader};
 use tidemark_lsm::CompactionOptions;
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -50,20 +51,21 @@ pub struct Compactor {
 impl Compactor {
     /// Opens the database, waiting for as long as the bucket cannot be reached, and starts work.
     ///
-    /// The two buckets are clients of one database. `background_bucket` is used only from the
+    /// `gather_bucket` is another client of the home of `places`. Those are used only from the
     /// background threads, so that no tide ever queues behind a 32 MiB file.
     pub async fn start(
         gather_bucket: Bucket,
-        background_bucket: Bucket,
+        places: impl Into<Places>,
         config: Config,
     ) -> Result<Self> {
         let Config { name, tide_gap, compaction } = config;
         // In a manifest, no name means no compactor.
         let name = if name.is_empty() { "compactor".into() } else { name };
         let manifest = gather_bucket.open_manifest().await?;
-        let background_bucket = background_bucket.sharing_database_with(&gather_bucket);
+        let places: Places = places.into();
+        let background_bucket = places.home().sharing_database_with(&gather_bucket);
         // A merge that one 503 ended would have to read all its input again.
-        let background_bucket = background_bucket.persistent();
+        let places = places.with_home(background_bucket.persistent());
         let (status, tide_buffer) =
             (StatusTracker::new(name.clone(), &manifest), TideBuffer::new(&manifest.header));
         let env = gather_bucket.env().clone();
@@ -76,8 +78,7 @@ impl Compactor {
         let gathering = Gatherer::start(gather_bucket.clone(), progress.clone(), config);
         let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
-        let restoring_files =
-            env.spawn_background(background_bucket.clone().restore_reported_files());
+        let restoring_files = env.spawn_background(places.clone().restore_reported_files());
         // A standby that has listed the copies now can sweep later, even if LIST fails by then.
         let bucket = gather_bucket.clone();
         let listing_copies = env.spawn(async move {
@@ -87,7 +88,7 @@ impl Compactor {
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),
-            background_bucket,
+            places,
             name,
             compaction,
             tide_buffer,

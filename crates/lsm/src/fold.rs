@@ -26,7 +26,7 @@ pub(crate) async fn fold_tides(
     let ranges = split_keys(&tides, context.options.jobs.min(worthwhile as usize)).await?;
     let fold_range = |keys: KeyRange| {
         let (mut output, tides) = (Output::new(&context, &run), tides.clone());
-        context.bucket.env().spawn_background(async move {
+        context.places.env().spawn_background(async move {
             let done = output.rewrite(tides.layers(), &keys, TIDE_READAHEAD).await;
             output.finish(done.map(|()| None)).await
         })

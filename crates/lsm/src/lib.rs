@@ -49,11 +49,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use tidemark_bucket::Result;
 pub use tidemark_bucket::format::Ages;
 use tidemark_bucket::format::{Run, TideHeader};
 use tidemark_bucket::sst::{KeyRange, TideInterval};
-use tidemark_bucket::{Bucket, Result};
 use tidemark_crdt::Span;
+use tidemark_places::Places;
 use tokio::time::{Instant, sleep_until};
 
 pub use self::fold::FOLD_SIZE;
@@ -113,7 +114,7 @@ enum JobId {
 impl Tree {
     /// Takes over `runs`, which cover the tides up to `header`. New files are named by `epoch`.
     pub fn new(
-        bucket: Bucket,
+        places: impl Into<Places>,
         epoch: u64,
         header: Arc<TideHeader>,
         runs: Vec<Run>,
@@ -123,7 +124,7 @@ impl Tree {
         live_files.set_runs(&runs);
         Self {
             context: JobContext {
-                bucket,
+                places: places.into(),
                 epoch,
                 options,
                 live_files,
@@ -281,7 +282,7 @@ impl Tree {
         let Some(fold) = &mut self.fold else { return };
         if fold.job.is_ready() {
             let work = fold_tides(self.context.clone(), fold.run.clone(), fold.tides.clone());
-            fold.job.start(self.context.bucket.env().spawn_background(work));
+            fold.job.start(self.context.places.env().spawn_background(work));
         }
     }
 
@@ -292,7 +293,7 @@ impl Tree {
         for tier in self.tiers.iter_mut().rev().filter(|tier| tier.is_merging()) {
             if tier.job.is_ready() && running < self.context.options.jobs {
                 let subcompaction = Subcompaction::new(&self.context, &tier.run, &tier.inputs);
-                tier.job.start(self.context.bucket.env().spawn_background(subcompaction.run()));
+                tier.job.start(self.context.places.env().spawn_background(subcompaction.run()));
                 running += 1;
             }
         }

@@ -6,8 +6,9 @@ use tidemark_bucket::format::{File, Run};
 use tidemark_bucket::sst::{
     Joined, KeyRange, Layer, Merge, Readahead, Splitter, SstOptions, SstWriter,
 };
-use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey, Result};
+use tidemark_bucket::{FileName, Nonce, ObjectKey, Result};
 use tidemark_crdt::{ElementKey, Row, Span, TideNo};
+use tidemark_places::Places;
 
 use crate::large_rows::LargeRows;
 use crate::live_files::PendingFiles;
@@ -17,7 +18,7 @@ use crate::{CompactionOptions, LiveFiles};
 /// What every job of a tree works with.
 #[derive(Clone)]
 pub(crate) struct JobContext {
-    pub bucket: Bucket,
+    pub places: Places,
     pub epoch: u64,
     pub options: CompactionOptions,
     pub live_files: LiveFiles,
@@ -78,7 +79,7 @@ impl Output {
         keys: &KeyRange,
         readahead: Readahead,
     ) -> Result<()> {
-        let env = self.context.bucket.env();
+        let env = self.context.places.env();
         let mut merge = Merge::open(env, layers.to_vec(), keys, readahead).await?;
         while let Some(versions) = merge.next().await? {
             if self.context.expired.contains(&versions) {
@@ -158,7 +159,7 @@ impl Output {
         if stored.is_err() {
             // If this delete fails, the sweeper finds the files by listing, once they are not live.
             let keys: Vec<_> = self.pending.names().iter().flat_map(|name| name.keys()).collect();
-            self.context.bucket.delete(&keys).await.ok();
+            self.context.places.home().delete(&keys).await.ok();
         }
         Ok(JobOutput {
             until: stored?,
@@ -183,8 +184,8 @@ impl Output {
     fn writer(&mut self) -> &mut SstWriter {
         let options = self.options();
         let start = || {
-            let JobContext { bucket, epoch, .. } = &self.context;
-            let name = FileName { epoch: *epoch, id: Nonce(bucket.env().random()) };
+            let JobContext { places, epoch, .. } = &self.context;
+            let name = FileName { epoch: *epoch, id: Nonce(places.env().random()) };
             (name, SstWriter::new(ObjectKey::File(name), options))
         };
         &mut self.open.get_or_insert_with(start).1
@@ -202,7 +203,7 @@ impl Output {
         let encoded = self.open.take().and_then(|(name, writer)| File::encode(name, writer));
         let Some((file, bytes)) = encoded else { return Ok(()) };
         self.pending.add(file.name);
-        self.context.bucket.put_file(&file, bytes).await?;
+        self.context.places.put_file(&file, bytes).await?;
         self.written += file.size();
         self.files.push(file);
         Ok(())

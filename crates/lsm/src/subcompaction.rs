@@ -31,7 +31,7 @@ impl Subcompaction {
             context: context.clone(),
             target: Run { files: Vec::new(), keys: KeyRange::ALL, ..*output },
             inputs: inputs.to_vec(),
-            layers: inputs.iter().map(|run| Layer::of_run(&context.bucket, run)).collect(),
+            layers: inputs.iter().map(|run| Layer::of_run(&context.places, run)).collect(),
         }
     }
 
@@ -125,7 +125,7 @@ impl Subcompaction {
         others.remove(input);
         let keys = keys_of(&files[0]);
         let mut merge =
-            Merge::open(self.context.bucket.env(), others, &keys, MIN_READAHEAD).await?;
+            Merge::open(self.context.places.env(), others, &keys, MIN_READAHEAD).await?;
         Ok(merge.next().await?.is_none().then_some(files))
     }
 }

@@ -36,6 +36,12 @@ impl Progress for Bar {
         self.0.inc(bytes);
     }
 
+    fn report(&self, text: &str) {
+        if self.0.is_hidden() {
+            note!("{text}");
+        }
+    }
+
     fn announce(&self, text: &str) {
         self.0.suspend(|| {
             if writeln!(io::stdout(), "{text}\n").is_err() {

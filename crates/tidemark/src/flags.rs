@@ -1,10 +1,12 @@
 //! Flags, and kinds of value, that several commands share.
 
+use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidemark_bucket::{Bucket, Env};
+use tidemark_bucket::{Address, Bucket, Env};
+use tidemark_places::find_home;
 
 /// Which database a command is about.
 #[derive(Clone, Debug, clap::Args)]
@@ -13,20 +15,28 @@ pub struct BucketFlag {
     ///
     /// Credentials and the endpoint come from the cloud's usual variables, such as
     /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.
+    ///
+    /// For a database with mirrors, any of its buckets will do, or several with commas between.
+    /// Write NAME=URL if a bucket can be reached only with the variables TIDEMARK_PLACE_NAME_*.
     #[arg(long = "bucket", env = "TIDEMARK_BUCKET", value_name = "URL")]
-    pub url: String,
+    #[arg(required = true, value_delimiter = ',')]
+    pub addresses: Vec<Address>,
 }
 
 impl BucketFlag {
-    /// The bucket, with a pool of connections of its own. Sends nothing yet.
-    pub fn connect(&self, env: Env) -> Result<Bucket> {
-        Ok(Bucket::connect(&self.url, env)?)
-    }
-
-    /// As [`Self::connect`], for a command that runs once: a throttled request waits and does not
+    /// The database's home, for a command that runs once: a throttled request waits and does not
     /// fail.
-    pub fn connect_for_command(&self, env: Env) -> Result<Bucket> {
-        Ok(self.connect(env)?.retrying_while_throttled())
+    pub async fn connect_for_command(&self, env: Env) -> Result<Bucket> {
+        let connect = |address: &Address| {
+            Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
+        };
+        Ok(find_home(&self.addresses, connect).await?)
+    }
+}
+
+impl fmt::Display for BucketFlag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.addresses.iter().map(Address::to_string)).join(","))
     }
 }
 

@@ -1,7 +1,6 @@
 //! Building an S3, Google Cloud Storage or Azure client from a bucket's URL.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
@@ -11,81 +10,148 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use url::Url;
 
 use super::Shared;
-use super::credentials::{CredentialFlags, refreshed};
+use super::counters::Counters;
+use super::credentials::refreshed;
 use super::hedge::Sender;
 use super::patience::Patience;
-use super::pool::Connector;
-use crate::{Bucket, Env, Error, Result, StoreClock};
+use super::pool::{Connector, Descriptors, PoolContext};
+use super::variables::Variables;
+use crate::format::PlaceInfo;
+use crate::{Address, Bucket, Env, Error, Result, StoreClock};
 
 /// [`Bucket`] gives each request a timeout by its size, so the client's fixed timeout must be
 /// longer.
 const TIMEOUT: (ClientConfigKey, &str) = (ClientConfigKey::Timeout, "1h");
 
+/// What the clients of one bucket share.
+#[derive(Clone)]
+pub(super) struct Resources {
+    counters: Arc<Counters>,
+    descriptors: Arc<Descriptors>,
+}
+
+impl Resources {
+    fn new(address: &Address, descriptors: Arc<Descriptors>) -> Self {
+        Self { counters: Arc::new(Counters::new(address.place.as_deref())), descriptors }
+    }
+
+    pub fn of_home(address: &Address) -> Self {
+        Self::new(address, Descriptors::of_home())
+    }
+}
+
 impl Bucket {
     /// The database at `url`, with the credentials in its cloud's usual environment variables.
     /// Sends nothing yet.
     pub fn connect(url: &str, env: Env) -> Result<Self> {
-        Self::connect_through(None, url, env)
+        Self::connect_to(&Address { place: None, url: url.into() }, env)
     }
 
-    /// Like [`Bucket::connect`], but a `gateway` replaces the endpoint of an `s3://` URL.
-    pub fn connect_through(gateway: Option<&str>, url: &str, env: Env) -> Result<Self> {
-        let mut s3 = AmazonS3Builder::from_env();
-        if let Some(gateway) = gateway {
-            if !url.starts_with("s3://") {
-                return Err(Error::Misconfigured("only an s3:// bucket has gateways".into()));
-            }
-            s3 = s3.with_config(AmazonS3ConfigKey::S3Endpoint, gateway);
+    /// Like [`Bucket::connect`], but the variables of the address's place override the usual ones.
+    pub fn connect_to(address: &Address, env: Env) -> Result<Self> {
+        Self::connect_with(&address.variables(), address, Resources::of_home(address), env)
+    }
+
+    /// Like [`Bucket::connect_to`], but `gateway` replaces the endpoint of an `s3://` URL.
+    pub fn connect_through(gateway: &str, address: &Address, env: Env) -> Result<Self> {
+        if !address.url.starts_with("s3://") {
+            return Err(Error::Misconfigured("only an s3:// bucket has gateways".into()));
         }
-        Self::connect_with(s3, url, env)
+        let mut variables = address.variables();
+        variables.set("AWS_ENDPOINT_URL_S3", gateway);
+        Self::connect_with(&variables, address, Resources::of_home(address), env)
     }
 
-    pub(super) fn connect_with(s3: AmazonS3Builder, url: &str, env: Env) -> Result<Self> {
-        check_plain_http(url, &s3)?;
-        let (clock, lacks_pool) = (StoreClock::new(env.clone()), Arc::default());
-        let sender = Sender::new(env.clone(), false);
-        let store =
-            open(url, s3, &env, &clock, &lacks_pool, &sender.credentials).map_err(|why| {
-                Error::Misconfigured(format!(
-                    "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+    /// A client of another `place`. It shares no connections, measurements, clock or open files
+    /// with this one. Fails unless this client too was made from a URL.
+    pub fn connect_to_place(&self, place: &PlaceInfo) -> Result<Self> {
+        place.check().map_err(Error::Misconfigured)?;
+        if self.shared.origin.is_none() {
+            return Err(Error::Misconfigured("this process was given only one store".into()));
+        }
+        let (address, env) = (Address::from(place), self.env().clone());
+        let client = Self::connect_with(
+            &address.variables(),
+            &address,
+            Resources::new(&address, Descriptors::of_mirror()),
+            env,
+        )?;
+        let is_patient = self.shared.sender.retries_while_throttled();
+        Ok(if is_patient { client.retrying_while_throttled() } else { client })
+    }
+
+    pub(super) fn connect_with(
+        variables: &Variables,
+        address: &Address,
+        resources: Resources,
+        env: Env,
+    ) -> Result<Self> {
+        let url = &address.url;
+        check_plain_http(url, variables)?;
+        let Resources { counters, descriptors } = resources.clone();
+        let sender = Sender::new(env.clone(), Some(counters.clone()));
+        let context = PoolContext {
+            clock: StoreClock::new(env.clone()),
+            lacks_pool: Arc::default(),
+            credentials: sender.credentials.clone(),
+            counters,
+            descriptors,
+        };
+        let store = open(url, variables, &env, &context).map_err(|why| {
+            Error::Misconfigured(format!(
+                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
-                ))
-            })?;
-        let (clock, url) = (Some(clock), Some(url.to_owned()));
+            ))
+        })?;
         let shared = Shared {
             store,
             env,
             sender,
-            clock,
-            lacks_pool,
+            clock: Some(context.clock),
+            lacks_pool: context.lacks_pool,
             is_http: true,
-            url,
+            origin: Some((address.clone(), resources)),
             sharing_replicas: 1.into(),
         };
         Ok(Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual })
     }
 
+    /// A new client of the same bucket, with its own connections and state, and no gateway. A
+    /// store that was not made from a URL has only one client, which is returned.
+    pub fn reconnect(&self) -> Result<Self> {
+        let Some((address, resources)) = &self.shared.origin else { return Ok(self.clone()) };
+        Self::connect_with(&address.variables(), address, resources.clone(), self.env().clone())
+    }
+
     /// A client of the same database with connections of its own. They run on the threads of its
-    /// first request, so they work while this client's threads are busy. It uses no gateway.
+    /// first request, so they work while this client's threads are busy.
     pub fn with_own_connections(&self) -> Self {
-        let connect = |url| Self::connect(url, self.env().clone()).ok();
-        match self.shared.url.as_deref().and_then(connect) {
-            Some(client) => Self { database: self.database.clone(), ..client },
-            None => self.clone(),
-        }
+        self.reconnect().map_or_else(|_| self.clone(), |it| it.sharing_database_with(self))
     }
 }
 
+fn s3(variables: &Variables) -> AmazonS3Builder {
+    variables.configure("AWS_", AmazonS3Builder::new(), AmazonS3Builder::with_config)
+}
+
+fn google(variables: &Variables) -> GoogleCloudStorageBuilder {
+    let builder = GoogleCloudStorageBuilder::new();
+    variables.configure("GOOGLE_", builder, GoogleCloudStorageBuilder::with_config)
+}
+
+fn azure(variables: &Variables) -> MicrosoftAzureBuilder {
+    variables.configure("AZURE_", MicrosoftAzureBuilder::new(), MicrosoftAzureBuilder::with_config)
+}
+
 /// Unless plain HTTP is allowed, `object_store` fails every request with only "builder error".
-fn check_plain_http(url: &str, s3: &AmazonS3Builder) -> Result<()> {
+fn check_plain_http(url: &str, variables: &Variables) -> Result<()> {
     let allow_http = ClientConfigKey::AllowHttp;
     let (endpoint, allowed, variable) = if url.starts_with("s3://") {
-        let get = |key| s3.get_config_value(&key);
+        let get = |key| s3(variables).get_config_value(&key);
         let endpoint = get(AmazonS3ConfigKey::S3Endpoint).or(get(AmazonS3ConfigKey::Endpoint));
         (endpoint, get(AmazonS3ConfigKey::Client(allow_http)), "AWS_ALLOW_HTTP")
     } else if url.starts_with("az://") {
-        let azure = MicrosoftAzureBuilder::from_env();
-        let get = |key| azure.get_config_value(&key);
+        let get = |key| azure(variables).get_config_value(&key);
         (get(AzureConfigKey::Endpoint), get(AzureConfigKey::Client(allow_http)), "AZURE_ALLOW_HTTP")
     } else {
         return Ok(());
@@ -104,11 +170,9 @@ fn check_plain_http(url: &str, s3: &AmazonS3Builder) -> Result<()> {
 
 fn open(
     url: &str,
-    s3: AmazonS3Builder,
+    variables: &Variables,
     env: &Env,
-    clock: &StoreClock,
-    lacks_pool: &Arc<AtomicBool>,
-    flags: &Arc<CredentialFlags>,
+    context: &PoolContext,
 ) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
@@ -119,24 +183,20 @@ fn open(
             let standard = builder.clone().with_http_connector(Connector::Standard);
             let new_source = move || Ok(standard.clone().build()?.credentials().clone());
             let builder = builder
-                .with_credentials(refreshed(Box::new(new_source), flags, env)?)
-                .with_http_connector(Connector::Pooled(
-                    clock.clone(),
-                    lacks_pool.clone(),
-                    flags.clone(),
-                ))
+                .with_credentials(refreshed(Box::new(new_source), &context.credentials, env)?)
+                .with_http_connector(Connector::Pooled(context.clone()))
                 .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
             Box::new(builder.build()?)
         }};
     }
     let (scheme, prefix) = ObjectStoreScheme::parse(&Url::parse(url)?)?;
     let store: Box<dyn ObjectStore> = match scheme {
-        ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey),
+        ObjectStoreScheme::AmazonS3 => build!(s3(variables), AmazonS3ConfigKey),
         ObjectStoreScheme::GoogleCloudStorage => {
-            build!(GoogleCloudStorageBuilder::from_env(), GoogleConfigKey)
+            build!(google(variables), GoogleConfigKey)
         }
         ObjectStoreScheme::MicrosoftAzure => {
-            build!(MicrosoftAzureBuilder::from_env(), AzureConfigKey)
+            build!(azure(variables), AzureConfigKey)
         }
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };

@@ -16,8 +16,9 @@ use metrics::Counter;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::class::{Direction, KINDS, RequestClass};
+use super::class::{Direction, RequestClass};
 use super::clock::{InvalidClock, while_clock_is_valid};
+use super::counters::{Counters, KindCounters};
 use super::credentials::CredentialFlags;
 use super::download::Downloads;
 use super::monitor::{Monitor, SILENCE_TIMEOUT};
@@ -39,14 +40,6 @@ const HEDGED_BYTES_PER_MS: usize = 10_000;
 /// The time allowed for each megabyte doubles this many times at most, while uploads time out.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 
-struct Counters {
-    requests: Counter,
-    bytes: Counter,
-    hedges: Counter,
-    failures: Counter,
-    throttled: Counter,
-}
-
 /// The latest outcomes of small writes. They distinguish an outage from a link with low bandwidth.
 #[derive(Default)]
 struct SmallWrites {
@@ -64,7 +57,7 @@ impl SmallWrites {
 pub(super) struct Sender {
     env: Env,
     /// A local disk's requests are neither hedged nor counted.
-    counters: Option<[Counters; KINDS.len()]>,
+    pub counters: Option<Arc<Counters>>,
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
     small_writes: Mutex<SmallWrites>,
@@ -78,15 +71,7 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn new(env: Env, is_local: bool) -> Self {
-        let counters = |kind| Counters {
-            requests: metrics::counter!("tidemark_store_requests_total", "kind" => kind),
-            bytes: metrics::counter!("tidemark_store_bytes_total", "kind" => kind),
-            hedges: metrics::counter!("tidemark_store_hedges_total", "kind" => kind),
-            failures: metrics::counter!("tidemark_store_failures_total", "kind" => kind),
-            throttled: metrics::counter!("tidemark_store_throttled_total", "kind" => kind),
-        };
-        let counters = (!is_local).then(|| KINDS.map(counters));
+    pub fn new(env: Env, counters: Option<Arc<Counters>>) -> Self {
         Self {
             env,
             counters,
@@ -105,9 +90,13 @@ impl Sender {
         self.retries_while_throttled.store(true, Ordering::Relaxed);
     }
 
+    pub fn retries_while_throttled(&self) -> bool {
+        self.retries_while_throttled.load(Ordering::Relaxed)
+    }
+
     fn keeps_retrying(&self, error: &Error) -> bool {
         (error.is_throttled() || self.credentials.is_first_fetch_running())
-            && self.retries_while_throttled.load(Ordering::Relaxed)
+            && self.retries_while_throttled()
     }
 
     pub fn is_local(&self) -> bool {
@@ -118,9 +107,9 @@ impl Sender {
         self.monitor.lock()
     }
 
-    fn count(&self, class: RequestClass, counter: fn(&Counters) -> &Counter, amount: usize) {
+    fn count(&self, class: RequestClass, counter: fn(&KindCounters) -> &Counter, amount: usize) {
         if let Some(counters) = &self.counters {
-            counter(&counters[class.kind()]).increment(amount as u64);
+            counter(&counters.get().kinds[class.kind()]).increment(amount as u64);
         }
     }
 

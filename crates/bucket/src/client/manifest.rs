@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::Fetched;
 use super::manifest_copy::Trust;
-use crate::error::{NO_BUCKET, twice_if_corrupt};
+use crate::error::twice_if_corrupt;
 use crate::format::{Manifest, TideId, invariants};
 use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, Revision, Versioned};
 
@@ -59,9 +59,7 @@ impl Bucket {
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         let mut fetched = match self.fetch(ObjectKey::Manifest, options.clone()).await {
             // Once the bucket has been seen, the likely cause is a gateway with a wrong route.
-            Err(error) if error.is_missing_bucket() && known.is_none() => {
-                return Err(Error::Misconfigured(format!("{NO_BUCKET}; check the URL")));
-            }
+            Err(error) if known.is_none() => return Err(error.at_first_contact()),
             fetched => fetched?,
         };
         if matches!(fetched, Fetched::Missing) && known.is_some() {
@@ -88,6 +86,7 @@ impl Bucket {
     }
 
     fn remember_manifest(&self, manifest: &Versioned<Arc<Manifest>>) {
+        manifest.value.places.home.iter().for_each(|home| self.label_metrics(&home.name));
         let mut known = self.database.manifest.lock();
         let generation = manifest.value.generation;
         if known.as_ref().is_none_or(|(known, _)| known.value.generation <= generation) {

@@ -10,16 +10,19 @@
 //! - `upload` and `download` hedge large bodies, by their progress.
 //! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
 //! - `patience` repeats and paces the reads of checks while the store throttles.
-//! - `connect` builds the store, with `credentials` and the connection `pool`.
+//! - `connect` builds the store at an `address`, from the environment's `variables`, with
+//!   `credentials` and the connection `pool`. `counters` has the metrics.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
+mod address;
 mod class;
 mod clock;
 mod connect;
 mod copy_listing;
+mod counters;
 mod credentials;
 mod database;
 mod date;
@@ -34,6 +37,7 @@ mod pool;
 mod throttling;
 mod twins;
 mod upload;
+mod variables;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -46,6 +50,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::time::Instant;
 
+pub use self::address::Address;
 use self::class::{Direction, RequestClass};
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
@@ -104,8 +109,8 @@ struct Shared {
     /// Set once a request has been sent by the standard HTTP client, in place of the pool.
     lacks_pool: Arc<AtomicBool>,
     is_http: bool,
-    /// What [`Bucket::connect`] was given.
-    url: Option<String>,
+    /// Where the store is, if it is reached by HTTP.
+    origin: Option<(Address, connect::Resources)>,
     sharing_replicas: AtomicUsize,
 }
 
@@ -141,7 +146,7 @@ impl Bucket {
         clock: Option<StoreClock>,
         is_local: bool,
     ) -> Self {
-        let sender = Sender::new(env.clone(), is_local);
+        let sender = Sender::new(env.clone(), (!is_local).then(Arc::default));
         let shared = Shared {
             store,
             env,
@@ -149,7 +154,7 @@ impl Bucket {
             clock,
             lacks_pool: Arc::default(),
             is_http: false,
-            url: None,
+            origin: None,
             sharing_replicas: 1.into(),
         };
         Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
@@ -160,6 +165,11 @@ impl Bucket {
     pub fn retrying_while_throttled(self) -> Self {
         self.shared.sender.retry_while_throttled();
         self
+    }
+
+    /// Gives this client's metrics the label `place` from now on.
+    fn label_metrics(&self, place: &str) {
+        self.shared.sender.counters.iter().for_each(|counters| counters.relabel(place));
     }
 
     /// Whether this is a replica's disk, and not the shared bucket.

@@ -66,8 +66,12 @@ impl Bucket {
     }
 
     /// Restores the files that are reported, one at a time, for ever. Replicas and compactors run
-    /// this. After a failure, the next read or listing reports the file again.
-    pub async fn restore_reported_files(self) {
+    /// this, with a `restore` that is at least [`Self::restore_file`]. After a failure, the next read
+    /// or listing reports the file again.
+    pub async fn restore_reported_files<F: Future<Output = Result<()>>>(
+        &self,
+        restore: impl Fn(ObjectKey) -> F,
+    ) {
         let suspects = &self.database.suspect_files;
         let take = || suspects.keys.lock().pop_first();
         loop {
@@ -76,7 +80,7 @@ impl Bucket {
             let stagger_ms = self.env().random() % (1 + STAGGER_PER_LOG_MS * logs as u64);
             sleep(RESTORE_DELAY.next_pause(self.env()) + Duration::from_millis(stagger_ms)).await;
             while let Some(key) = take() {
-                if let Err(error) = self.restore_file(key).await {
+                if let Err(error) = restore(key).await {
                     error.raise_alarm();
                     tracing::warn!(%key, %error, "cannot restore a snapshot file from its twin");
                     FAILURE_BACKOFF.wait(self.env()).await;

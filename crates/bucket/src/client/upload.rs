@@ -169,7 +169,8 @@ mod tests {
     /// Uploads 4 MB. Attempt number `n` moves for `seconds(n)` and succeeds, or is lost. Returns
     /// the seconds that this took, and the number of attempts.
     async fn upload(seconds: fn(u32) -> Option<u32>) -> (u64, u32) {
-        let (sender, attempts) = (Sender::new(Env::system(0), false), AtomicU32::new(0));
+        let (sender, attempts) =
+            (Sender::new(Env::system(0), Some(Arc::default())), AtomicU32::new(0));
         let attempt = || async {
             note_upload_progress();
             let Some(seconds) = seconds(attempts.fetch_add(1, Ordering::Relaxed)) else {
@@ -195,7 +196,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn uploads_that_move_unseen_are_hedged_only_once() {
-        let (sender, attempts) = (Sender::new(Env::system(0), false), AtomicU32::new(0));
+        let (sender, attempts) =
+            (Sender::new(Env::system(0), Some(Arc::default())), AtomicU32::new(0));
         let attempt = || async {
             attempts.fetch_add(1, Ordering::Relaxed);
             note_upload_progress();
@@ -210,7 +212,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn uploads_that_share_a_link_do_not_time_out_while_they_move() {
-        let (sender, attempts) = (Sender::new(Env::system(0), false), AtomicU32::new(0));
+        let (sender, attempts) =
+            (Sender::new(Env::system(0), Some(Arc::default())), AtomicU32::new(0));
         let attempt = || async {
             attempts.fetch_add(1, Ordering::Relaxed);
             for _ in 0..15 {

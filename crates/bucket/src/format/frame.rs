@@ -61,6 +61,7 @@ pub(crate) fn get_extension<T: DeserializeOwned + Default>(
 #[repr(u8)]
 pub(crate) enum Kind {
     Manifest = b'M',
+    Mirror = b'R',
     Join = b'J',
     Segment = b'S',
     Seal = b'X',

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{KeyWindow, Span, TideNo};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
-use super::{Features, Retention, TideHeader, invariants};
+use super::{Features, MirrorManifest, PlaceList, Retention, TideHeader, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
@@ -22,6 +22,8 @@ const CLAIM: u16 = 4;
 const TAKEOVER: u16 = 5;
 /// The tag of the extension that holds [`Manifest::ages`].
 const AGES: u16 = 9;
+/// The tag of the extension that holds [`Manifest::places`].
+const PLACES: u16 = 12;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,9 @@ pub struct Manifest {
     /// The ages that the next compactor goes on from. They are stored as an extension.
     #[serde(skip)]
     pub ages: Ages,
+    /// The database's buckets. They are stored as an extension, and change only between epochs.
+    #[serde(skip)]
+    pub places: PlaceList,
 }
 
 /// The times on which a full compaction depends. They affect its cost, and never its correctness.
@@ -147,6 +152,7 @@ impl Manifest {
             retention: Retention::default(),
             claim: None,
             ages: Ages::default(),
+            places: PlaceList::default(),
         }
     }
 
@@ -182,6 +188,7 @@ impl Manifest {
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
         frame::put_extension(&mut extensions, CLAIM, &self.claim);
         frame::put_extension(&mut extensions, AGES, &self.ages);
+        frame::put_extension(&mut extensions, PLACES, &self.places);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
         if deadlines.iter().any(|&deadline| deadline > 0) {
             frame::put_extension(&mut extensions, DEADLINES, &deadlines);
@@ -197,6 +204,9 @@ impl Manifest {
 
     /// Decodes the object, and checks only its checksum.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
+        if MirrorManifest::is_kind_of(bytes) {
+            return Err(MirrorManifest::decode(bytes)?.not_the_home());
+        }
         let Unpacked::<Self> { value: mut manifest, extensions, .. } =
             frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
         manifest.retention =
@@ -204,6 +214,7 @@ impl Manifest {
         manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;
         manifest.ages =
             frame::get_extension(ObjectKey::Manifest, &extensions, AGES).unwrap_or_default();
+        manifest.places = frame::get_extension(ObjectKey::Manifest, &extensions, PLACES)?;
         let deadlines: Vec<u64> =
             frame::get_extension(ObjectKey::Manifest, &extensions, DEADLINES)?;
         let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);

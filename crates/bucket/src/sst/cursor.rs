@@ -9,9 +9,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use super::prefetch::PartBuffer;
-use super::{Block, Delta, Index, KeyRange, RemoteSst, Source};
+use super::{Block, Delta, Index, KeyRange, RemoteSst, Source, SstStore};
 use crate::format::Run;
-use crate::{Bucket, Env, Result};
+use crate::{Env, Result};
 
 /// A run or a tide, ready to be read.
 #[derive(Clone)]
@@ -24,7 +24,7 @@ pub struct Layer {
 
 impl Layer {
     /// A run, read straight from `bucket`.
-    pub fn of_run(bucket: &Bucket, run: &Run) -> Self {
+    pub fn of_run(bucket: &impl SstStore, run: &Run) -> Self {
         let remote =
             run.files.iter().map(|file| RemoteSst { bucket: bucket.clone(), sst: file.sst() });
         let sources = remote.map(|source| Arc::new(source) as Arc<dyn Source>).collect();

@@ -47,7 +47,7 @@ pub use self::interval::TideInterval;
 pub use self::join::{Chunk, Delta, Joined, RowReader, SplitRow};
 pub use self::merge::{Merge, Versions};
 pub use self::part::{Continuation, Directory, Part, RowSize, Splitter, StoredPart, Value};
-pub use self::source::{InMemorySst, RemoteSst, Source};
+pub use self::source::{InMemorySst, RemoteSst, Source, SstStore};
 pub use self::writer::{SstOptions, SstWriter};
 use crate::error::twice_if_corrupt;
 use crate::format::frame;

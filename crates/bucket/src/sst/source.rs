@@ -35,34 +35,56 @@ pub trait Source: Send + Sync {
     async fn parts(&self, range: Range<u64>, readahead: u64) -> Result<Vec<StoredPart>>;
 }
 
+/// Where SSTs are stored: one bucket, or several that have the same files.
+pub trait SstStore: Clone + Send + Sync + 'static {
+    /// Fetches `range` of `sst` and decodes it, with the results of [`Sst::fetch`].
+    fn fetch_range<T: Send>(
+        &self,
+        sst: &Sst,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
+    ) -> impl Future<Output = Result<T>> + Send;
+}
+
+impl SstStore for Bucket {
+    fn fetch_range<T: Send>(
+        &self,
+        sst: &Sst,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
+    ) -> impl Future<Output = Result<T>> + Send {
+        sst.fetch(self, range, decode)
+    }
+}
+
 /// An SST read from its bucket with ranged GETs, caching nothing.
-pub struct RemoteSst {
+pub struct RemoteSst<S = Bucket> {
     /// The bucket that holds the SST.
-    pub bucket: Bucket,
+    pub bucket: S,
     /// The SST's location and metadata.
     pub sst: Sst,
 }
 
 #[async_trait]
-impl Source for RemoteSst {
+impl<S: SstStore> Source for RemoteSst<S> {
     fn sst(&self) -> &Sst {
         &self.sst
     }
 
     async fn index(&self) -> Result<Arc<Index>> {
         let decode = |bytes: Bytes| self.sst.decode_index(&bytes).map(Arc::new);
-        self.sst.fetch(&self.bucket, self.sst.index_range(), decode).await
+        self.bucket.fetch_range(&self.sst, self.sst.index_range(), decode).await
     }
 
     async fn blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
         let range = self.sst.blocks_range(index, blocks.clone());
         let decode = |bytes: Bytes| self.sst.decode_blocks(index, blocks.clone(), &bytes);
-        self.sst.fetch(&self.bucket, range, decode).await
+        self.bucket.fetch_range(&self.sst, range, decode).await
     }
 
     async fn parts(&self, range: Range<u64>, readahead: u64) -> Result<Vec<StoredPart>> {
         let check = |bytes: Bytes| self.sst.check_parts(range.clone(), &bytes);
-        self.sst.fetch(&self.bucket, range.start..range.end + readahead, check).await
+        self.bucket.fetch_range(&self.sst, range.start..range.end + readahead, check).await
     }
 }
 

@@ -100,6 +100,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
         retention: Default::default(),
         claim: None,
         ages: Default::default(),
+        places: Default::default(),
         database: Nonce(0xdb),
         features: Features::NONE,
         generation: 12,

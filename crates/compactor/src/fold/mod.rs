@@ -21,6 +21,7 @@ use tidemark_bucket::Bucket;
 use tidemark_bucket::format::Manifest;
 use tidemark_log::Progress;
 use tidemark_lsm::CompactionOptions;
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tracing::Instrument;
@@ -35,8 +36,8 @@ use crate::status::StatusTracker;
 pub(crate) struct FoldTask {
     /// The client for the manifest.
     pub bucket: Bucket,
-    /// The client for tides, SSTs and sweeping, which is used from the background threads.
-    pub background_bucket: Bucket,
+    /// The clients for tides, SSTs and sweeping, which are used from the background threads.
+    pub places: Places,
     /// Empty for a [`StandIn`].
     pub name: String,
     pub compaction: CompactionOptions,

@@ -6,7 +6,8 @@
 //!
 //! - Its manifests name no compactor. So a compactor claims the next epoch at once, and tools and
 //!   alerts still say that none runs.
-//! - It does not sweep, and so needs no right to delete. The next compactor does that.
+//! - It neither sweeps nor fills the mirrors, and so needs no right to delete, and no access to other
+//!   regions. The next compactor does both.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +59,7 @@ impl StandIn {
             tracing::warn!(epoch, "no compactor is folding; this replica stands in");
             let task = FoldTask {
                 bucket: self.bucket.clone(),
-                background_bucket: self.bucket.clone(),
+                places: self.bucket.clone().into(),
                 name: String::new(),
                 compaction: self.compaction,
                 tide_buffer: TideBuffer::always_empty(self.memory),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidemark_bucket::{Bucket, Error};
 use tidemark_log::restore_old_seals;
+use tidemark_places::Places;
 use tokio::time::sleep;
 
 /// The pause before each round.
@@ -26,7 +27,8 @@ pub(super) async fn scrub_seals(bucket: Bucket) {
 }
 
 /// Checks every checksum of every file and twin, for ever.
-pub(super) async fn scrub_files(bucket: Bucket) {
+pub(super) async fn scrub_files(places: Places) {
+    let bucket = places.home().clone();
     loop {
         pause(&bucket, ROUND_PAUSE).await;
         let Some((manifest, _)) = bucket.known_manifest() else { continue };
@@ -39,7 +41,7 @@ pub(super) async fn scrub_files(bucket: Bucket) {
             files.into_iter().flat_map(|(name, size)| name.keys().map(|it| (it, size)))
         {
             if bucket.known_manifest().is_some_and(|(known, _)| known.names(key)) {
-                bucket.restore_file(key).await.unwrap_or_else(report_failure);
+                places.restore_at_home(key).await.unwrap_or_else(report_failure);
                 let time = Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
                 pause(&bucket, time.max(MIN_PAUSE)).await;
             }

@@ -13,8 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
-use tidemark_bucket::sst::{Block, Sst};
+use tidemark_bucket::sst::{Block, Sst, SstStore};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
+use tidemark_places::Places;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
@@ -34,7 +35,7 @@ const MAX_DISK_READS: usize = 16;
 pub(super) type BlockId = (ObjectKey, usize);
 
 pub(crate) struct Caches {
-    bucket: Bucket,
+    places: Places,
     pub disk: Bucket,
     disk_reads: Semaphore,
     pub disk_cache: DiskCache,
@@ -53,11 +54,11 @@ struct MemoryCache {
 }
 
 impl Caches {
-    pub fn new(bucket: Bucket, disk: Bucket, config: &Config, budget: Budget) -> Self {
+    pub fn new(places: Places, disk: Bucket, config: &Config, budget: Budget) -> Self {
         let (blocks, doorkeeper) = (LinkedHashMap::new(), vec![0; DOORKEEPER_SLOTS]);
         Self {
-            limiter: FetchLimiter::new(bucket.clone()),
-            bucket,
+            limiter: FetchLimiter::new(places.clone()),
+            places,
             disk_cache: DiskCache::new(disk.clone(), config),
             disk,
             disk_reads: Semaphore::new(MAX_DISK_READS),
@@ -127,6 +128,7 @@ impl Caches {
             });
         }
         ReadContext::note_fetch();
-        self.limiter.run(range.end - range.start, sst.fetch(&self.bucket, range, decode)).await
+        let size = range.end - range.start;
+        self.limiter.run(sst.key, size, self.places.fetch_range(sst, range, decode)).await
     }
 }

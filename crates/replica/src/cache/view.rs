@@ -316,7 +316,7 @@ mod tests {
             bucket.put(file.key(), bytes).await.unwrap();
             run.files.push(file);
         }
-        let caches = Caches::new(bucket.clone(), bucket, &config, Budget::of(config.memory));
+        let caches = Caches::new(bucket.clone().into(), bucket, &config, Budget::of(config.memory));
         let snapshot = Snapshot::new(2, &[run], true, &Arc::new(caches), None);
         for file in snapshot.files() {
             file.load_filter().await.unwrap();

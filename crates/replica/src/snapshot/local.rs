@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_bucket::format::{File, Manifest, TideHeader, may_be_seal};
-use tidemark_bucket::sst::Source;
+use tidemark_bucket::sst::{Source, SstStore};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
 use tidemark_log::check_reachable;
 use tidemark_lsm::Tree;
@@ -339,7 +339,7 @@ async fn fetch(shared: &Shared, file: &File) -> Result<Option<bytes::Bytes>> {
     let permit = timeout(DOWNLOAD_ROUND_DURATION, shared.caches.limiter.background_permit(true));
     let Ok(_permit) = permit.await else { return Ok(None) };
     let check = |bytes| file.check(&bytes).map(|()| bytes);
-    file.sst().fetch(&shared.bucket, 0..file.size(), check).await.map(Some)
+    shared.places.fetch_range(&file.sst(), 0..file.size(), check).await.map(Some)
 }
 
 async fn file_sizes(disk: &Bucket) -> Result<BTreeMap<ObjectKey, u64>> {

@@ -12,12 +12,14 @@
 mod index_loader;
 mod local;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tidemark_bucket::format::{Manifest, Slot, TideId};
+use tidemark_bucket::format::{File, Manifest, Slot, TideId};
+use tidemark_bucket::sst::Source;
 use tidemark_bucket::{Error, Result};
 use tidemark_log::{restore_slot, slots_from};
 use tidemark_lsm::FOLD_SIZE;
@@ -32,6 +34,9 @@ use crate::state::State;
 
 /// A new snapshot is used after this long even if its indexes are not all loaded.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The bounds on the wait for a new snapshot's files to reach this region's mirror.
+const MIN_MIRROR_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The compactor publishes by the size of the tides as well as by the clock. So a replica also
 /// reads the manifest whenever it has received this many bytes of tides.
@@ -175,6 +180,10 @@ impl SnapshotManager {
         let shared = &self.shared;
         let previous = shared.lock().layers().snapshot().clone();
         let snapshot = Arc::new(Snapshot::in_bucket(manifest, &shared.caches, Some(&previous)));
+        // Without a compactor, nobody copies the files.
+        if self.generation.is_some() && !manifest.is_vacant() {
+            wait_for_mirror(shared, &previous, manifest).await;
+        }
         let index_loader = self.index_loader.insert(IndexLoader::start(shared, &snapshot));
         // The first snapshot is in use already, and one that replaces a failed local snapshot is
         // urgent.
@@ -233,6 +242,23 @@ impl SnapshotManager {
             }
         }
         Ok(ssts)
+    }
+}
+
+/// Waits for a while until this region's mirror has the files that `manifest` adds to `previous`.
+/// Replaced files are kept for longer than that, and a read that finds one gone ends the wait.
+async fn wait_for_mirror(shared: &Shared, previous: &Snapshot, manifest: &Manifest) {
+    if shared.places.local_mirror().is_none() {
+        return;
+    }
+    let known = BTreeSet::from_iter(previous.files().map(|file| file.sst().key));
+    let mut new = Vec::from_iter(manifest.files().map(File::key).filter(|it| !known.contains(it)));
+    new.reverse();
+    let limit = (shared.settings.snapshot_every / 2).clamp(MIN_MIRROR_TIMEOUT, MAX_MIRROR_TIMEOUT);
+    tokio::select! {
+        biased;
+        _ = timeout(limit, Box::pin(shared.places.wait_for_files(&new))) => {}
+        () = shared.snapshot_wanted() => shared.request_snapshot_check(),
     }
 }
 

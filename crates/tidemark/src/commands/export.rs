@@ -58,7 +58,8 @@ impl Args {
         // The standard handle would search every megabyte for line breaks.
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;
         process::run(options.threads, async {
-            let (bucket, out) = (bucket.connect_for_command(Env::system(1))?, File::from(out));
+            let (bucket, out) =
+                (bucket.connect_for_command(Env::system(1)).await?, File::from(out));
             let exported = bar::with_progress(async |bar| match &to {
                 Some(path) => export_to_file(&bucket, path, &options, bar).await,
                 None => export(&bucket, out, &options, bar).await,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env, init_with_gateways};
 
@@ -52,18 +52,22 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let Self { bucket, gateway, retire_after, snapshot_every, keep, remember } = self;
         let settings = Settings { retire_after, snapshot_every, keep, remember };
+        let [address] = &bucket.addresses[..] else {
+            bail!("a database is created in one bucket; add mirrors with `tidemark places set`");
+        };
         process::run(1, async {
             let env = Env::system(1);
             let connect = |gateway: &String| {
-                let connected = Bucket::connect_through(Some(gateway), &bucket.url, env.clone());
+                let connected = Bucket::connect_through(gateway, address, env.clone());
                 connected.map(Bucket::retrying_while_throttled)
             };
             let gateways = gateway.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
-            init_with_gateways(&bucket.connect_for_command(env)?, &gateways, settings)
+            let home = Bucket::connect_to(address, env)?.retrying_while_throttled();
+            init_with_gateways(&home, &gateways, settings)
                 .await
-                .with_context(|| format!("cannot create a database in {}", bucket.url))?;
+                .with_context(|| format!("cannot create a database in {}", address.url))?;
             say!("The store honours conditional writes, also in a race.");
-            say!("Created a database in {}.", bucket.url);
+            say!("Created a database in {}.", address.url);
             Ok(())
         })
     }

@@ -11,6 +11,7 @@ mod dev;
 mod export;
 mod import;
 mod init;
+mod places;
 mod repair;
 mod replica;
 mod shell;
@@ -64,6 +65,10 @@ pub enum Command {
     /// Change how long idempotency keys are remembered, while the database is in use
     Configure(configure::Args),
 
+    /// Give the database a bucket in each region, so that cold reads are local
+    #[command(subcommand)]
+    Places(places::Command),
+
     /// Switch on new format features, once every running process understands them
     Upgrade(upgrade::Args),
 
@@ -95,6 +100,7 @@ impl Command {
             Self::Repair(args) => args.run(),
             Self::Status(args) => args.run(),
             Self::Configure(args) => args.run(),
+            Self::Places(command) => command.run(),
             Self::Upgrade(args) => args.run(),
             #[cfg(feature = "dev")]
             Self::Store(args) => args.run(),

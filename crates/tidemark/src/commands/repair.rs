@@ -27,7 +27,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
+            let bucket = self.bucket.connect_for_command(Env::system(process::cores())).await?;
             let findings =
                 bar::with_progress(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;

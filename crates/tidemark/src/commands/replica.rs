@@ -21,7 +21,8 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_NAME", value_parser = flags::label)]
     name: String,
 
-    /// Where this replica runs, such as sydney
+    /// Where this replica runs, such as sydney. If the database has a mirror of that name, cold
+    /// reads go there
     #[arg(long, env = "TIDEMARK_REGION", value_parser = flags::label)]
     region: String,
 
@@ -81,7 +82,7 @@ impl Args {
             tide_gap,
             ..Config::default()
         };
-        let url = &self.bucket.url;
+        let url = &self.bucket.to_string();
         let open = async {
             let replica = Replica::open(url, &self.data, config).await;
             replica.map(Node::Replica).with_context(|| format!("cannot open {url}"))

@@ -25,7 +25,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let bucket = self.bucket.connect_for_command(Env::system(1))?;
+            let bucket = self.bucket.connect_for_command(Env::system(1)).await?;
             let done = upgrade(&bucket, Features::known(), !self.dry_run).await?;
             say!("The database has these format features: {}.", done.before);
             say!("This program understands these: {}.", done.known);

@@ -18,7 +18,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
+            let bucket = self.bucket.connect_for_command(Env::system(process::cores())).await?;
             let report = bar::with_progress(async |bar| verify(&bucket, bar).await).await?;
             say!(
                 "Checked {} files ({} rows, {} receipts, {}), {} tides and {} segments, up to \

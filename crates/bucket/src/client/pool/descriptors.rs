@@ -1,9 +1,11 @@
 //! Keeping the connections to the store within the process's limit on open files.
 //!
-//! Each class has a share of its own, for all pools of the process together. The shares leave about
-//! half of a low limit to clients and files.
+//! Each class has a share of its own, for all the process's pools to the home together. The shares
+//! leave about half of a low limit to clients and files. Each mirror has small shares of its own, so
+//! one that hangs takes no connection from another place.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -12,17 +14,14 @@ use super::class::PoolClass;
 /// Of the descriptors beyond this number, segments get a larger share. A gatherer needs them.
 const LOW_LIMIT: usize = 4096;
 
-static OPEN: [AtomicUsize; PoolClass::ALL.len()] = [const { AtomicUsize::new(0) }; _];
+/// A mirror's shares are this many times smaller than the home's. Only a near one is read much, and
+/// a near store needs few connections.
+const MIRROR_DIVISOR: usize = 4;
 
 /// How many files and sockets the process may have open.
 pub fn open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX)
-}
-
-/// How many more connections `class` may open, in a process whose limit is `files`.
-pub fn available(class: PoolClass, files: usize) -> usize {
-    share(class, files).saturating_sub(OPEN[class as usize].load(Ordering::Relaxed))
 }
 
 /// How many connections `class` may have, in a process whose limit is `files`.
@@ -34,18 +33,45 @@ pub fn share(class: PoolClass, files: usize) -> usize {
     }
 }
 
-/// Counts one connection for as long as it exists.
-pub struct Descriptor(PoolClass);
+/// The open files that some pools share.
+pub struct Descriptors {
+    files: usize,
+    open: [AtomicUsize; PoolClass::ALL.len()],
+}
 
-impl Descriptor {
-    pub fn new(class: PoolClass) -> Self {
-        OPEN[class as usize].fetch_add(1, Ordering::Relaxed);
-        Self(class)
+impl Descriptors {
+    /// The shares of a process whose limit is `files`.
+    pub fn new(files: usize) -> Arc<Self> {
+        Arc::new(Self { files, open: Default::default() })
+    }
+
+    /// The shares of all this process's pools for the home.
+    pub fn of_home() -> Arc<Self> {
+        static HOME: OnceLock<Arc<Descriptors>> = OnceLock::new();
+        HOME.get_or_init(|| Self::new(open_file_limit())).clone()
+    }
+
+    /// Further shares, for one pool alone.
+    pub fn of_mirror() -> Arc<Self> {
+        Self::new(open_file_limit() / MIRROR_DIVISOR)
+    }
+
+    /// How many more connections `class` may open.
+    pub fn available(&self, class: PoolClass) -> usize {
+        share(class, self.files).saturating_sub(self.open[class as usize].load(Ordering::Relaxed))
+    }
+
+    pub fn take(self: &Arc<Self>, class: PoolClass) -> Descriptor {
+        self.open[class as usize].fetch_add(1, Ordering::Relaxed);
+        Descriptor(self.clone(), class)
     }
 }
 
+/// Counts one connection for as long as it exists.
+pub struct Descriptor(Arc<Descriptors>, PoolClass);
+
 impl Drop for Descriptor {
     fn drop(&mut self) {
-        OPEN[self.0 as usize].fetch_sub(1, Ordering::Relaxed);
+        self.0.open[self.1 as usize].fetch_sub(1, Ordering::Relaxed);
     }
 }

@@ -16,7 +16,7 @@ use http::header::CONNECTION;
 use http::response::Parts;
 use http::{Method, Response, StatusCode};
 use hyper::body::{Body, Frame, Incoming};
-use metrics::counter;
+use metrics::Counter;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -25,6 +25,8 @@ use super::answer::{self, Checked, Verdict};
 use super::class::{PoolClass, range_length};
 use super::estimates::{MIN_WINDOW_WAIT, TICK_INTERVAL};
 use super::host::{HostPool, Lease};
+use crate::client::class::RequestClass;
+use crate::client::counters::Labelled;
 use crate::client::hedge::REQUEST_TIMEOUT;
 use crate::note_upload_progress;
 
@@ -73,7 +75,7 @@ pub async fn send(
             }
             // The store may have closed the connection while the request was on its way.
             Err(_) if exchange.was_established && std::mem::take(&mut may_resend) => {
-                count_extra_request(request.method(), "resend");
+                count_extra_request(pool, request.method(), |it| &it.resends);
             }
             Err(error) => return Err(interrupted(error)),
         }
@@ -86,20 +88,22 @@ fn interrupted(error: hyper::Error) -> HttpError {
 
 /// Sends `request` only for its effect on the connection. Returns whether it had that effect.
 pub async fn warm_up(lease: Lease, request: HttpRequest) -> bool {
-    count_extra_request(request.method(), "warm_up");
+    count_extra_request(&lease.pool, request.method(), |it| &it.warm_ups);
     let window = lease.conn_state.window;
     let mut exchange = Exchange::start(lease, &request);
     exchange.is_warm_up = true;
     exchange.discard_answer().await;
-    counter!("tidemark_store_bytes_total", "kind" => "get").increment(exchange.received);
+    let counters = exchange.lease.pool.counters.get();
+    counters.kinds[RequestClass::OtherRead.kind()].bytes.increment(exchange.received);
     exchange.lease.conn_state.window > window
 }
 
 /// Counts a request that the layers above do not know about.
-fn count_extra_request(method: &Method, reason: &'static str) {
-    let kind = if method.is_safe() { "get" } else { "put" };
-    counter!("tidemark_store_requests_total", "kind" => kind).increment(1);
-    counter!("tidemark_store_extra_requests_total", "reason" => reason).increment(1);
+fn count_extra_request(pool: &HostPool, method: &Method, reason: fn(&Labelled) -> &Counter) {
+    let class = if method.is_safe() { RequestClass::OtherRead } else { RequestClass::OtherWrite };
+    let counters = pool.counters.get();
+    counters.kinds[class.kind()].requests.increment(1);
+    reason(&counters).increment(1);
 }
 
 enum Stage {
@@ -161,7 +165,7 @@ impl Exchange {
         let connection = head.headers.get(CONNECTION);
         let is_last = connection.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
         if !self.was_established && !self.is_warm_up {
-            pool.counters(*class).handshake_waits.increment(1);
+            pool.counters.get().classes[*class as usize].handshake_waits.increment(1);
         }
         let mut state = pool.state.lock();
         state.groups[*class as usize].budget.answered();
@@ -209,7 +213,7 @@ impl Exchange {
     fn body_ended(&mut self, time: Duration) {
         let Lease { pool, class, conn_state, .. } = &mut self.lease;
         if self.received > conn_state.window && time >= MIN_WINDOW_WAIT && !self.is_warm_up {
-            pool.counters(*class).window_waits.increment(1);
+            pool.counters.get().classes[*class as usize].window_waits.increment(1);
         }
         conn_state.received(self.received);
     }

@@ -5,7 +5,6 @@ use std::error::Error;
 use std::iter::successors;
 use std::sync::{Arc, Weak};
 
-use metrics::{Counter, counter};
 use object_store::client::{HttpError, HttpErrorKind};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
@@ -14,13 +13,14 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::class::PoolClass;
 use super::connection_state::ConnectionState;
-use super::descriptors::{self, Descriptor};
+use super::descriptors::Descriptors;
 use super::dial::{Connection, DialError, Dialer};
 use super::estimates::{StoreEstimates, TICK_INTERVAL};
 use super::exchange;
 use super::failures::Failures;
 use super::group::{Group, Need, Taken, Ticket};
 use super::warm_up::WarmUp;
+use crate::client::counters::Counters;
 use crate::while_clock_is_valid;
 
 type Reply = oneshot::Sender<Result<Lease, HttpError>>;
@@ -29,9 +29,8 @@ type Reply = oneshot::Sender<Result<Lease, HttpError>>;
 pub struct HostPool {
     pub dialer: Dialer,
     pub state: Mutex<State>,
-    counters: [Counters; PoolClass::ALL.len()],
-    /// The limit on open files.
-    files: usize,
+    pub(super) counters: Arc<Counters>,
+    descriptors: Arc<Descriptors>,
     /// Only `maintain` keeps this alive, so it ends with its runtime.
     runtime: Mutex<Weak<Handle>>,
 }
@@ -43,33 +42,17 @@ pub struct State {
     pub warm_up: WarmUp,
 }
 
-pub struct Counters {
-    opened: Counter,
-    queued: Counter,
-    pub handshake_waits: Counter,
-    pub window_waits: Counter,
-}
-
-impl Counters {
-    fn new(class: PoolClass) -> Self {
-        let class = class.name();
-        let waits = |cause: &'static str| counter!("tidemark_store_connection_waits_total", "class" => class, "cause" => cause);
-        Self {
-            opened: counter!("tidemark_store_connections_opened_total", "class" => class),
-            queued: waits("queue"),
-            handshake_waits: waits("handshake"),
-            window_waits: waits("window"),
-        }
-    }
-}
-
 impl HostPool {
-    pub fn start(dialer: Dialer, files: usize) -> Arc<Self> {
+    pub(super) fn start(
+        dialer: Dialer,
+        descriptors: Arc<Descriptors>,
+        counters: Arc<Counters>,
+    ) -> Arc<Self> {
         let groups = PoolClass::ALL.map(Group::new);
         let (failures, store) = (Default::default(), StoreEstimates::new());
         let state = Mutex::new(State { groups, failures, store, warm_up: WarmUp::new() });
-        let (counters, runtime) = (PoolClass::ALL.map(Counters::new), Mutex::default());
-        let pool = Arc::new(Self { dialer, state, counters, files, runtime });
+        let pool =
+            Arc::new(Self { dialer, state, counters, descriptors, runtime: Mutex::default() });
         pool.runtime();
         pool
     }
@@ -92,10 +75,6 @@ impl HostPool {
         if let Some(runtime) = self.runtime() {
             runtime.spawn(task);
         }
-    }
-
-    pub fn counters(&self, class: PoolClass) -> &Counters {
-        &self.counters[class as usize]
     }
 
     /// An idle connection if a warm one is there, or else the first that is freed or opened.
@@ -134,7 +113,7 @@ impl HostPool {
             self.dispatch(state, class);
             (receiver, deadline)
         };
-        self.counters(class).queued.increment(1);
+        self.counters.get().classes[class as usize].queued.increment(1);
         let reply = match timeout_at(deadline, &mut receiver).await {
             Ok(reply) => reply,
             Err(_) => {
@@ -151,7 +130,7 @@ impl HostPool {
         let (group, now) = (&mut groups[class as usize], Instant::now());
         let served =
             Vec::from_iter(std::iter::from_fn(|| group.serve_waiter(store, now, Reply::is_closed)));
-        group.descriptors = descriptors::available(class, self.files);
+        group.descriptors = self.descriptors.available(class);
         let dials = group.dials_for_waiters(store);
         // A lease that cannot be delivered takes the lock when it is dropped.
         drop(state);
@@ -163,7 +142,7 @@ impl HostPool {
 
     fn open(self: &Arc<Self>, class: PoolClass, count: usize) {
         for _ in 0..count {
-            let connect = self.dialer.dial(Descriptor::new(class));
+            let connect = self.dialer.dial(self.descriptors.take(class));
             let (pool, began) = (Arc::downgrade(self), Instant::now());
             let dial = Dial { pool, class, began, result: None };
             self.spawn(async move {
@@ -184,7 +163,7 @@ impl HostPool {
         let group = &mut state.groups[class as usize];
         match result {
             Ok(connection) => {
-                self.counters(class).opened.increment(1);
+                self.counters.get().classes[class as usize].opened.increment(1);
                 group.dial_succeeded(connection, ConnectionState::new(dialed, Instant::now()));
                 self.dispatch(state, class);
             }
@@ -210,7 +189,7 @@ impl HostPool {
             group.retain_idle(|it, conn_state| {
                 !became_silent && is_usable(it, conn_state, store, now)
             });
-            group.descriptors = descriptors::available(class, self.files);
+            group.descriptors = self.descriptors.available(class);
             let spares = group.tick(TICK_INTERVAL, store, now, Reply::is_closed);
             drop(state);
             self.open(class, spares);

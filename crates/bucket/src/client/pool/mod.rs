@@ -58,10 +58,12 @@ use object_store::{ClientConfigKey, ClientOptions};
 use tokio::time::Instant;
 
 use self::answer::{Checked, Verdict};
-use self::class::PoolClass;
+pub(super) use self::class::PoolClass;
+pub(super) use self::descriptors::Descriptors;
 use self::dial::Dialer;
 use self::host::HostPool;
 use self::standard::Standard;
+use super::counters::Counters;
 use super::credentials::CredentialFlags;
 use crate::{ObjectKey, StoreClock};
 
@@ -81,13 +83,25 @@ pub(super) fn connections_for(key: ObjectKey) -> usize {
     descriptors::share(class, descriptors::open_file_limit())
 }
 
+/// What the HTTP client of a store shares with the layers above it.
+#[derive(Clone)]
+pub(super) struct PoolContext {
+    /// Gets the dates of the answers.
+    pub clock: StoreClock,
+    /// Set if the pool turns out not to be usable.
+    pub lacks_pool: Arc<AtomicBool>,
+    /// Is told of rejections.
+    pub credentials: Arc<CredentialFlags>,
+    pub counters: Arc<Counters>,
+    pub descriptors: Arc<Descriptors>,
+}
+
 /// Makes the HTTP clients that `object_store` asks for.
 #[derive(Debug)]
 pub(super) enum Connector {
     /// For the store, with Tidemark's pool. Every request must be safe to send twice, and have its
-    /// own timeout. The dates of the answers go to the clock. The flag is set if the pool turns out
-    /// not to be usable. Rejections are reported to the credentials.
-    Pooled(StoreClock, Arc<AtomicBool>, Arc<CredentialFlags>),
+    /// own timeout.
+    Pooled(PoolContext),
     /// For the source of credentials: the client of `object_store`, which is not built until it is
     /// used.
     Standard,
@@ -98,16 +112,12 @@ impl HttpConnector for Connector {
         let defaults = ClientOptions::default();
         let is_default = |key| options.get_config_value(key) == defaults.get_config_value(key);
         let supported = UNSUPPORTED_OPTIONS.iter().all(is_default);
-        let (clock, lacks_pool, credentials) = match self {
-            Self::Pooled(clock, lacks_pool, flags) => {
-                (clock.clone(), lacks_pool.clone(), flags.clone())
-            }
+        let context = match self {
+            Self::Pooled(context) => context.clone(),
             Self::Standard => return Ok(HttpClient::new(Lazy(options.clone(), OnceLock::new()))),
         };
         let client = Client {
-            clock,
-            lacks_pool,
-            credentials,
+            context,
             options: options.clone(),
             pool: OnceLock::new(),
             standard: Default::default(),
@@ -139,9 +149,7 @@ impl HttpService for Lazy {
 }
 
 struct Client {
-    clock: StoreClock,
-    lacks_pool: Arc<AtomicBool>,
-    credentials: Arc<CredentialFlags>,
+    context: PoolContext,
     options: ClientOptions,
     /// The pool for the host of the first request, which is how the store's address becomes known.
     pool: OnceLock<Option<Arc<HostPool>>>,
@@ -159,7 +167,8 @@ impl Client {
             let dialer = Dialer::new(uri, &self.options).inspect_err(
                 |error| tracing::warn!(%error, "cannot keep connections to the store"),
             );
-            dialer.ok().map(|dialer| HostPool::start(dialer, descriptors::open_file_limit()))
+            let PoolContext { descriptors, counters, .. } = self.context.clone();
+            dialer.ok().map(|dialer| HostPool::start(dialer, descriptors, counters))
         };
         self.pool.get_or_init(start).as_ref().filter(|pool| pool.dialer.reaches(uri))
     }
@@ -172,7 +181,7 @@ impl Client {
                 return Ok((response, verdict));
             }
         } else {
-            self.lacks_pool.store(true, Ordering::Relaxed);
+            self.context.lacks_pool.store(true, Ordering::Relaxed);
         }
         let standard = &self.standard[class as usize];
         let invalid = |error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error);
@@ -193,11 +202,11 @@ impl HttpService for Client {
         let (response, verdict) = self.send(request).await?;
         // S3 answers an expired token with 400, and the other stores with 401 or 403.
         if matches!(response.status().as_u16(), 400 | 401 | 403) {
-            self.credentials.note_rejection();
+            self.context.credentials.note_rejection();
         }
         verdict.allow(response.status())?;
         if let Some(seconds) = store_date(&response) {
-            self.clock.observe(sent, seconds);
+            self.context.clock.observe(sent, seconds);
         }
         Ok(response)
     }
@@ -211,6 +220,12 @@ fn store_date(response: &HttpResponse) -> Option<u64> {
         status.is_success() || matches!(status, StatusCode::NOT_MODIFIED | StatusCode::NOT_FOUND);
     let date = response.headers().get(DATE).filter(|_| is_from_store)?.to_str().ok()?;
     Some(httpdate::parse_http_date(date).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs())
+}
+
+impl fmt::Debug for PoolContext {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("PoolContext").finish_non_exhaustive()
+    }
 }
 
 impl fmt::Debug for Client {

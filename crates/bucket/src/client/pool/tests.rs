@@ -16,7 +16,7 @@ use tokio::time::{advance, sleep, timeout};
 
 use super::estimates::StoreEstimates;
 use super::host::HostPool;
-use super::{Connector, Dialer, PoolClass, exchange};
+use super::{Connector, Descriptors, Dialer, PoolClass, PoolContext, exchange};
 use crate::{Env, StoreClock};
 
 const TIDE: &str = "tides/database/0/term/000000000004";
@@ -25,6 +25,11 @@ const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
 
 pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
     tokio::runtime::Handle::current().spawn(task);
+}
+
+fn context(clock: StoreClock) -> PoolContext {
+    let (lacks_pool, credentials, counters) = Default::default();
+    PoolContext { clock, lacks_pool, credentials, counters, descriptors: Descriptors::of_home() }
 }
 
 /// Answers each request according to its path, with the number of its connection.
@@ -117,7 +122,7 @@ impl Server {
 }
 
 fn connector() -> Connector {
-    Connector::Pooled(StoreClock::new(Env::system(0)), Default::default(), Default::default())
+    Connector::Pooled(context(StoreClock::new(Env::system(0))))
 }
 
 fn client() -> HttpClient {
@@ -167,7 +172,7 @@ async fn a_late_answer_costs_its_connection_only_if_other_answers_are_prompt() {
         let (server, _) = Server::start().await;
         let options = ClientOptions::new().with_allow_http(true);
         let dialer = Dialer::new(&server.url.parse().unwrap(), &options).unwrap();
-        let pool = HostPool::start(dialer, 1024);
+        let pool = HostPool::start(dialer, Descriptors::new(1024), Arc::default());
         let send = async |path: &str| {
             let request = http::Request::get(format!("{}/{path}", server.url));
             let request = request.body(HttpRequestBody::empty()).unwrap();
@@ -284,7 +289,11 @@ async fn connections_that_give_only_errors_are_replaced_also_behind_a_proxy() {
 async fn an_error_is_not_taken_for_the_round_trip_to_the_store() {
     let (server, _) = Server::start().await;
     let options = ClientOptions::new().with_allow_http(true);
-    let pool = HostPool::start(Dialer::new(&server.url.parse().unwrap(), &options).unwrap(), 1024);
+    let pool = HostPool::start(
+        Dialer::new(&server.url.parse().unwrap(), &options).unwrap(),
+        Descriptors::new(1024),
+        Arc::default(),
+    );
     for path in [TIDE, "failed"] {
         let request = http::Request::get(format!("{}/{path}", server.url));
         let request = request.body(HttpRequestBody::empty()).unwrap();
@@ -328,9 +337,7 @@ async fn the_date_of_the_store_is_noted_also_through_a_proxy_but_not_that_of_an_
     let proxied = direct.clone().with_proxy_url(&server.url);
     for (options, url) in [(direct, &*server.url), (proxied, "http://store.invalid")] {
         let clock = StoreClock::new(Env::system(0));
-        let client = Connector::Pooled(clock.clone(), Default::default(), Default::default())
-            .connect(&options)
-            .unwrap();
+        let client = Connector::Pooled(context(clock.clone())).connect(&options).unwrap();
         get(&client, &format!("{url}/failed")).await.unwrap();
         assert_eq!(clock.now_ms(), None);
         get(&client, &format!("{url}/dated")).await.unwrap();
@@ -360,7 +367,11 @@ async fn a_large_answer_does_not_leave_its_connection_a_large_buffer() {
 async fn a_burst_stays_within_its_share_of_the_open_files() {
     let (server, _) = Server::start().await;
     let options = ClientOptions::new().with_allow_http(true);
-    let pool = HostPool::start(Dialer::new(&server.url.parse().unwrap(), &options).unwrap(), 128);
+    let pool = HostPool::start(
+        Dialer::new(&server.url.parse().unwrap(), &options).unwrap(),
+        Descriptors::new(128),
+        Arc::default(),
+    );
     let request = http::Request::get(format!("{}/small", server.url));
     let request = request.body(HttpRequestBody::empty()).unwrap();
     let send = async |_| {
@@ -401,7 +412,7 @@ async fn only_a_rejection_is_reported_to_the_credentials() {
     server.fail_below.store(usize::MAX, Ordering::SeqCst);
     let flags = Arc::<super::CredentialFlags>::default();
     let clock = StoreClock::new(Env::system(0));
-    let connector = Connector::Pooled(clock, Arc::default(), flags.clone());
+    let connector = Connector::Pooled(PoolContext { credentials: flags.clone(), ..context(clock) });
     let client = connector.connect(&ClientOptions::new().with_allow_http(true)).unwrap();
     for status in [400, 401, 403, 404, 503] {
         get(&client, &format!("{}/{status}", server.url)).await.ok();

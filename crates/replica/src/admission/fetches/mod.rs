@@ -3,7 +3,7 @@
 //!
 //! - `concurrency` bounds the fetches in flight, and so the connections.
 //! - A token bucket bounds the fetches a second, while the store is throttling. Its rate
-//!   [follows from the 503s](Bucket::fetch_interval) that this process gets.
+//!   [follows from the 503s](Places::read_limits) that this process gets from the place that it reads.
 //!
 //! A read is admitted or refused as a whole, when it first needs the bucket. A read that the caches
 //! can answer is never refused here. Tides and segments do not pass through these limits.
@@ -18,7 +18,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::{Bucket, Error, Result};
+use tidemark_bucket::{Error, ObjectKey, Result};
+use tidemark_places::{Places, ReadLimits};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -37,7 +38,7 @@ const BURST: Duration = Duration::from_millis(200);
 const MAX_DEBT: Duration = Duration::from_secs(1);
 
 pub(crate) struct FetchLimiter {
-    bucket: Bucket,
+    places: Places,
     concurrency: ConcurrencyLimit,
     /// The token bucket, stored as the time at which its balance is zero. A time in the future
     /// means debt.
@@ -51,9 +52,9 @@ pub(crate) struct FetchLimiter {
 }
 
 impl FetchLimiter {
-    pub fn new(bucket: Bucket) -> Self {
+    pub fn new(places: Places) -> Self {
         Self {
-            bucket,
+            places,
             concurrency: ConcurrencyLimit::default(),
             next_token_at: Mutex::new(Instant::now()),
             waiting_reads: [Semaphore::new(1), Semaphore::new(1)],
@@ -64,27 +65,29 @@ impl FetchLimiter {
 
     /// The fetches allowed each second, if the store has made a limit necessary.
     pub fn rate_limit(&self) -> Option<f64> {
-        self.bucket.fetch_interval().map(|interval| interval.as_secs_f64().recip())
+        self.places.read_limits(None).fetch_interval.map(|interval| interval.as_secs_f64().recip())
     }
 
-    /// Runs `fetch`, which gets `bytes`, within the limits. Only a read can be refused: see
+    /// Runs `fetch`, which gets `bytes` of `key`, within the limits. Only a read can be refused: see
     /// [`ReadContext`].
     pub(crate) async fn run<T>(
         &self,
+        key: ObjectKey,
         bytes: u64,
         fetch: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        if !ReadContext::is_admitted(|| self.admit_read()).await {
+        if !ReadContext::is_admitted(|| self.admit_read(key)).await {
             return Err(refusal());
         }
-        if let Some(interval) = self.bucket.fetch_interval() {
+        if let Some(interval) = self.places.read_limits(Some(key)).fetch_interval {
             let (mut next_token_at, now) = (self.next_token_at.lock(), Instant::now());
             let burst_start = now.checked_sub(BURST).unwrap_or(now);
             *next_token_at = (next_token_at.max(burst_start) + interval).min(now + MAX_DEBT);
         }
-        let replicas = self.bucket.sharing_replicas();
-        let limit = limit_for(self.bucket.min_rtt(), self.bucket.has_pool(), replicas);
-        let overdue_after = overdue_after(self.bucket.min_rtt(), bytes);
+        let ReadLimits { min_rtt, has_pool, .. } = self.places.read_limits(Some(key));
+        let limit = limit_for(min_rtt, has_pool, self.places.home().sharing_replicas());
+        // A fetch from a mirror may fall back to the home.
+        let overdue_after = overdue_after(self.places.home().min_rtt(), bytes);
         let _permit =
             self.concurrency.acquire(limit, overdue_after, ReadContext::is_for_watch()).await;
         fetch.await
@@ -123,8 +126,8 @@ impl FetchLimiter {
     /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
     /// after another is only slowed down. All others are refused at once. Watches wait separately,
     /// since a busy watch would otherwise starve the requests. A digest always waits.
-    async fn admit_read(&self) -> bool {
-        if self.bucket.fetch_interval().is_none() {
+    async fn admit_read(&self, key: ObjectKey) -> bool {
+        if self.places.read_limits(Some(key)).fetch_interval.is_none() {
             return true;
         }
         let waiters = &self.waiting_reads[usize::from(ReadContext::is_for_watch())];

@@ -132,7 +132,7 @@ mod tests {
     fn layers(key_list_budget: usize) -> Layers {
         let (env, config) = (Env::system(0), Config::default());
         let bucket = Bucket::local(Arc::new(InMemory::new()), env.clone());
-        let caches = Caches::new(bucket.clone(), bucket, &config, Budget::of(config.memory));
+        let caches = Caches::new(bucket.clone().into(), bucket, &config, Budget::of(config.memory));
         let caches = Arc::new(caches);
         let snapshot = Snapshot::new(0, &[], false, &caches, None);
         let mut layers = Layers::new(snapshot, env, key_list_budget);

@@ -9,7 +9,9 @@ use tokio::net::TcpListener;
 
 use super::Verdict::{Conflict, Failed, Foreign, NoBucket, Refused, Served, Unavailable};
 use super::*;
+use crate::client::connect::Resources;
 use crate::client::pool::tests::spawn;
+use crate::client::variables::Variables;
 use crate::{Bucket, Env, Error, Nonce, ObjectKey, Prefix};
 
 const DATED: &str = "etag: \"1\"\nlast-modified: Fri, 15 Jan 2027 08:00:00 GMT";
@@ -145,11 +147,16 @@ async fn serve(answer: impl FnMut(&str) -> (u16, String, String) + Send + 'stati
             spawn(async move { serve.await.unwrap_or_default() });
         }
     });
-    let s3 = object_store::aws::AmazonS3Builder::new();
-    let s3 = s3.with_allow_http(true).with_skip_signature(true);
-    let proxied = s3.clone().with_endpoint("http://store.invalid").with_proxy_url(&url);
-    [s3.with_endpoint(url), proxied].map(|s3| {
-        Bucket::connect_with(s3, "s3://b/db", Env::system(0)).unwrap().for_database(Nonce(1))
+    let direct = vec![("AWS_ENDPOINT_URL", &*url)];
+    let proxied = vec![("AWS_ENDPOINT_URL", "http://store.invalid"), ("AWS_PROXY_URL", &url)];
+    [direct, proxied].map(|settings| {
+        let mut variables = Variables::default();
+        let plain = [("AWS_ALLOW_HTTP", "true"), ("AWS_SKIP_SIGNATURE", "true")];
+        settings.iter().chain(&plain).for_each(|(name, value)| variables.set(name, value));
+        let address = "s3://b/db".parse().unwrap();
+        let resources = Resources::of_home(&address);
+        let bucket = Bucket::connect_with(&variables, &address, resources, Env::system(0));
+        bucket.unwrap().for_database(Nonce(1))
     })
 }
 

@@ -1,0 +1,38 @@
+//! Changing a part of the manifest that belongs to the operator, while a compactor publishes.
+
+use std::sync::Arc;
+
+use tidemark_bucket::Bucket;
+use tidemark_bucket::format::Manifest;
+
+use crate::{Error, Result};
+
+/// Each attempt can lose the swap to the compactor's next manifest.
+const MAX_ATTEMPTS: usize = 20;
+
+/// Publishes the manifest as `change` leaves it, unless that is as it was. Returns the result.
+pub(crate) async fn change_manifest(
+    bucket: &Bucket,
+    change: impl Fn(&mut Manifest),
+) -> Result<Arc<Manifest>> {
+    for _ in 0..MAX_ATTEMPTS {
+        let old = bucket.manifest().await?;
+        let mut new = Manifest::clone(&old.value);
+        change(&mut new);
+        // A swap that reported no success may have taken effect.
+        let published = if new == *old.value {
+            Some(old)
+        } else {
+            // The compactor's next swap fails, which ends its epoch. With the manifest vacant, it or
+            // a standby claims the next one without waiting.
+            bucket.swap_manifest(&old, Manifest { compactor: String::new(), ..new }).await?
+        };
+        if let Some(published) = published {
+            bucket.store_manifest_copy(&published.value).await?;
+            return Ok(published.value);
+        }
+    }
+    Err(Error::TooSlow(
+        "the manifest changes faster than it can be swapped; run this near the bucket",
+    ))
+}

@@ -1,0 +1,157 @@
+//! Testing a new list of places, without changing anything.
+//!
+//! A URL does not identify a bucket: two can lead to the same one, and one can lead to two through
+//! different endpoints. So each bucket gets a scratch object, and the others are asked for it.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, prove_store};
+use tidemark_places::{Places, Root};
+use tokio::time::timeout;
+
+use crate::{Error, Result};
+
+/// A mirror that stays in the list may be down, and must not prevent a change to another.
+const KEPT_MIRROR_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A list that has passed every test.
+pub(super) struct Examined {
+    pub list: PlaceList,
+    pub new_mirrors: Vec<(PlaceInfo, Bucket)>,
+}
+
+/// A place of the new list that is not among the mirrors yet.
+struct Candidate<'a> {
+    place: &'a PlaceInfo,
+    bucket: Bucket,
+    /// Whether the bucket has the database's manifest.
+    is_home: bool,
+    scratch: ObjectKey,
+}
+
+/// Tests the places `wanted`, for the database whose manifest is `old`.
+pub(super) async fn examine(
+    places: &Places,
+    old: &Manifest,
+    wanted: &[PlaceInfo],
+) -> Result<Examined> {
+    check_list(wanted).map_err(Error::BadPlaces)?;
+    let (kept, new): (Vec<_>, Vec<_>) =
+        wanted.iter().partition(|it| old.places.mirrors.contains(it));
+    let opened =
+        Vec::from_iter(new.into_iter().map(|it| Candidate::open(places, it, old.database)));
+    let candidates = try_join_all(opened).await?;
+    let Some(home) = candidates.iter().find(|it| it.is_home) else {
+        let known = old.places.home.as_ref().map_or_else(String::new, |it| format!(", {it}"));
+        let why = format!("the list must include the home{known}, which cannot be moved");
+        return Err(Error::BadPlaces(why));
+    };
+    let distinct = check_distinct(places, home, &candidates, &kept).await;
+    join_all(Vec::from_iter(candidates.iter().map(Candidate::delete_scratch))).await;
+    distinct?;
+    // Each test runs to its end, so that it deletes its objects.
+    let new = Vec::from_iter(candidates.iter().filter(|it| !it.is_home));
+    let proofs = join_all(Vec::from_iter(new.iter().map(|it| it.prove()))).await;
+    proofs.into_iter().collect::<Result<()>>()?;
+
+    let mut mirrors = Vec::from_iter(wanted.iter().filter(|&it| it != home.place).cloned());
+    mirrors.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(Examined {
+        list: PlaceList { home: Some(home.place.clone()), mirrors },
+        new_mirrors: new.iter().map(|it| (it.place.clone(), it.bucket.clone())).collect(),
+    })
+}
+
+/// The error for a `place` that cannot be used.
+pub(super) fn unfit(place: &PlaceInfo, why: impl Display) -> Error {
+    Error::BadPlaces(format!("cannot use {place}: {why}"))
+}
+
+fn check_list(wanted: &[PlaceInfo]) -> Result<(), String> {
+    if wanted.len() > PlaceList::MAX_MIRRORS + 1 {
+        return Err(format!("a database may have {} mirrors at most", PlaceList::MAX_MIRRORS));
+    }
+    for (at, place) in wanted.iter().enumerate() {
+        PlaceInfo::check_name(&place.name)?;
+        if wanted[..at].iter().any(|other| other.name == place.name) {
+            return Err(format!("two places are named {}", place.name));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if two places are one bucket, or if `home` is only a copy of the home.
+async fn check_distinct(
+    places: &Places,
+    home: &Candidate<'_>,
+    candidates: &[Candidate<'_>],
+    kept: &[&PlaceInfo],
+) -> Result<()> {
+    for (at, Candidate { place, bucket, scratch, .. }) in candidates.iter().enumerate() {
+        bucket.put(*scratch, "place".into()).await.map_err(|error| unfit(place, error))?;
+        let same_as = |other| Err(unfit(place, format!("it is the same bucket as {other}")));
+        for other in &candidates[..at] {
+            if other.bucket.head(*scratch).await.map_err(|it| unfit(other.place, it))?.is_some() {
+                return same_as(other.place);
+            }
+        }
+        for &other in kept {
+            let ask = async { places.connect(other)?.head(*scratch).await };
+            if *place != home.place
+                && let Ok(Ok(Some(_))) = timeout(KEPT_MIRROR_TIMEOUT, ask).await
+            {
+                return same_as(other);
+            }
+        }
+    }
+    match places.home().head(home.scratch).await? {
+        Some(_) => candidates.iter().find(|it| it.is_home && it.place != home.place),
+        None => Some(home),
+    }
+    .map_or(Ok(()), |copy| {
+        Err(unfit(copy.place, "it holds a copy of the home; a mirror needs an empty prefix"))
+    })
+}
+
+impl<'a> Candidate<'a> {
+    /// Fails unless the bucket is empty, or belongs to `database`. Writes nothing.
+    async fn open(places: &Places, place: &'a PlaceInfo, database: Nonce) -> Result<Self> {
+        let failed = |error: BucketError| {
+            let prefix = PlaceInfo::variable_prefix(&place.name);
+            let error = error.at_first_contact();
+            unfit(place, format!("{error}. Its own endpoint and credentials go in {prefix}*"))
+        };
+        let bucket = places.connect(place).map_err(|error| unfit(place, error))?;
+        let root = Root::read(&bucket).await.map_err(failed)?;
+        let is_taken = match &root {
+            Root::Unreadable(..) => {
+                return Err(unfit(
+                    place,
+                    "its object `manifest` cannot be read; use an empty prefix",
+                ));
+            }
+            Root::Missing => {
+                let stored = bucket.stored_databases().await.map_err(failed)?;
+                stored.iter().any(|&id| id != database)
+                    || !bucket.databases_with_manifest_copy().await.map_err(failed)?.is_empty()
+            }
+            Root::Home(_) | Root::Mirror(_) => root.database() != Some(database),
+        };
+        if is_taken {
+            return Err(unfit(place, "it belongs to another database; use an empty prefix"));
+        }
+        let scratch = ObjectKey::Scratch(places.env().random());
+        Ok(Self { place, bucket, is_home: matches!(root, Root::Home(_)), scratch })
+    }
+
+    async fn prove(&self) -> Result<()> {
+        prove_store(&self.bucket, &[]).await.map_err(|error| unfit(self.place, error))
+    }
+
+    async fn delete_scratch(&self) {
+        self.bucket.delete(&[self.scratch]).await.ok();
+    }
+}

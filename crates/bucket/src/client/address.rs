@@ -1,0 +1,60 @@
+//! How an operator tells a process where a bucket is.
+
+use std::fmt;
+use std::str::FromStr;
+
+use super::variables::Variables;
+use crate::format::PlaceInfo;
+
+/// A bucket's URL, written as `URL` or as `NAME=URL`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// The place whose own environment variables override the usual ones.
+    pub place: Option<String>,
+    /// The bucket and the prefix.
+    pub url: String,
+}
+
+impl Address {
+    /// Parses addresses that are separated by commas.
+    pub fn parse_list(text: &str) -> Result<Vec<Self>, String> {
+        text.split(',').map(str::parse).collect()
+    }
+
+    /// Whether this process would send the same requests to the same server for `other`.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.url.trim_end_matches('/') == other.url.trim_end_matches('/')
+            && self.variables() == other.variables()
+    }
+
+    pub(super) fn variables(&self) -> Variables {
+        Variables::of(self.place.as_deref())
+    }
+}
+
+impl From<&PlaceInfo> for Address {
+    fn from(place: &PlaceInfo) -> Self {
+        Self { place: Some(place.name.clone()), url: place.url.clone() }
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        // A prefix may have an equals sign too.
+        let Some((name, url)) = text.split_once('=').filter(|(name, _)| !name.contains('/')) else {
+            return Ok(Self { place: None, url: text.into() });
+        };
+        PlaceInfo::check_name(name)?;
+        Ok(Self { place: Some(name.into()), url: url.into() })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.place.iter().try_for_each(|name| write!(f, "{name}="))?;
+        f.write_str(&self.url)
+    }
+}

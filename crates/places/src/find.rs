@@ -1,0 +1,112 @@
+//! Finding a database's home from the addresses of any of its places.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Manifest, PlaceInfo};
+use tidemark_bucket::{Address, Backoff, Bucket, Env, Error, Result};
+use tokio::time::timeout;
+
+use crate::root::Root;
+
+/// Once one bucket has shown a database, another gets this long to show that it has a different one.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+const BACKOFF: Backoff = Backoff::from_millis(500);
+
+/// As [`find_home`], for a server: it waits for as long as no place can be reached.
+pub async fn wait_for_home(addresses: &[Address], env: &Env) -> Result<Bucket> {
+    // A new client would begin to fetch its credentials again, which can take several attempts.
+    let clients = Mutex::new(BTreeMap::new());
+    let connect = |address: &Address| {
+        let new = || Bucket::connect_to(address, env.clone());
+        clients.lock().entry(address.to_string()).or_insert_with(new).clone()
+    };
+    loop {
+        match find_home(addresses, connect).await {
+            Err(error @ Error::Unreachable(_)) => {
+                tracing::warn!(%error, "waiting for the bucket");
+                BACKOFF.wait(env).await;
+            }
+            found => return found,
+        }
+    }
+}
+
+/// A client of the home of the database at `addresses`.
+///
+/// If none of them has a database, this is the first, and opening it will say what is wrong.
+pub async fn find_home(
+    addresses: &[Address],
+    connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<Bucket> {
+    let clients: Vec<_> = addresses.iter().map(&connect).collect::<Result<_>>()?;
+    let first = clients.first().ok_or_else(|| Error::Misconfigured("name a bucket".into()))?;
+    let found = read_roots(addresses, &clients).await?;
+    let at_home = found.iter().find(|(_, root)| matches!(root, Root::Home(_)));
+    let Some((at, root)) = at_home.or(found.first()) else { return Ok(first.clone()) };
+    let (address, client) = (&addresses[*at], clients[*at].clone());
+    if let Some((other, _)) = found.iter().find(|(_, other)| other.database() != root.database()) {
+        return Err(different_databases(address, &addresses[*other]));
+    }
+    let listed = match root {
+        Root::Home(manifest) => &manifest.places.home,
+        Root::Mirror(mirror) => &mirror.value.places.home,
+        Root::Missing | Root::Unreadable(..) => &None,
+    };
+    let Some(listed) = listed else { return Ok(client) };
+    let home = if at_home.is_some() {
+        // The operator's URL works, so only the place's name is taken from the manifest.
+        let name = PlaceInfo::check_name(&listed.name).ok().map(|()| listed.name.clone());
+        Address { place: address.place.clone().or(name), url: address.url.clone() }
+    } else {
+        listed.check().map_err(Error::Misconfigured)?;
+        Address::from(listed)
+    };
+    if home.is_same_as(address) {
+        return Ok(client);
+    }
+    let client = connect(&home)?;
+    match Root::read(&client).await?.database() {
+        Some(id) if Some(id) != root.database() => Err(different_databases(address, &home)),
+        _ => Ok(client),
+    }
+}
+
+/// The roots that name a database, each with the index of its address. Fails if there is none, and
+/// some bucket could not be read.
+async fn read_roots(addresses: &[Address], clients: &[Bucket]) -> Result<Vec<(usize, Root)>> {
+    let mut reads = FuturesUnordered::new();
+    for (at, client) in clients.iter().enumerate() {
+        reads.push(async move { (at, Root::read(client).await) });
+    }
+    let (mut found, mut errors) = (Vec::new(), Vec::new());
+    while let Some((at, root)) = match found.is_empty() {
+        true => reads.next().await,
+        false => timeout(STRAGGLER_TIMEOUT, reads.next()).await.unwrap_or(None),
+    } {
+        match root {
+            // No mirror can then delay or prevent a start, whatever it holds.
+            Ok(Root::Home(manifest)) if lists_all_others(&manifest, &addresses[at], addresses) => {
+                return Ok(vec![(at, Root::Home(manifest))]);
+            }
+            Ok(root) => found.extend(root.database().map(|_| (at, root))),
+            Err(error) => errors.push(error.at_first_contact()),
+        }
+    }
+    // An error that may pass comes first, so that a server goes on waiting.
+    let error = errors.into_iter().min_by_key(|error| !matches!(error, Error::Unreachable(_)));
+    error.filter(|_| found.is_empty()).map_or(Ok(found), Err)
+}
+
+/// Whether the `manifest` at `home` has every other one of `addresses` among its mirrors.
+fn lists_all_others(manifest: &Manifest, home: &Address, addresses: &[Address]) -> bool {
+    let is_mirror = |url: &str| manifest.places.mirrors.iter().any(|mirror| mirror.url == url);
+    addresses.iter().all(|it| it == home || is_mirror(it.url.trim_end_matches('/')))
+}
+
+fn different_databases(one: &Address, other: &Address) -> Error {
+    Error::Misconfigured(format!("{one} and {other} belong to different databases"))
+}

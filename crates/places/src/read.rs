@@ -1,0 +1,300 @@
+//! Reading snapshot files in the process's own region (rule M3 in `docs/protocol.md`).
+//!
+//! This is a hedged request across places. The mirror is asked first. The home is asked too if the
+//! mirror fails, or has not answered by the time that the home would have. Only bytes that pass their
+//! checksums are taken from a mirror: every error that a reader sees is the home's.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, select_ok};
+use tidemark_bucket::sst::{Sst, SstStore};
+use tidemark_bucket::{Bucket, Error, FileName, ObjectKey, Result};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::mirror::Mirror;
+use crate::places::Places;
+use crate::silence::TRIAL_INTERVAL;
+
+/// A mirror's answer is late once the home's would have come, plus this margin.
+const LATE_MARGIN: Duration = Duration::from_millis(50);
+const MIN_PATIENCE: Duration = Duration::from_millis(150);
+/// The reads a second that all replicas together may move from throttled mirrors to the home. S3
+/// serves 5,500 from one prefix.
+const MAX_FLEET_SPILL_RATE: f64 = 3000.0;
+/// A replica's unused share of that rate accumulates for this long.
+const SPILL_BURST: Duration = Duration::from_millis(200);
+/// The most files that are remembered as lacking from a mirror.
+const MAX_LACKING_FILES: usize = 4096;
+/// Only this many of a snapshot's new files are waited for.
+const MAX_AWAITED_FILES: usize = 16;
+const FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What limits the reads of the place that serves them.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadLimits {
+    /// See [`Bucket::fetch_interval`].
+    pub fetch_interval: Option<Duration>,
+    /// See [`Bucket::min_rtt`].
+    pub min_rtt: Duration,
+    /// See [`Bucket::has_pool`].
+    pub has_pool: bool,
+}
+
+/// Why a read is sent to the home.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fallback {
+    Missing,
+    Damaged,
+    Failed,
+    Slow,
+    Silent,
+    Throttled,
+}
+
+/// Where a read is sent at first.
+enum Route {
+    Mirror,
+    /// To both places, to find out at no cost in time whether the mirror has recovered.
+    Trial(Fallback),
+    Home(Fallback),
+}
+
+impl SstStore for Places {
+    async fn fetch_range<T: Send>(
+        &self,
+        sst: &Sst,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
+    ) -> Result<T> {
+        let (range, decode) = (&range, &decode);
+        let result = match self.local_mirror_of(sst.key) {
+            Some((mirror, file)) => Box::pin(self.race(&mirror, file, sst, range, decode)).await,
+            None => sst.fetch(self.home(), range.clone(), decode).await,
+        };
+        match (result, sst.key) {
+            (Err(error @ Error::Corrupt { .. }), ObjectKey::File(file)) => {
+                Box::pin(self.fetch_from_any_mirror(file, range, decode)).await.ok_or(error)
+            }
+            (result, _) => result,
+        }
+    }
+}
+
+impl Places {
+    /// The limits on reads of the object `key`, or else of most snapshot files.
+    ///
+    /// The readers of a throttled mirror keep to its limit, and add only their share of a fixed
+    /// rate at the home. If they all moved there, they could throttle every region.
+    pub fn read_limits(&self, key: Option<ObjectKey>) -> ReadLimits {
+        let of_mirror = |mirror: Arc<Mirror>| {
+            let health = mirror.health.lock();
+            let has_object = key.is_none_or(
+                |key| matches!(key, ObjectKey::File(file) if !health.lacking.contains_key(&file)),
+            );
+            let is_used = has_object && !health.silence.is_silent();
+            drop(health);
+            let limits = ReadLimits::of(mirror.bucket().ok().filter(|_| is_used)?);
+            let with_spill = |interval: Duration| {
+                interval.div_f64(1.0 + self.spill_rate() * interval.as_secs_f64())
+            };
+            Some(ReadLimits { fetch_interval: limits.fetch_interval.map(with_spill), ..limits })
+        };
+        self.local_mirror().and_then(of_mirror).unwrap_or_else(|| ReadLimits::of(self.home()))
+    }
+
+    /// Waits until this region's mirror has the new files `keys`, or does not answer. The caller
+    /// must limit the time. A reader that waits before it uses a snapshot need not fall back.
+    pub async fn wait_for_files(&self, keys: &[ObjectKey]) {
+        let Some(mirror) = self.local_mirror() else { return };
+        let is_missing = async |key| {
+            let (sent, ask) = (Instant::now(), async { mirror.bucket()?.head(key).await });
+            let answer = timeout(self.patience(0), ask).await.unwrap_or_else(|_| Err(late()));
+            mirror.record_read(sent, answer.as_ref().err());
+            matches!(answer, Ok(None))
+        };
+        let wait = async |key| {
+            while is_missing(key).await {
+                sleep(FILE_POLL_INTERVAL).await;
+            }
+        };
+        let waits = Vec::from_iter(keys.iter().copied().take(MAX_AWAITED_FILES).map(wait));
+        join_all(waits).await;
+    }
+
+    fn local_mirror_of(&self, key: ObjectKey) -> Option<(Arc<Mirror>, FileName)> {
+        let ObjectKey::File(file) = key else { return None };
+        Some((self.local_mirror()?, file))
+    }
+
+    /// How long a mirror may take for `size` bytes, at one megabyte a second.
+    fn patience(&self, size: u64) -> Duration {
+        MIN_PATIENCE.max(self.home().round_trip() + LATE_MARGIN) + Duration::from_micros(size)
+    }
+
+    /// The reads a second that this process may move from its throttled mirror to the home.
+    fn spill_rate(&self) -> f64 {
+        let replicas = self.home().known_manifest().map_or(0, |it| it.0.header.vector.logs.len());
+        match self.home().is_throttled() {
+            true => 0.0,
+            false => MAX_FLEET_SPILL_RATE / replicas.max(1) as f64,
+        }
+    }
+
+    fn route(&self, mirror: &Mirror, file: FileName) -> Route {
+        let is_throttled = mirror.bucket().is_ok_and(Bucket::limits_reads);
+        let spill_rate = if is_throttled { self.spill_rate() } else { 0.0 };
+        let (health, now) = (&mut *mirror.health.lock(), Instant::now());
+        if health.silence.is_silent() {
+            let is_trial = health.silence.take_trial(now);
+            return (if is_trial { Route::Trial } else { Route::Home })(Fallback::Silent);
+        }
+        match health.lacking.get_mut(&file) {
+            Some(trial_at) if now < *trial_at => Route::Home(Fallback::Missing),
+            Some(trial_at) => {
+                *trial_at = now + TRIAL_INTERVAL;
+                Route::Trial(Fallback::Missing)
+            }
+            None if spill_rate > 0.0 && health.next_spill <= Some(now + SPILL_BURST) => {
+                let from = health.next_spill.map_or(now, |next| next.max(now));
+                health.next_spill = Some(from + Duration::from_secs_f64(spill_rate.recip()));
+                Route::Home(Fallback::Throttled)
+            }
+            None => Route::Mirror,
+        }
+    }
+
+    async fn race<T>(
+        &self,
+        mirror: &Mirror,
+        file: FileName,
+        sst: &Sst,
+        range: &Range<u64>,
+        decode: &impl Fn(Bytes) -> Result<T>,
+    ) -> Result<T> {
+        let mut near = pin!(read_mirror(mirror, file, range, decode));
+        let far = |reason: Fallback| {
+            reason.count(mirror);
+            Box::pin(sst.fetch(self.home(), range.clone(), decode))
+        };
+        let (sent, patience) = (Instant::now(), self.patience(range.end - range.start));
+        let judge = |result| self.judge(mirror, file, (sent, patience), result);
+        let reason = match self.route(mirror, file) {
+            Route::Home(reason) => return far(reason).await,
+            Route::Trial(reason) => reason,
+            Route::Mirror => match timeout(patience, &mut near).await.map(judge) {
+                Ok(Ok(found)) => return Ok(found),
+                Ok(Err(reason)) => return far(reason).await,
+                Err(_) => {
+                    mirror.record_read(sent, Some(&late()));
+                    Fallback::Slow
+                }
+            },
+        };
+        let mut far = far(reason);
+        tokio::select! {
+            biased;
+            result = &mut near => match judge(result) {
+                Ok(found) => Ok(found),
+                Err(_) => far.await,
+            },
+            result = &mut far => match result {
+                Err(error @ Error::Unreachable(_)) => judge(near.await).or(Err(error)),
+                result => result,
+            },
+        }
+    }
+
+    /// Learns from the `result` of a read of `file`, given when it was sent and how long it could take.
+    fn judge<T>(
+        &self,
+        mirror: &Mirror,
+        file: FileName,
+        (sent, patience): (Instant, Duration),
+        result: Result<T>,
+    ) -> Result<T, Fallback> {
+        let reason = result.as_ref().err().map(Fallback::of);
+        let failure = result.as_ref().err().filter(|_| reason == Some(Fallback::Failed));
+        mirror.record_read(sent, failure.or((sent.elapsed() > patience).then(late).as_ref()));
+        let mut health = mirror.health.lock();
+        match reason {
+            None => drop(health.lacking.remove(&file)),
+            Some(Fallback::Failed) => {}
+            Some(_) => drop(health.lacking.insert(file, Instant::now() + TRIAL_INTERVAL)),
+        }
+        if health.lacking.len() > MAX_LACKING_FILES {
+            health.lacking.clear();
+        }
+        if reason == Some(Fallback::Damaged) {
+            health.damaged.insert(file);
+            self.home().report_bad_file(ObjectKey::File(file));
+        }
+        result.map_err(|error| Fallback::of(&error))
+    }
+
+    /// Reads a file that the home has lost together with its twin.
+    async fn fetch_from_any_mirror<T>(
+        &self,
+        file: FileName,
+        range: &Range<u64>,
+        decode: &impl Fn(Bytes) -> Result<T>,
+    ) -> Option<T> {
+        let (mirrors, mut reads) = (self.mirrors(), Vec::new());
+        for mirror in mirrors.iter() {
+            reads.push(Box::pin(read_mirror(mirror, file, range, decode)));
+        }
+        if reads.is_empty() {
+            return None;
+        }
+        let (found, _) = select_ok(reads).await.ok()?;
+        self.home().report_bad_file(ObjectKey::File(file));
+        Some(found)
+    }
+}
+
+async fn read_mirror<T>(
+    mirror: &Mirror,
+    file: FileName,
+    range: &Range<u64>,
+    decode: &impl Fn(Bytes) -> Result<T>,
+) -> Result<T> {
+    decode(mirror.bucket()?.get_range(ObjectKey::File(file), range.clone()).await?)
+}
+
+fn late() -> Error {
+    Error::Unreachable("it answers later than the home would".into())
+}
+
+impl ReadLimits {
+    fn of(bucket: &Bucket) -> Self {
+        let (min_rtt, has_pool) = (bucket.min_rtt(), bucket.has_pool());
+        Self { fetch_interval: bucket.fetch_interval(), min_rtt, has_pool }
+    }
+}
+
+impl Fallback {
+    fn of(error: &Error) -> Self {
+        match error {
+            Error::Gone(_) => Self::Missing,
+            Error::Corrupt { .. } | Error::Incompatible(_) => Self::Damaged,
+            _ => Self::Failed,
+        }
+    }
+
+    fn count(self, mirror: &Mirror) {
+        let reason = match self {
+            Self::Missing => "missing",
+            Self::Damaged => "damaged",
+            Self::Failed => "failed",
+            Self::Slow => "slow",
+            Self::Silent => "silent",
+            Self::Throttled => "throttled",
+        };
+        let place = mirror.name().to_owned();
+        metrics::counter!("tidemark_place_fallbacks_total", "place" => place, "reason" => reason)
+            .increment(1);
+    }
+}

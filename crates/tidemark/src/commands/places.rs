@@ -1,0 +1,77 @@
+//! `tidemark places`
+
+use anyhow::{Context, Result};
+use tidemark_admin::places::{Changed, set};
+use tidemark_bucket::format::PlaceInfo;
+use tidemark_bucket::{Address, Env};
+
+use crate::flags::BucketFlag;
+use crate::output::say;
+use crate::{bar, process};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Add, replace or remove mirrors, while the database is in use
+    ///
+    /// Name every place that the database should have, including its home. Each new bucket is
+    /// tested first. The command waits until every mirror is filled, and can be interrupted and run
+    /// again.
+    Set(SetArgs),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SetArgs {
+    /// The database [default: the one that the places hold]
+    #[arg(long, env = "TIDEMARK_BUCKET", value_name = "URL", value_delimiter = ',')]
+    bucket: Vec<Address>,
+
+    /// A region and its bucket, such as london=s3://acme-london/db
+    ///
+    /// Replicas whose --region is NAME read that bucket. TIDEMARK_PLACE_NAME_ before one of the
+    /// cloud's variables sets it for that place alone, as in TIDEMARK_PLACE_LONDON_AWS_REGION.
+    #[arg(value_name = "NAME=URL", required = true)]
+    places: Vec<PlaceInfo>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let Self::Set(SetArgs { bucket, places }) = self;
+        process::run(4, async {
+            let env = Env::system(1);
+            let home = match bucket.is_empty() {
+                true => first_database(&places, env).await?,
+                false => BucketFlag { addresses: bucket }.connect_for_command(env).await?,
+            };
+            let all = home.into();
+            report(&bar::with_progress(async |bar| set(&all, &places, &*bar).await).await?);
+            Ok(())
+        })
+    }
+}
+
+/// The home of the first of `places` that belongs to a database. `set` examines the others.
+async fn first_database(places: &[PlaceInfo], env: Env) -> Result<tidemark_bucket::Bucket> {
+    for place in places {
+        let flag = BucketFlag { addresses: vec![place.into()] };
+        let home = flag.connect_for_command(env.clone()).await;
+        let home = home.with_context(|| format!("cannot use {place}, so nothing was changed"))?;
+        if !matches!(home.manifest().await, Err(tidemark_bucket::Error::NoDatabase)) {
+            return Ok(home);
+        }
+    }
+    anyhow::bail!("none of these buckets has a database; create one with `tidemark init`")
+}
+
+fn report(Changed { before, after }: &Changed) {
+    after.home.iter().for_each(|home| say!("The home is {home}."));
+    for mirror in &after.mirrors {
+        let state = if before.mirrors.contains(mirror) { "has" } else { "was added, and has" };
+        say!("The mirror {mirror} {state} the whole snapshot.");
+    }
+    for old in before.mirrors.iter().filter(|old| after.iter().all(|new| new.url != old.url)) {
+        say!("The mirror {old} was removed. Nothing needs its objects; you can delete them.");
+    }
+    if !after.mirrors.is_empty() {
+        say!("Mirrors make reads local. They cannot replace a lost home, so keep making backups.");
+    }
+}
