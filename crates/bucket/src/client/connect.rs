@@ -7,9 +7,8 @@ use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
-use url::Url;
 
-use super::Shared;
+use super::{Shared, urls};
 use super::counters::Counters;
 use super::credentials::refreshed;
 use super::hedge::Sender;
@@ -87,7 +86,7 @@ impl Bucket {
         env: Env,
     ) -> Result<Self> {
         let url = &address.url;
-        check_plain_http(url, variables)?;
+        check_endpoint(url, variables)?;
         let Resources { counters, descriptors } = resources.clone();
         let sender = Sender::new(env.clone(), Some(counters.clone()));
         let context = PoolContext {
@@ -143,8 +142,9 @@ fn azure(variables: &Variables) -> MicrosoftAzureBuilder {
     variables.configure("AZURE_", MicrosoftAzureBuilder::new(), MicrosoftAzureBuilder::with_config)
 }
 
-/// Unless plain HTTP is allowed, `object_store` fails every request with only "builder error".
-fn check_plain_http(url: &str, variables: &Variables) -> Result<()> {
+/// With a malformed endpoint, or plain HTTP that is not allowed, `object_store` fails every request
+/// with only "builder error".
+fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
     let allow_http = ClientConfigKey::AllowHttp;
     let (endpoint, allowed, variable) = if url.starts_with("s3://") {
         let get = |key| s3(variables).get_config_value(&key);
@@ -156,16 +156,18 @@ fn check_plain_http(url: &str, variables: &Variables) -> Result<()> {
     } else {
         return Ok(());
     };
-    match endpoint {
-        Some(endpoint)
-            if endpoint.starts_with("http://") && allowed.as_deref() == Some("false") =>
-        {
-            Err(Error::Misconfigured(format!(
-                "the store at {endpoint} has no TLS; use https, or set {variable}=true"
-            )))
-        }
-        _ => Ok(()),
-    }
+    let Some(endpoint) = endpoint else { return Ok(()) };
+    let why = match urls::parse_whole(&endpoint) {
+        Err(why) => format!("cannot use `{endpoint}` as the store's address: {why}"),
+        Ok(parsed) => match parsed.scheme() {
+            "http" if allowed.as_deref() == Some("false") => {
+                format!("the store at {endpoint} has no TLS; use https, or set {variable}=true")
+            }
+            "http" | "https" => return Ok(()),
+            _ => format!("the store's address `{endpoint}` must start with https:// or http://"),
+        },
+    };
+    Err(Error::Misconfigured(why))
 }
 
 fn open(
@@ -189,7 +191,7 @@ fn open(
             Box::new(builder.build()?)
         }};
     }
-    let (scheme, prefix) = ObjectStoreScheme::parse(&Url::parse(url)?)?;
+    let (scheme, prefix) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
     let store: Box<dyn ObjectStore> = match scheme {
         ObjectStoreScheme::AmazonS3 => build!(s3(variables), AmazonS3ConfigKey),
         ObjectStoreScheme::GoogleCloudStorage => {

@@ -37,6 +37,7 @@ mod pool;
 mod throttling;
 mod twins;
 mod upload;
+mod urls;
 mod variables;
 
 use std::ops::{Range, RangeInclusive};
