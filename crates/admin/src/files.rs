@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::{Bucket, Error as BucketError, FileBytes, FileName};
+use tidemark_places::Places;
 
 use crate::{Error, Progress, Result};
 
@@ -80,14 +81,23 @@ impl<T: Send + 'static> FileProgress<T> {
 
 /// What the bucket has of a snapshot file.
 pub(crate) enum Download {
-    /// The file or its twin.
+    /// The file, its twin, or a mirror's copy.
     Intact(Bytes),
     /// What is wrong with the first of the two that exists, and the bytes of each that exists.
     Damaged(BucketError, Vec<Bytes>),
 }
 
-/// Fetches `file` or its twin, whichever is intact, unless they are known to be `missing`.
+/// Fetches `file` from wherever it is intact. `missing` says that the home is known to lack it.
 pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Result<Download> {
+    let at_home = download_at_home(bucket, file, missing).await?;
+    if matches!(at_home, Download::Intact(_)) {
+        return Ok(at_home);
+    }
+    let mirrored = Places::from(bucket.clone()).download_from_mirrors(file).await;
+    Ok(mirrored.map_or(at_home, Download::Intact))
+}
+
+async fn download_at_home(bucket: &Bucket, file: &File, missing: bool) -> Result<Download> {
     if missing {
         let why = "it is missing, though the manifest names it";
         return Ok(Download::Damaged(BucketError::corrupt(file.key(), why), Vec::new()));

@@ -37,7 +37,7 @@ impl Places {
     pub async fn restore_at_home(&self, key: ObjectKey) -> Result<()> {
         let result = self.home().restore_file(key).await;
         if let (Err(Error::Corrupt { .. }), Some(file)) = (&result, self.named_file(key))
-            && let Some(bytes) = self.download_from_mirrors(&file).await.unwrap_or(None)
+            && let Some(bytes) = self.download_from_mirrors(&file).await
         {
             self.home().put_file(&file, bytes).await?;
             tracing::warn!(%key, "restored a snapshot file and its twin from a mirror");
@@ -46,17 +46,26 @@ impl Places {
         result
     }
 
-    /// All of `file`, from a mirror that has it intact. `None` means that every mirror has answered.
-    pub async fn download_from_mirrors(&self, file: &File) -> Result<Option<Bytes>> {
-        let mut result = Ok(None);
+    /// Whether `key`, a file or a twin, is bad at home, and a mirror has that file intact.
+    pub async fn can_restore_from_mirror(&self, key: ObjectKey) -> Result<bool> {
+        let Some(file) = self.named_file(key) else { return Ok(false) };
+        Ok(self.download_from_mirrors(&file).await.is_some()
+            && download(self.home(), &file, key).await?.is_none())
+    }
+
+    /// All of `file`, from the first mirror that answers and has it intact.
+    pub async fn download_from_mirrors(&self, file: &File) -> Option<Bytes> {
         for mirror in self.mirrors().iter() {
             match async { download(mirror.bucket()?, file, file.key()).await }.await {
-                Ok(Some(bytes)) => return Ok(Some(bytes)),
+                Ok(Some(bytes)) => return Some(bytes),
                 Ok(None) => {}
-                Err(error) => result = Err(error),
+                Err(error) => {
+                    let (place, key) = (mirror.name(), file.key());
+                    tracing::warn!(place, %key, %error, "a mirror that may have a lost file cannot be read");
+                }
             }
         }
-        result
+        None
     }
 
     /// Copies `file` from the home to `mirror`. Returns `false` if the home does not have it intact.

@@ -6,7 +6,9 @@
 //! 4. `fill` waits until every mirror has the snapshot.
 //!
 //! Each step finds what an earlier run has done, so the command can be interrupted and repeated.
+//! `check` reads the mirrors' files for `verify` and `repair`.
 
+mod check;
 mod examine;
 mod fill;
 
@@ -14,6 +16,7 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_places::{Places, Root};
 
+pub use self::check::{MirrorReport, check_mirrors};
 use self::examine::{Examined, examine, unfit};
 use crate::change::change_manifest;
 use crate::{Progress, Result};

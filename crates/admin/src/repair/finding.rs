@@ -62,7 +62,7 @@ pub enum Remedy {
     RestoreTide,
     /// Store a segment again from the next one, which carries it.
     RestoreSegment,
-    /// Store a snapshot file again from its twin, or the twin from the file.
+    /// Store a snapshot file again from its twin, or the twin from the file, or both from a mirror.
     RestoreFile,
     /// Give up some tides, and begin a new term in their place.
     Truncate {
@@ -243,7 +243,10 @@ impl Finding {
                 write!(f, "  Lost: nothing.\n{action}store it again from the next segment.")
             }
             Remedy::RestoreFile => {
-                write!(f, "  Lost: nothing.\n{action}store it again from its intact twin.")
+                write!(
+                    f,
+                    "  Lost: nothing.\n{action}store it again from its intact twin, or a mirror."
+                )
             }
             Remedy::Truncate { after, last, proposals, rows, lacks_segments } => write!(
                 f,

@@ -118,7 +118,11 @@ pub async fn repair(
             break;
         }
     }
-    for (problem, lost) in Snapshot::check(bucket, &*progress).await?.damage {
+    let places = tidemark_places::Places::from(bucket.clone());
+    for (problem, mut lost) in Snapshot::check(bucket, &*progress).await?.damage {
+        if lost.is_some() && places.can_restore_from_mirror(problem.key).await? {
+            lost = None;
+        }
         let applied = accept_loss && lost.is_none();
         let remedy = match (problem.key, lost) {
             (_, None) => Remedy::RestoreFile,
@@ -128,7 +132,7 @@ pub async fn repair(
             _ => Remedy::Unrepairable("it was written that way"),
         };
         if applied {
-            bucket.restore_file(problem.key).await?;
+            places.restore_at_home(problem.key).await?;
         }
         findings.push(Finding { problem, remedy, applied });
     }

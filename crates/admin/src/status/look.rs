@@ -50,6 +50,7 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
             joins: size(&joins),
             copies: size(&copies),
         },
+        places: super::places::look(&bucket.clone().into(), manifest, head).await,
         settings: settings(manifest.settings),
     })
 }

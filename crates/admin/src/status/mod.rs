@@ -1,9 +1,10 @@
 //! Who is doing what, as far as the bucket shows it.
 //!
 //! A [`Status`] serialises as JSON for programs, and `table` lays it out for people. `look` makes
-//! one from what is in the bucket.
+//! one from what is in the bucket, and `places` adds the mirrors.
 
 mod look;
+mod places;
 mod table;
 
 use serde::Serialize;
@@ -12,6 +13,7 @@ use tidemark_crdt::{LogId, Seq, TideNo};
 
 pub(crate) use self::look::is_gathering;
 pub use self::look::status;
+pub use self::places::PlaceStatus;
 
 /// A summary of a database.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +36,8 @@ pub struct Status {
     pub snapshot: SnapshotStatus,
     /// What the bucket holds.
     pub sizes: Sizes,
+    /// The home and the mirrors, if they have been named.
+    pub places: Vec<PlaceStatus>,
     /// The database's settings.
     pub settings: SettingsStatus,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use tidemark_bucket::format::Role;
 
-use super::{LogStatus, Size, SnapshotStatus, Status};
+use super::{LogStatus, PlaceStatus, Size, SnapshotStatus, Status};
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -48,6 +48,13 @@ impl fmt::Display for Status {
             [name.into(), size.objects.to_string(), ByteSize(size.bytes).to_string()]
         };
         columns(f, ["FOLDER", "OBJECTS", "SIZE"], 1, folders.map(folder).into())?;
+        self.logs(f)?;
+        self.places(f)
+    }
+}
+
+impl Status {
+    fn logs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.logs.is_empty() {
             return writeln!(f, "\nNo replica has a live log.");
         }
@@ -55,9 +62,25 @@ impl fmt::Display for Status {
         let titles = ["REPLICA", "REGION", "LOG", "SEQ", "FLOOR", "TIDES BEHIND", "UNGATHERED"];
         columns(f, titles, 2, self.logs.iter().map(cells).collect())
     }
-}
 
-impl Status {
+    fn places(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(home) = self.places.iter().find(|place| place.home) else { return Ok(()) };
+        writeln!(f)?;
+        let titles =
+            ["PLACE", "URL", "STATE", "REPLICAS", "ROUND TRIP", "TIDES BEHIND", "FILES MISSING"];
+        columns(f, titles, 3, self.places.iter().map(place_cells).collect())?;
+        for PlaceStatus { name, error, .. } in &self.places {
+            error
+                .iter()
+                .try_for_each(|why| writeln!(f, "{name} cannot be read from here: {why}"))?;
+        }
+        writeln!(
+            f,
+            "\nThe database survives the loss of any mirror, but not of its home, {}.",
+            home.name
+        )
+    }
+
     fn roles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.gatherer {
             None => writeln!(f, "Gatherer   none yet")?,
@@ -83,6 +106,25 @@ fn cells(log: &LogStatus) -> [String; 7] {
         [log.log.into(), log.seq, log.floor, log.lag_tides, log.lag_segments]
             .map(|n| n.to_string());
     [log.name.clone(), log.region.clone(), id, seq, floor, tides, segments]
+}
+
+fn place_cells(place: &PlaceStatus) -> [String; 7] {
+    let state = match place {
+        PlaceStatus { home: true, .. } => "home",
+        PlaceStatus { error: Some(_), .. } => "mirror, SILENT",
+        PlaceStatus { lag_tides: None, .. } => "mirror, filling",
+        _ => "mirror",
+    };
+    let or_dash = |cell: Option<String>| cell.unwrap_or_else(|| "-".into());
+    [
+        place.name.clone(),
+        place.url.clone(),
+        state.into(),
+        place.replicas.to_string(),
+        or_dash(place.round_trip_ms.map(|ms| format!("{ms} ms"))),
+        or_dash(place.lag_tides.map(|tides| tides.to_string())),
+        or_dash(place.missing_files.map(|files| files.to_string())),
+    ]
 }
 
 /// Lines `rows` up under `titles`. The first `names` columns are text, and the rest numbers.

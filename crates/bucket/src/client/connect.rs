@@ -8,13 +8,13 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
 
-use super::{Shared, urls};
 use super::counters::Counters;
 use super::credentials::refreshed;
 use super::hedge::Sender;
 use super::patience::Patience;
 use super::pool::{Connector, Descriptors, PoolContext};
 use super::variables::Variables;
+use super::{Shared, urls};
 use crate::format::PlaceInfo;
 use crate::{Address, Bucket, Env, Error, Result, StoreClock};
 

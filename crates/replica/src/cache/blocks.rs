@@ -110,12 +110,12 @@ impl Caches {
     }
 
     /// Fetches part of `SST` from the local snapshot or from the bucket.
-    pub(super) async fn fetch<T>(
+    pub(super) async fn fetch<T: Send>(
         &self,
         sst: &Sst,
         on_disk: bool,
         range: Range<u64>,
-        decode: impl Fn(Bytes) -> Result<T>,
+        decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
     ) -> Result<T> {
         if on_disk {
             let _permit = self.disk_reads.acquire().await;

@@ -1,9 +1,11 @@
 //! `tidemark places`
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
-use tidemark_admin::places::{Changed, set};
+use tidemark_admin::places::{Changed, MirrorReport, set};
 use tidemark_bucket::format::PlaceInfo;
-use tidemark_bucket::{Address, Env};
+use tidemark_bucket::{Address, Bucket, Env};
 
 use crate::flags::BucketFlag;
 use crate::output::say;
@@ -50,7 +52,7 @@ impl Command {
 }
 
 /// The home of the first of `places` that belongs to a database. `set` examines the others.
-async fn first_database(places: &[PlaceInfo], env: Env) -> Result<tidemark_bucket::Bucket> {
+async fn first_database(places: &[PlaceInfo], env: Env) -> Result<Bucket> {
     for place in places {
         let flag = BucketFlag { addresses: vec![place.into()] };
         let home = flag.connect_for_command(env.clone()).await;
@@ -60,6 +62,31 @@ async fn first_database(places: &[PlaceInfo], env: Env) -> Result<tidemark_bucke
         }
     }
     anyhow::bail!("none of these buckets has a database; create one with `tidemark init`")
+}
+
+/// Checks the files of each mirror of the database at `home`, and says what was found. If it should
+/// `restore` them, bad ones are copied again. No result is a failure, since the home has every file.
+pub(super) async fn check_mirrors(home: &Bucket, restore: bool) {
+    let places = home.clone().into();
+    let check = async |bar: Arc<dyn tidemark_admin::Progress>| {
+        tidemark_admin::places::check_mirrors(&places, restore, &*bar).await
+    };
+    for (name, report) in bar::with_progress(check).await {
+        let MirrorReport { intact, pending, problems, restored } = match report {
+            Ok(report) => report,
+            Err(error) => {
+                say!("The mirror {name} could not be checked: {error}");
+                continue;
+            }
+        };
+        say!("The mirror {name} has {intact} files intact, and {pending} are still to be copied.");
+        problems.iter().for_each(|problem| say!("  {problem}"));
+        if restored > 0 {
+            say!("  {restored} were copied again from the home.");
+        } else if !problems.is_empty() {
+            say!("  Reads of these go to the home. `tidemark repair --accept-loss` copies them.");
+        }
+    }
 }
 
 fn report(Changed { before, after }: &Changed) {

@@ -31,6 +31,7 @@ impl Args {
             let findings =
                 bar::with_progress(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;
+            super::places::check_mirrors(&bucket, self.accept_loss).await;
             let (minor, major): (Vec<_>, Vec<_>) = findings
                 .iter()
                 .partition(|it| matches!(it.remedy, Remedy::Later | Remedy::Unneeded));

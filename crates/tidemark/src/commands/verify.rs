@@ -31,6 +31,7 @@ impl Args {
                 report.segments,
                 report.tide,
             );
+            super::places::check_mirrors(&bucket, false).await;
             for other in &report.other_databases {
                 say!(
                     "An earlier database, {}, has left {} objects ({}) here. This one does not use \

@@ -92,7 +92,7 @@ impl World {
         process.env().spawn(command(bucket)).await
     }
 
-    fn start_operator(&self) -> (Arc<Process>, Arc<NodeLink>, Bucket) {
+    pub(super) fn start_operator(&self) -> (Arc<Process>, Arc<NodeLink>, Bucket) {
         let (scheduler, rng) = (self.context.scheduler.clone(), self.context.rng.fork());
         let process = Process::start(OPERATOR, scheduler, WallClock::new(), rng);
         let link = Arc::new(NodeLink::new(OPERATOR, Region::UsEast));

@@ -63,13 +63,14 @@ impl Machine {
         let cluster = &self.context.plan;
         let (name, tide_gap, compaction) =
             (self.name.clone(), cluster.tide_gap, cluster.compaction);
+        let places = |home| self.context.places(home, process, &self.link);
         let Some(ReplicaPlan { region, hold, memory, disk }) = self.plan else {
             let config = tidemark_compactor::Config { name, tide_gap, compaction };
             let background = self.context.connect(process, &self.link);
-            let compactor = Compactor::start(bucket, background, config).await?;
+            let compactor = Compactor::start(bucket, places(background), config).await?;
             let reaper = cluster.expire.then(|| {
                 let bucket = self.context.connect(process, &self.link);
-                Reaper::start(bucket, &self.name, compactor.is_compacting())
+                Reaper::start(places(bucket), &self.name, compactor.is_compacting())
             });
             return Ok(Program::Compactor(compactor, reaper));
         };
@@ -88,6 +89,6 @@ impl Machine {
             long_backlog: cluster.long_backlog,
         };
         let disk = Bucket::local(Arc::new(Adapter(self.disk.clone())), process.env());
-        Replica::start(bucket, disk, config).await.map(Program::Replica)
+        Replica::start(places(bucket), disk, config).await.map(Program::Replica)
     }
 }

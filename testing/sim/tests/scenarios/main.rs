@@ -5,6 +5,7 @@
 
 mod absences;
 mod ages;
+mod changing_places;
 mod clocks;
 mod cold_reads;
 mod compactors;
@@ -23,6 +24,7 @@ mod links;
 mod log_ends;
 mod lost_segments;
 mod lost_tides;
+mod mirrors;
 mod outages;
 mod overlap;
 mod partial_outages;

@@ -1,5 +1,7 @@
 //! The operator's commands as a person runs them: backup and restore, finding damage, upgrading.
 
+mod places;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
