@@ -95,7 +95,10 @@ fn report(Changed { before, after }: &Changed) {
         let state = if before.mirrors.contains(mirror) { "has" } else { "was added, and has" };
         say!("The mirror {mirror} {state} the whole snapshot.");
     }
-    for old in before.mirrors.iter().filter(|old| after.iter().all(|new| new.url != old.url)) {
+    let added = || after.mirrors.iter().filter(|new| !before.mirrors.contains(new));
+    let is_kept =
+        |old: &PlaceInfo| after.mirrors.contains(old) || added().any(|it| it.url == old.url);
+    for old in before.mirrors.iter().filter(|old| !is_kept(old)) {
         say!("The mirror {old} was removed. Nothing needs its objects; you can delete them.");
     }
     if !after.mirrors.is_empty() {

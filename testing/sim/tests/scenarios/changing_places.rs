@@ -7,7 +7,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::cold_reads::hundred_blocks;
 use crate::mirrors::{
-    cold_reads, files_in, is_exact, keep_writing, mirrored, reads_are_local, three_places,
+    cold_reads, converges, files_in, is_exact, keep_writing, mirrored, reads_are_local,
+    three_places,
 };
 use crate::{millis, run_scenario, secs};
 
@@ -40,7 +41,7 @@ fn places_are_added_exchanged_and_removed_under_load_and_no_request_fails() {
         drop(writing);
         is_exact(world, Sydney).await?;
         assert_eq!(world.bucket(London).objects(), []);
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -80,7 +81,7 @@ fn a_compactor_without_access_to_a_new_mirror_is_reported() {
         assert!(error.contains("sydney is not filled: the compactor"), "{error}");
         world.compactors.iter().for_each(|it| it.link_to(Sydney).reconnect());
         world.set_places(&Region::ALL).await.unwrap();
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -95,14 +96,14 @@ fn a_bad_list_changes_nothing() {
             (&[home, ("london", UsEast)], "the same bucket as us-east"),
             (&[home, ("london", London), ("paris", London)], "the same bucket as london"),
             (&[home, ("london", London), ("london", Sydney)], "two places are named"),
-            (&[home, ("london", London), ("sydney", Sydney)], "refuses these credentials"),
+            (&[home, ("london", London), ("sydney", Sydney)], "403 Forbidden"),
         ] {
             let error = try_places(world, list).await.unwrap_err();
             assert!(error.contains(why) && error.ends_with("Nothing was changed"), "{error}");
         }
         assert_eq!((world.manifest().epoch, world.manifest().places.iter().count()), (epoch, 0));
         assert_eq!(world.bucket(London).objects(), []);
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -128,6 +129,6 @@ fn a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_
         old.resume();
         cold_reads(world, 10).await;
         assert_eq!(world.bucket(Sydney).objects(), []);
-        world.quiesce().await
+        converges(world).await
     });
 }

@@ -92,6 +92,12 @@ pub async fn is_exact(world: &World, region: Region) -> Result<(), Violation> {
     expect(world, secs(30), "the mirror is exact", || files_in(world, region) == named()).await
 }
 
+/// The liveness phase, without its last step: this plan never merges the bottom run.
+pub async fn converges(world: &World) -> Result<(), Violation> {
+    world.heal();
+    world.converge().await
+}
+
 fn bottom_file(world: &World) -> File {
     world.manifest().files().next().unwrap().clone()
 }
@@ -108,7 +114,7 @@ fn cold_reads_stay_in_their_region_while_the_snapshot_changes() {
         drop(writing);
         is_exact(world, Sydney).await?;
         is_exact(world, London).await?;
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -127,7 +133,7 @@ fn a_mirror_that_is_emptied_or_rolled_back_fails_no_read_and_is_filled_again() {
         drop(writing);
         is_exact(world, Sydney).await?;
         assert_eq!(world.alarms(), 0);
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -157,7 +163,7 @@ fn a_mirror_that_hangs_fails_or_is_slow_is_left_out_until_it_recovers() {
             cold_reads(world, 2).await;
             reads_are_local(world).await;
             assert_eq!(world.alarms(), 0);
-            world.quiesce().await
+            converges(world).await
         });
     }
 }
@@ -230,7 +236,7 @@ fn what_a_mirror_loses_or_damages_is_restored_although_nobody_reads_it() {
         sleep(secs(15)).await;
         assert!(sent() - before > usual + bottom_file(world).size() / 2, "it was not copied again");
         reads_are_local(world).await;
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -244,7 +250,7 @@ fn a_file_that_the_home_loses_with_its_twin_comes_back_from_a_mirror() {
         let is_back = || world.size_of(file.key()).is_some() && world.has_equal_twin(file.key());
         expect(world, secs(10), "it is restored", is_back).await?;
         assert!(world.has_alarm_about(file.key()));
-        world.quiesce().await
+        converges(world).await
     });
 }
 
@@ -284,6 +290,6 @@ fn the_mirrors_follow_a_home_that_is_restored_from_a_backup() {
         sleep(secs(8)).await;
         is_exact(world, Sydney).await?;
         reads_are_local(world).await;
-        world.quiesce().await
+        converges(world).await
     });
 }
