@@ -28,11 +28,12 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
+            let bucket = self.bucket.connect_for_command(Env::system(process::cores())).await?;
             accept_manifest_from_before_upgrade(&bucket).await?;
             let findings =
                 bar::with_progress(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;
+            super::places::check_mirrors(&bucket, self.accept_loss).await;
             let (minor, major): (Vec<_>, Vec<_>) = findings
                 .iter()
                 .partition(|it| matches!(it.remedy, Remedy::Later | Remedy::Unneeded));
