@@ -1,10 +1,20 @@
 //! A replica's configuration, and how it divides its memory.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::prefix::PrefixStore;
 use serde::Serialize;
+use tidemark_bucket::{Bucket, Nonce};
+use tidemark_index::{IndexDefinition, Indexes, Options};
 use tidemark_lsm::CompactionOptions;
+
+/// The threads that scan rows to build an index. As many others look up the rows of each tide.
+pub(crate) const INDEX_THREADS: usize = 4;
+/// The folder of the indexes, within the replica's disk.
+pub(crate) const INDEX_FOLDER: &str = "indexes";
 
 /// How much of the database a replica keeps on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -41,14 +51,16 @@ pub struct Config {
     pub region: String,
     /// What the replica keeps on disk.
     pub hold: Hold,
-    /// Bytes of memory for all caches together.
+    /// The secondary indexes to keep. They need [`Hold::All`].
+    pub indexes: Vec<IndexDefinition>,
+    /// Bytes of memory for all caches together, and for the indexes.
     pub memory: u64,
     /// Bytes of memory for answers in progress, in addition to the caches.
     pub answer_memory: u64,
     /// The [size](tidemark_crdt::RowValue::json_size) beyond which a row must be read in pages.
     pub max_row_size: usize,
     /// Bytes of disk that the replica may use. [`Hold::All`] keeps every row even if that takes
-    /// more.
+    /// more. Indexes get only what the rows leave.
     pub disk: u64,
     /// The push gap, if not the default. A shorter gap gives lower latency, and costs more PUTs.
     pub push_gap: Option<Duration>,
@@ -67,6 +79,7 @@ impl Default for Config {
             name: "replica".into(),
             region: "local".into(),
             hold: Hold::Auto,
+            indexes: Vec::new(),
             memory: 256 << 20,
             answer_memory: 64 << 20,
             max_row_size: tidemark_crdt::limits::ROW,
@@ -76,6 +89,34 @@ impl Default for Config {
             compaction: CompactionOptions::REPLICA,
             long_backlog: 1536,
         }
+    }
+}
+
+impl Config {
+    /// Says what is wrong with the settings, if anything is.
+    pub fn check(&self) -> Result<(), String> {
+        if !self.indexes.is_empty() && self.hold != Hold::All {
+            return Err("`--index` needs `--hold all`, since an index is made from every row".into());
+        }
+        let mut names = BTreeSet::new();
+        match self.indexes.iter().find(|index| !names.insert(index.full_name())) {
+            Some(again) => Err(format!("the index {} is defined twice", again.full_name())),
+            None => Ok(()),
+        }
+    }
+
+    /// The part of [`Self::memory`] that the indexes get.
+    pub(crate) fn index_memory(&self) -> u64 {
+        if self.indexes.is_empty() { 0 } else { self.memory / 4 }
+    }
+
+    /// The indexes of `database` in their folder of `disk`, if any are wanted.
+    pub(crate) fn open_indexes(&self, disk: &Bucket, database: Nonce) -> Option<Arc<Indexes>> {
+        (!self.indexes.is_empty()).then(|| {
+            let folder = disk.wrap_local(|store| Arc::new(PrefixStore::new(store, INDEX_FOLDER)));
+            let (memory, file_size) = (self.index_memory() as usize, self.compaction.file_size);
+            Arc::new(Indexes::new(&self.indexes, folder, Options { database, memory, file_size }))
+        })
     }
 }
 

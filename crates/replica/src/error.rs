@@ -52,6 +52,9 @@ pub enum Error {
         "the rows are not held here and cannot be fetched ({0}); use another replica, or retry"
     )]
     Unavailable(String),
+    /// The replica does not have the index that a query names, or is still building it.
+    #[error("{0}; ask a replica whose index is ready")]
+    NoIndex(String),
     /// An object that the answer depends on is damaged.
     #[error("{0}; have an operator run `tidemark verify`")]
     Corrupt(String),
@@ -115,7 +118,7 @@ impl ApiError for Error {
             Self::BucketUnreachable => Code::BucketUnreachable,
             Self::NotReady => Code::NotReady,
             Self::BehindSession => Code::BehindSession,
-            Self::Unavailable(_) => Code::Unavailable,
+            Self::Unavailable(_) | Self::NoIndex(_) => Code::Unavailable,
             Self::Corrupt(_) => Code::Corrupt,
             Self::Timeout => Code::Timeout,
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidemark_bucket::format::{File, GathererInfo};
 use tidemark_crdt::{LogId, Seq, Text, TideNo};
+use tidemark_index::IndexStatus;
 use tokio::time::Instant;
 
 use crate::shared::Shared;
@@ -46,6 +47,8 @@ pub struct Status {
     pub round_trip_ms: u64,
     /// What the replica holds at this moment: `all` only once its local snapshot is complete.
     pub hold: Hold,
+    /// The replica's secondary indexes.
+    pub indexes: Vec<IndexStatus>,
     /// The number of rows in the row cache.
     pub cached_rows: usize,
     /// How many of the replica's writes a concurrent delete has overruled.
@@ -141,6 +144,7 @@ impl Replica {
             age_ms: state.pull_age(Instant::now()).map(|age| age.as_millis() as u64),
             round_trip_ms: shared.bucket.round_trip().as_millis() as u64,
             hold: if state.layers().has_every_row() { Hold::All } else { Hold::Hot },
+            indexes: shared.indexes.as_ref().map_or(Vec::new(), |indexes| indexes.status()),
             cached_rows: state.row_cache().len(),
             overruled_writes: state.overruled_writes(),
             gatherer: header.gatherer.clone(),

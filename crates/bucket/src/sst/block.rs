@@ -121,7 +121,7 @@ impl Block {
     }
 
     /// Whether entry `at` has a tombstone and nothing else. No row is decompressed.
-    pub(super) fn is_only_tombstone(&self, at: usize) -> bool {
+    pub fn is_only_tombstone(&self, at: usize) -> bool {
         match &self.values {
             Values::Plain(..) => Row::is_only_tombstone(&self.value(at)),
             Values::Columns(rows) => rows.delete(at).is_some_and(|it| it.is_only_tombstone),

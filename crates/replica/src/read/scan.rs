@@ -1,12 +1,15 @@
 //! Reading a table in pages.
 
-use serde::Serialize;
-use tidemark_bucket::sst::{Joined, KeyRange, Readahead};
-use tidemark_crdt::{RowKey, RowValue, Text, limits};
+use tidemark_bucket::sst::{KeyRange, Readahead};
+use tidemark_crdt::{RowKey, limits};
 
-use super::walk::{READAHEAD_MEMORY, Visitor, walk};
-use super::{Found, TYPICAL_ROW_MEMORY, charged};
+use super::page::{Collector, Page};
+use super::pinned::PinnedRows;
+use super::reverse::walk_backward;
+use super::walk::{READAHEAD_MEMORY, walk};
+use super::{TYPICAL_ROW_MEMORY, answer, read_when_fresh};
 use crate::admission::memory::{MemoryEstimate, Priority};
+use crate::rows::read_view;
 use crate::{Error, ReadResult, Replica, RequestOptions};
 
 /// About how many rows a block holds, for sizing a scan's first request.
@@ -23,16 +26,15 @@ pub struct Scan {
     pub limit: usize,
 }
 
-/// One page of a table.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Page {
-    /// In key order.
-    pub rows: Vec<RowValue>,
-    /// The keys of the page's other rows, which are too large to be read whole. See
-    /// [`Replica::read_page`].
-    pub too_large: Vec<Text>,
-    /// The `after` of the next page, if there is one.
-    pub next: Option<Text>,
+/// A [`Scan`] with an end and a direction.
+#[derive(Clone, Debug)]
+pub struct RangeScan {
+    /// The table, the prefix, the lower bound and the limit.
+    pub scan: Scan,
+    /// Only rows before this one.
+    pub before: Option<RowKey>,
+    /// Whether to begin with the last row. The bounds keep their meaning.
+    pub reverse: bool,
 }
 
 impl Replica {
@@ -42,13 +44,23 @@ impl Replica {
         scan: &Scan,
         options: &RequestOptions,
     ) -> Result<ReadResult<Page>, Error> {
+        let range = RangeScan { scan: scan.clone(), before: None, reverse: false };
+        self.scan_range(&range, options).await
+    }
+
+    /// As [`Self::scan`], with an end and a direction.
+    pub async fn scan_range(
+        &self,
+        RangeScan { scan, before, reverse }: &RangeScan,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Page>, Error> {
         if !(1..=limits::ROWS).contains(&scan.limit) {
             return Err(Error::Invalid(format!("`limit` must be from 1 to {}", limits::ROWS)));
         }
-        let mut keys = KeyRange::with_prefix(scan.prefix.as_bytes());
-        if let Some(after) = &scan.after {
-            keys.from = keys.from.max([after.as_bytes(), &[0]].concat());
-        }
+        let keys = KeyRange::with_prefix(scan.prefix.as_bytes()).intersect(&KeyRange {
+            from: scan.after.as_ref().map_or(Vec::new(), |after| [after.as_bytes(), &[0]].concat()),
+            until: before.as_ref().map(|before| before.as_bytes().to_vec()),
+        });
         let readahead = Readahead { first: 2 + scan.limit / ROWS_PER_BLOCK, max: 64, depth: 2 };
         let is_short = scan.limit <= ROWS_PER_BLOCK;
         // `limit` says little about what a scan will find. Each scan reserves enough for one block
@@ -59,51 +71,23 @@ impl Replica {
             max: usize::MAX,
             priority: if is_short { Priority::ShortScan } else { Priority::Request },
         });
-        let (limit, max_row_size) = (scan.limit, self.shared.config.max_row_size);
-        let empty = || Collector { page: Page::default(), size: 0, limit, max_row_size };
-        let answer = walk(&self.shared, &keys, readahead, estimate, options, empty);
-        Ok(answer.await?.map(|collector| collector.page))
-    }
-}
-
-/// Fills a page.
-struct Collector {
-    page: Page,
-    /// The total size of the page's rows.
-    size: usize,
-    limit: usize,
-    max_row_size: usize,
-}
-
-impl Visitor for Collector {
-    async fn visit(&mut self, key: &RowKey, mut joined: Joined) -> tidemark_bucket::Result<bool> {
-        let Page { rows, too_large, next } = &mut self.page;
-        let whole = joined.take_whole();
-        if rows.len() + too_large.len() == self.limit || self.size > limits::ANSWER {
-            let exists = match whole {
-                Some(row) => row.exists(),
-                None => {
-                    joined.min_visible_size() > 0
-                        || Box::pin(joined.first_visible()).await?.is_some()
-                }
+        let shared = &*self.shared;
+        let empty = || Collector::new(scan.limit, shared.config.max_row_size);
+        if !reverse {
+            let answer = walk(shared, &keys, readahead, estimate, options, empty).await?;
+            return Ok(answer.map(Collector::into_page));
+        }
+        let deadline = options.deadline();
+        let attempt = || async {
+            let (rows, answer) = {
+                let state = shared.lock();
+                (PinnedRows::new(&state, &keys), answer(shared, &state, options, empty()))
             };
-            if exists {
-                *next = rows.last().map(|last| &last.key).max(too_large.last()).cloned();
-            }
-            return Ok(!exists);
-        }
-        let found = match whole {
-            Some(row) => match charged(Found::of(key, &row, self.max_row_size)) {
-                Ok(found) => found,
-                Err(_) => return Ok(false),
-            },
-            None => Box::pin(Found::read(key, joined, self.max_row_size)).await?,
+            let Some(mut answer) = answer else { return Ok(None) };
+            let walk = walk_backward(&rows, &keys, scan.limit + 1, &mut answer.value);
+            let walked = read_view(shared, &rows.view, deadline, Box::pin(walk)).await?;
+            Ok(walked.map(|()| answer.map(Collector::into_page)))
         };
-        self.size += found.row().map_or(0, RowValue::size);
-        match found {
-            Found::Row(row) => rows.extend(row),
-            Found::TooLarge => too_large.push(key.key().into()),
-        }
-        Ok(true)
+        read_when_fresh(shared, options, deadline, estimate, attempt).await
     }
 }

@@ -52,6 +52,19 @@ pub(super) trait Visitor: Send {
         key: &RowKey,
         row: Joined,
     ) -> impl Future<Output = tidemark_bucket::Result<bool>> + Send;
+
+    /// A key below which the visitor ignores every row, so that the walk may skip to it.
+    fn next_wanted(&self) -> Option<&[u8]> {
+        None
+    }
+}
+
+/// Whether a read shows `row`.
+pub(super) async fn exists(row: Joined) -> tidemark_bucket::Result<bool> {
+    Ok(match row.whole() {
+        Some(whole) => whole.exists(),
+        None => row.min_visible_size() > 0 || Box::pin(row.first_visible()).await?.is_some(),
+    })
 }
 
 /// False only if `row` is known not to exist. A split row would have to be fetched to know that.
@@ -202,6 +215,10 @@ impl Walk<'_> {
                 && self.visit(&key, row, visitor).await?)
             {
                 return Ok(Walked::ToTheEnd);
+            }
+            if let Some(wanted) = visitor.next_wanted().filter(|wanted| *wanted > key.as_bytes()) {
+                (self.keys.from, self.deleted) = (wanted.to_vec(), None);
+                merge.skip_to(wanted);
             }
         }
         if let Some(end) = self.keys.until.clone() {

@@ -257,6 +257,10 @@ impl LocalSnapshot {
         let shared = self.shared.clone();
         let manifest =
             Manifest { header: tree.header().clone(), runs: tree.runs().to_vec(), ..base.clone() };
+        // After a restart, an index can go on only from rows that are no newer than it is.
+        if let Some(indexes) = &shared.indexes {
+            indexes.save_through(manifest.header.tide).await;
+        }
         self.disk.put(ObjectKey::Manifest, manifest.encode()).await?;
 
         let previous = shared.lock().layers().snapshot().clone();

@@ -23,6 +23,8 @@ use tidemark_http::{Response, respond};
         read::fields::fields,
         read::many::read,
         read::scan::scan,
+        read::query::query,
+        read::tables::tables,
         watch::watch,
         read::digest::digest,
         health::status,

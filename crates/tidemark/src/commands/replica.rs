@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidemark_replica::{Config, Hold, Replica};
+use tidemark_replica::{Config, Hold, IndexDefinition, Replica};
 
 use crate::api::Node;
 use crate::flags::{self, BucketFlag};
@@ -35,12 +35,18 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_HOLD", value_name = "auto|all|hot", default_value = "auto")]
     hold: Hold,
 
+    /// Keep an index of the rows of TABLE that have all of these registers, for queries. It can be
+    /// given several times, and needs `--hold all`
+    #[arg(long = "index", env = "TIDEMARK_INDEX", value_name = "TABLE.NAME=FIELD[,FIELD...]")]
+    #[arg(value_delimiter = ' ')]
+    indexes: Vec<IndexDefinition>,
+
     /// How much of --data to fill
     #[arg(long, env = "TIDEMARK_DISK", value_name = "SIZE", value_parser = flags::size)]
     #[arg(default_value = "20GiB")]
     disk: u64,
 
-    /// How much memory to spend on rows, blocks and recent tides
+    /// How much memory to spend on rows, blocks, recent tides and indexes
     #[arg(long, env = "TIDEMARK_MEMORY", value_name = "SIZE", value_parser = flags::size)]
     #[arg(default_value = "256MiB")]
     memory: u64,
@@ -68,12 +74,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { name, region, hold, memory, disk, push_gap, tide_gap, .. } = self;
+        let Self { name, region, hold, indexes, memory, disk, push_gap, tide_gap, .. } = self;
         let answer_memory = self.server.max_bytes;
         let config = Config {
             name,
             region,
             hold,
+            indexes,
             memory,
             answer_memory,
             disk,
@@ -81,6 +88,7 @@ impl Args {
             tide_gap,
             ..Config::default()
         };
+        config.check().map_err(anyhow::Error::msg)?;
         let url = &self.bucket.url;
         let open = async {
             let replica = Replica::open(url, &self.data, config).await;

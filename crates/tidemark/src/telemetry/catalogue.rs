@@ -19,6 +19,10 @@ const GAUGES: &[(&str, &str)] = &[
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),
     ("cached_rows", "Rows in the replica's memory."),
+    ("index_ready", "Whether the index answers queries."),
+    ("index_build_progress", "The share of the index's build that is done, from 0 to 1."),
+    ("index_bytes", "The size of the index's files."),
+    ("index_runs", "Runs in the index. A query reads each."),
     ("scheduling_delay_seconds", "How long the oldest request has been waiting to be admitted."),
     ("cpu_pressure", "Whether the replica is short of CPU, and asks the fleet to slow down."),
     (
@@ -76,6 +80,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("throttled_reads_total", "Cold reads refused because the store was throttling."),
     ("resyncs_total", "Times the replica resynced from the snapshot."),
     ("local_copy_failures_total", "Failures to keep the replica's local snapshot on disk."),
+    ("index_failures_total", "Times an index was discarded, to be built again."),
     ("takeovers_total", "Times this process took over gathering."),
     ("epochs_claimed_total", "Times this process took over compacting."),
     ("epochs_yielded_total", "Times this process gave up compacting, because it kept failing."),

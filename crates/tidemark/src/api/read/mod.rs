@@ -4,7 +4,9 @@ pub mod digest;
 pub mod fields;
 pub mod get;
 pub mod many;
+pub mod query;
 pub mod scan;
+pub mod tables;
 
 use http::{HeaderName, HeaderValue};
 use serde::{Serialize, Serializer};

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tidemark_crdt::{RowValue, Text, limits};
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Replica, RequestKind, Scan};
+use tidemark_replica::{Page, RangeScan, Replica, RequestKind, Scan};
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
@@ -11,9 +11,9 @@ use crate::api::input::Input;
 use crate::api::route::Route;
 use crate::api::schema;
 
-/// Rows in the order of their keys' UTF-8 bytes.
+/// A page of rows.
 #[derive(Serialize, ToSchema)]
-struct PageAnswer<'a> {
+pub(super) struct PageAnswer<'a> {
     #[schema(value_type = Vec<schema::Row>)]
     rows: &'a [RowValue],
     /// The keys of the page's other rows, which have more than 64 MiB and must be read in pages.
@@ -21,16 +21,22 @@ struct PageAnswer<'a> {
     #[schema(value_type = Vec<schema::Key>, required = false)]
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     too_large: &'a [Text],
-    /// The `after` of the next page, or null if this is the last.
+    /// The `after` of the next page, or null if this is the last. In reverse, it is the `before`.
     #[schema(value_type = Option<String>, required)]
     next: &'a Option<Text>,
     #[serde(flatten)]
     metadata: ReadMetadata<'a>,
 }
 
+impl<'a> PageAnswer<'a> {
+    pub fn new(Page { rows, too_large, next }: &'a Page, metadata: ReadMetadata<'a>) -> Self {
+        Self { rows, too_large, next, metadata }
+    }
+}
+
 /// Read a page of a table
 ///
-/// Each page is at a version of its own.
+/// Keys sort by their UTF-8 bytes. Each page is at a version of its own.
 #[utoipa::path(
     get,
     path = "/v1/tables/{table}/rows",
@@ -52,15 +58,12 @@ pub async fn scan(
         after: params.after.as_deref().map(|key| route.prefix(key)).transpose()?,
         limit: params.limit(limits::ROWS)?,
     };
+    let before = params.before.as_deref().map(|key| route.prefix(key)).transpose()?;
+    let scan = RangeScan { scan, before, reverse: params.reverse };
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
-    let answer = replica.scan(&scan, &options).await?;
+    let answer = replica.scan_range(&scan, &options).await?;
     reply(replica, answer, params.vector, |page, metadata| {
-        json(&PageAnswer {
-            rows: &page.rows,
-            too_large: &page.too_large,
-            next: &page.next,
-            metadata,
-        })
+        json(&PageAnswer::new(page, metadata))
     })
     .await
 }

@@ -1,0 +1,106 @@
+//! The body of `POST /v1/query`.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tidemark_crdt::{Invalid, Json, RowKey, Text, check_name, limits};
+
+const DEFAULT_LIMIT: usize = 100;
+
+/// Asks a secondary index for rows, in the order of its fields and then of their keys.
+///
+/// ```
+/// # use tidemark_api::Query;
+/// // With `--index shipments.by_depot=depot,weight`:
+/// let heavy = Query::new("shipments", "by_depot").equals("SYD").from(1000).limit(20);
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[non_exhaustive]
+pub struct Query {
+    /// The table.
+    pub table: Text,
+    /// The index's name within the table.
+    pub index: Text,
+    /// The values of the index's leading fields.
+    #[serde(default)]
+    pub equals: Vec<Json>,
+    /// The lowest value of the next field.
+    pub from: Option<Json>,
+    /// The next field must be below this.
+    pub to: Option<Json>,
+    /// Only rows whose keys start with this.
+    #[serde(default)]
+    pub prefix: Text,
+    /// The `next` of the page before.
+    pub after: Option<Text>,
+    /// The most rows in a page, if not 100.
+    pub limit: Option<usize>,
+    /// Asks for the number of rows instead of a page. In Rust, the method that is called decides.
+    #[serde(default)]
+    pub count: bool,
+}
+
+impl Query {
+    /// Every row in the index `index` of `table`.
+    pub fn new(table: &str, index: &str) -> Self {
+        let (table, index) = (table.into(), index.into());
+        let (equals, from, to, prefix, after, limit, count) = Default::default();
+        Self { table, index, equals, from, to, prefix, after, limit, count }
+    }
+
+    /// Fixes the next of the index's fields.
+    #[must_use]
+    pub fn equals(mut self, value: impl Into<Value>) -> Self {
+        self.equals.push(json(value));
+        self
+    }
+
+    /// Sets the lowest value of the first field that is not fixed.
+    #[must_use]
+    pub fn from(self, value: impl Into<Value>) -> Self {
+        Self { from: Some(json(value)), ..self }
+    }
+
+    /// Sets the value that this field must be below.
+    #[must_use]
+    pub fn to(self, value: impl Into<Value>) -> Self {
+        Self { to: Some(json(value)), ..self }
+    }
+
+    /// Leaves out the rows whose keys do not start with `prefix`.
+    #[must_use]
+    pub fn prefix(self, prefix: &str) -> Self {
+        Self { prefix: prefix.into(), ..self }
+    }
+
+    /// Continues after the page whose `next` was `cursor`.
+    #[must_use]
+    pub fn after(self, cursor: &str) -> Self {
+        Self { after: Some(cursor.into()), ..self }
+    }
+
+    /// Sets the most rows in a page, from 1 to 1,000.
+    #[must_use]
+    pub fn limit(self, rows: usize) -> Self {
+        Self { limit: Some(rows), ..self }
+    }
+
+    /// The most rows in a page.
+    pub fn page_size(&self) -> usize {
+        self.limit.unwrap_or(DEFAULT_LIMIT)
+    }
+
+    /// Checks all that does not depend on the index's fields.
+    pub fn check(&self) -> Result<(), Invalid> {
+        RowKey::prefix(&self.table, &self.prefix)?;
+        check_name("secondary index's", &self.index)?;
+        if !(1..=limits::ROWS).contains(&self.page_size()) {
+            return Err(Invalid::Malformed(format!("`limit` must be from 1 to {}", limits::ROWS)));
+        }
+        Ok(())
+    }
+}
+
+fn json(value: impl Into<Value>) -> Json {
+    Json::of(&value.into()).expect("a `Value` is JSON")
+}

@@ -1,0 +1,168 @@
+//! A tree against a naive model, through random changes, flushes and half-done compactions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use proptest::prelude::*;
+use tidemark_api::Query;
+use tidemark_bucket::{Bucket, Env, Prefix};
+use tidemark_crdt::{Json, Row, RowKey, RowValue};
+
+use crate::compaction::{Compaction, Policy};
+use crate::entries::EntryRange;
+use crate::files::Files;
+use crate::search::Search;
+use crate::tree::{Tree, write_run};
+use crate::{Entries, IndexDefinition, Selection};
+
+/// An index on one number, and the rows that it should have.
+struct Rig {
+    definition: IndexDefinition,
+    files: Files,
+    tree: Tree,
+    rows: BTreeMap<String, u32>,
+    wasteful_range: Mutex<Option<EntryRange>>,
+}
+
+impl Rig {
+    fn new(file_size: usize) -> Self {
+        let files = Files::new(Bucket::local(Arc::new(InMemory::new()), Env::system(0)), file_size);
+        let (tree, rows, wasteful_range) = Default::default();
+        Self { definition: "t.i=n".parse().unwrap(), files, tree, rows, wasteful_range }
+    }
+
+    fn change(&mut self, changes: impl IntoIterator<Item = (u32, Option<u32>)>) {
+        let mut batch = Entries::default();
+        for (key, new) in changes {
+            let key = key.to_string();
+            let old = self.rows.remove(&key);
+            self.rows.extend(new.map(|new| (key.clone(), new)));
+            for (value, weight) in [(old, -1), (new, 1)] {
+                let mut row = RowValue::empty(&RowKey::new("t", &key).unwrap());
+                row.registers.extend(value.map(|it| ("n".into(), Json::of(&it).unwrap())));
+                self.definition.add_entry(key.as_bytes(), &Row::from(row), weight, &mut batch);
+            }
+        }
+        batch.consolidate();
+        self.tree.add_batch(batch);
+    }
+
+    async fn flush(&mut self) {
+        let batches = std::mem::take(&mut self.tree.batches);
+        self.tree.add_run(write_run(&self.files, &batches).await.unwrap());
+    }
+
+    async fn compact(&mut self, mut compaction: Compaction, steps: usize) {
+        for _ in 0..steps {
+            if compaction.is_finished() {
+                break;
+            }
+            let step = compaction.step(&self.tree, &self.files).await.unwrap();
+            compaction.install(step, &mut self.tree);
+        }
+        self.files.delete_unused().await;
+    }
+
+    fn selection(&self, query: &Query) -> Selection {
+        Selection::new(&self.definition, query).unwrap()
+    }
+
+    fn search<'a>(&'a self, selection: &'a Selection) -> Search<'a> {
+        let on_waste = Box::new(|range| *self.wasteful_range.lock() = Some(range));
+        Search { tree: &self.tree, files: &self.files, selection, on_waste }
+    }
+
+    async fn check(&self, (from, to): (u32, u32), prefix: &str) {
+        let matches = |(key, n): &(&String, &u32)| key.starts_with(prefix) && (from..to).contains(n);
+        let mut expected: Vec<_> = self.rows.iter().filter(matches).collect();
+        expected.sort_by_key(|&(key, n)| (n, key));
+        let expected: Vec<_> = expected.into_iter().map(|(key, _)| key.clone()).collect();
+
+        let mut query = Query::new("t", "i").from(from).to(to).prefix(prefix);
+        assert_eq!(self.search(&self.selection(&query)).count().await, Ok(expected.len() as u64));
+        let mut found = Vec::new();
+        loop {
+            let selection = self.selection(&query);
+            let page = self.search(&selection).first(37).await.unwrap();
+            found.extend(page.iter().map(|it| selection.row_of(it).unwrap().key().to_owned()));
+            let Some(last) = page.last() else { break };
+            query.after = Some(selection.cursor_after(last));
+        }
+        assert_eq!(found, expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn pages_and_counts_equal_a_filtered_scan(
+        file_size in 100..3000usize,
+        rounds in prop::collection::vec(
+            (
+                prop::collection::vec((0..600u32, prop::option::weighted(0.8, 0..12u32)), 0..300),
+                0..4,
+                1..20usize,
+                (0..12u32, 0..14u32),
+                "[1-5]{0,2}",
+            ),
+            1..16,
+        ),
+    ) {
+        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
+            let mut rig = Rig::new(file_size);
+            for (changes, action, steps, (from, to), prefix) in rounds {
+                rig.change(changes);
+                if action > 0 {
+                    rig.flush().await;
+                }
+                let range = rig.selection(&Query::new("t", "i").from(to / 2).to(from)).range;
+                let compaction = match action {
+                    2 => Compaction::plan(&rig.tree, &BTreeSet::new(), Policy::FewRuns),
+                    3 => Some(Compaction::of_range(&rig.tree, range)),
+                    _ => None,
+                };
+                if let Some(compaction) = compaction {
+                    rig.compact(compaction, steps).await;
+                }
+                rig.check((from, to), &prefix).await;
+                rig.check((0, 12), "").await;
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn the_removed_entries_at_the_front_of_a_queue_are_compacted_away() {
+    let mut rig = Rig::new(16 << 10);
+    rig.change((0..100_000).map(|key| (key, Some(key))));
+    rig.flush().await;
+    rig.change((0..20_000).map(|key| (key, None)));
+    rig.flush().await;
+    assert!(Compaction::plan(&rig.tree, &BTreeSet::new(), Policy::FewRuns).is_none());
+
+    let all = rig.selection(&Query::new("t", "i"));
+    let front = rig.search(&all).first(1).await.unwrap();
+    let range = rig.wasteful_range.lock().take().unwrap();
+    rig.compact(Compaction::of_range(&rig.tree, range), usize::MAX).await;
+    assert_eq!(rig.search(&all).first(1).await.unwrap(), front);
+    assert_eq!(*rig.wasteful_range.lock(), None);
+    assert_eq!(rig.search(&all).count().await, Ok(80_000));
+}
+
+#[tokio::test]
+async fn any_damaged_byte_of_a_file_is_an_error() {
+    let mut rig = Rig::new(2000);
+    rig.change((0..100).map(|key| (key, Some(key % 7))));
+    rig.flush().await;
+    let (disk, all) = (&rig.files.disk, rig.selection(&Query::new("t", "i")));
+    let key = disk.list(Prefix::Snapshots, 1).await.unwrap()[0].key;
+    let intact = disk.get(key).await.unwrap().unwrap();
+    for at in 0..intact.len() {
+        let mut damaged = intact.to_vec();
+        damaged[at] ^= 1;
+        disk.put(key, damaged.into()).await.unwrap();
+        assert!(rig.search(&all).first(1000).await.is_err(), "byte {at}");
+    }
+}

@@ -1,0 +1,62 @@
+//! The contents of one index at one moment: runs on the disk, and batches in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::entries::{Entries, EntryRange, starting_with};
+use crate::files::{Files, Result};
+use crate::merge::Merge;
+use crate::run::Run;
+
+/// Identifies a run within its tree.
+pub(crate) type RunId = u64;
+
+/// An index is the sum of all of these. A clone is cheap, and keeps the files from being deleted.
+#[derive(Clone, Default)]
+pub(crate) struct Tree {
+    pub runs: BTreeMap<RunId, Arc<Run>>,
+    next_run: RunId,
+    /// The changes of the tides since the last checkpoint, oldest first. This is the memtable.
+    pub batches: Vec<Arc<Entries>>,
+}
+
+impl Tree {
+    pub fn add_run(&mut self, run: Run) {
+        if !run.slices.is_empty() {
+            self.runs.insert(self.next_run, Arc::new(run));
+            self.next_run += 1;
+        }
+    }
+
+    /// `batch` must be [consolidated](Entries::consolidate).
+    pub fn add_batch(&mut self, batch: Entries) {
+        if !batch.is_empty() {
+            self.batches.push(Arc::new(batch));
+        }
+    }
+
+    /// The memory that the batches take.
+    pub fn memory(&self) -> usize {
+        self.batches.iter().map(|batch| batch.memory()).sum()
+    }
+
+    /// The bytes of the runs' files.
+    pub fn size(&self) -> u64 {
+        self.runs.values().map(|run| run.size).sum()
+    }
+
+    pub async fn read<'a>(&self, files: &'a Files, range: &EntryRange) -> Result<Merge<'a>> {
+        let runs: Vec<_> = self.runs.values().map(|run| &**run).collect();
+        Merge::open(files, &runs, &self.batches, range).await
+    }
+}
+
+/// Stores the sum of `batches` as a run.
+pub(crate) async fn write_run(files: &Files, batches: &[Arc<Entries>]) -> Result<Run> {
+    let mut merge = Merge::open(files, &[], batches, &starting_with(&[])).await?;
+    let mut slices = Vec::new();
+    while merge.peek().is_some() {
+        slices.extend(merge.write_file().await?);
+    }
+    Ok(Run::new(slices))
+}

@@ -1,0 +1,194 @@
+//! Incremental maintenance: what a tide changes in the indexes.
+//!
+//! A tide's delta does not say what a row's values were or will be: it may lose to an earlier
+//! write, or be overruled by a delete. So each row whose indexed registers the tide touches is
+//! looked up, and joined with its delta. The old entry is removed, and the new one added.
+//!
+//! The changes are applied under the same hold of the lock as the tide (rule I1 in
+//! `docs/protocol.md`). So a query never waits for the index, and the index is never behind.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tidemark_bucket::format::{Tide, TideId};
+use tidemark_bucket::sst::{Delta, InMemorySst, Joined, KeyRange, Source, Value};
+use tidemark_bucket::{Env, Error, Result};
+use tidemark_crdt::{Row, RowKey, Text, TideNo};
+use tidemark_index::{Entries, Indexes, RowsState, Target};
+use tokio::sync::MutexGuard;
+use tokio::time::Instant;
+
+use super::projection::{project, projected_rows};
+use crate::cache::View;
+use crate::shared::Shared;
+use crate::state::State;
+
+/// The rows that one task looks up.
+const ROWS_PER_TASK: usize = 64;
+/// The tasks that run or wait at once.
+const MAX_TASKS: usize = 16;
+
+/// What the next tide changes in the indexes.
+pub(crate) struct IndexChanges<'a> {
+    indexes: &'a Indexes,
+    tide: TideId,
+    changes: Vec<(Target, Entries)>,
+    _turn: MutexGuard<'a, ()>,
+}
+
+impl<'a> IndexChanges<'a> {
+    /// The changes of `tide`, unless there is no index, or the indexes include that tide already.
+    /// An index whose changes cannot be computed is discarded.
+    pub async fn of(shared: &'a Shared, tide: &Tide) -> Option<Self> {
+        let indexes = shared.indexes.as_ref()?;
+        indexes.make_room().await;
+        let turn = indexes.turn().await;
+        let (mut followers, before) = begin(indexes, &shared.lock(), tide)?;
+        let (env, mut changes) = (shared.bucket.env(), Vec::new());
+        followers.sort_by(|(_, a), (_, b)| a.from.cmp(&b.from));
+        for followers in followers.chunk_by(|(_, a), (_, b)| a.from == b.from) {
+            let Some(rows) = tide.rows.clone() else { break };
+            let table = Arc::new(Table {
+                indexes: indexes.clone(),
+                fields: indexes.fields_of(followers[0].0.definition.table()),
+                followers: followers.to_vec(),
+                before: before.clone(),
+            });
+            let targets = followers.iter().map(|(target, _)| target.clone());
+            match env.spawn_urgent(table.changes(rows, env.clone())).await {
+                Ok(batches) => changes.extend(targets.zip(batches)),
+                Err(error) => targets.for_each(|it| indexes.discard(&it, &unreadable(&error))),
+            }
+        }
+        Some(Self { indexes, tide: tide.header.id(), changes, _turn: turn })
+    }
+
+    /// Adds the changes to the indexes. `state` must have just applied their tide.
+    pub fn apply(self, state: &State) {
+        assert_eq!(state.header().id(), self.tide, "the indexes would differ from the rows");
+        self.indexes.apply(self.tide, self.changes);
+    }
+}
+
+/// The problem of an index for which rows could not be read.
+pub(super) fn unreadable(error: &Error) -> String {
+    format!("rows could not be read ({error})")
+}
+
+pub(super) fn rows_state(state: &State) -> RowsState {
+    RowsState {
+        tide: state.header().id(),
+        is_on_disk: state.layers().snapshot().on_disk,
+        may_be_replaying: state.age(Instant::now()).is_none(),
+    }
+}
+
+/// The indexes that need the changes of `tide`, each with its keys, and the rows before that tide.
+fn begin(indexes: &Indexes, state: &State, tide: &Tide) -> Option<(Vec<Follower>, Arc<Before>)> {
+    let mut rows = rows_state(state);
+    // An earlier process may have indexed more in the lost tide than `repair` has deduced.
+    rows.may_be_replaying &= !tide.announcements.is_deduced;
+    if !indexes.align(rows) {
+        return None;
+    }
+    let (followers, last_needed) = indexes.begin_tide(tide.header.tide);
+    let snapshot = state.layers().snapshot().clone();
+    let tides = state.layers().tides_after(snapshot.tide).expect("they follow the snapshot");
+    let tides = tides.take_while(|(number, _)| *number <= last_needed);
+    let view = View { snapshot, tides: tides.map(|(_, sst)| sst.clone()).collect() };
+    let before = Before { view, tide: rows.tide.tide, tidemark: state.header().tidemark };
+    Some((followers, Arc::new(before)))
+}
+
+type Follower = (Target, KeyRange);
+
+/// The state on top of which a tide comes.
+struct Before {
+    /// It is right only for the indexed registers of the rows that are not recent.
+    view: View,
+    tide: TideNo,
+    tidemark: TideNo,
+}
+
+/// The indexes of one table.
+struct Table {
+    indexes: Arc<Indexes>,
+    fields: Vec<Text>,
+    followers: Vec<Follower>,
+    before: Arc<Before>,
+}
+
+impl Table {
+    /// The changes that a tide with `rows` makes, for each follower.
+    async fn changes(self: Arc<Self>, rows: Arc<InMemorySst>, env: Env) -> Result<Vec<Entries>> {
+        let all_keys = self.followers.iter().map(|(_, keys)| keys);
+        let keys = all_keys.max_by_key(|keys| &keys.until).expect("the table has an index");
+        let index = rows.index_in_memory();
+        let end = keys.until.as_ref().map_or(index.blocks(), |until| index.find(until) + 1);
+
+        let mut batches = vec![Entries::default(); self.followers.len()];
+        let mut collect = |parts: Vec<Entries>| {
+            batches.iter_mut().zip(&parts).for_each(|(batch, part)| batch.append(part));
+        };
+        let mut tasks = FuturesOrdered::new();
+        for block in index.find(&keys.from)..end {
+            let mut deltas = self.deltas_in(&rows, block, keys)?.into_iter();
+            while deltas.len() > 0 {
+                if tasks.len() == MAX_TASKS {
+                    collect(tasks.next().await.expect("there are tasks")?);
+                }
+                let part = deltas.by_ref().take(ROWS_PER_TASK).collect();
+                tasks.push_back(env.spawn_urgent(self.clone().changes_by(part)));
+            }
+        }
+        while let Some(parts) = tasks.next().await {
+            collect(parts?);
+        }
+        batches.iter_mut().for_each(Entries::consolidate);
+        Ok(batches)
+    }
+
+    /// The deltas within `keys` in one block of a tide, if they may change an indexed register.
+    fn deltas_in(
+        &self,
+        rows: &Arc<InMemorySst>,
+        block: usize,
+        keys: &KeyRange,
+    ) -> Result<Vec<(RowKey, Delta)>> {
+        let corrupt = |why| Error::corrupt(rows.sst().key, why);
+        let (block, mut deltas) = (rows.decode(block..block + 1)?.remove(0), Vec::new());
+        for (at, key) in block.keys().enumerate().filter(|(_, key)| keys.contains(key)) {
+            let value = block.value(at);
+            let delta = match Value::is_split(&value) {
+                true => Delta::decode(key, &value, &[rows.clone() as Arc<dyn Source>])?,
+                false => Delta::Whole(Row::decode_projected(&value, &self.fields).map_err(corrupt)?),
+            };
+            if !matches!(&delta, Delta::Whole(row) if row.is_empty()) {
+                deltas.push((RowKey::from_bytes(key).map_err(corrupt)?, delta));
+            }
+        }
+        Ok(deltas)
+    }
+
+    /// The changes that `deltas` make, for each follower.
+    async fn changes_by(self: Arc<Self>, deltas: Vec<(RowKey, Delta)>) -> Result<Vec<Entries>> {
+        let (Before { view, tide, tidemark }, recent) = (&*self.before, self.indexes.recent_rows());
+        let keys: Vec<_> = deltas.iter().map(|(key, _)| key).collect();
+        let old_rows = projected_rows(recent, (view, *tide), &keys, &self.fields).await?;
+        let mut batches = vec![Entries::default(); self.followers.len()];
+        for ((key, delta), (old, _)) in deltas.into_iter().zip(old_rows) {
+            let mut joined = Joined::new(old.clone(), 0);
+            joined.push(delta);
+            let mut new = project(joined, &self.fields).await?;
+            for ((target, claimed), batch) in self.followers.iter().zip(&mut batches) {
+                if claimed.contains(key.as_bytes()) {
+                    target.definition.add_change(&key, &old, &new, batch);
+                }
+            }
+            new.drop_stable_metadata(*tidemark, true);
+            recent.insert(&key, tide + 1, &new);
+        }
+        Ok(batches)
+    }
+}

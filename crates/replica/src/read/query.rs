@@ -1,0 +1,150 @@
+//! Queries: finding and counting rows by a secondary index.
+//!
+//! The index, the layers and the own writes are taken under one hold of the lock. The index lacks
+//! the own writes, so each query adds their changes for itself (rule I3 in `docs/protocol.md`).
+
+use tidemark_api::Query;
+use tidemark_bucket::sst::KeyRange;
+use tidemark_crdt::RowKey;
+use tidemark_index::{Entries, IndexDefinition, Indexes, Reader, Selection};
+use tokio::time::{Instant, timeout_at};
+
+use super::page::{Collector, Page};
+use super::pinned::{PinnedRows, ROWS_PER_LOOKUP};
+use super::{answer, batch_estimate, read_when_fresh};
+use crate::admission::memory::Priority;
+use crate::index::projected_rows;
+use crate::rows::read_view;
+use crate::shared::Shared;
+use crate::state::OwnOp;
+use crate::{Error, ReadResult, Replica, RequestOptions};
+
+impl Replica {
+    /// One page of the rows that `query` asks for, at one version.
+    pub async fn query(
+        &self,
+        query: &Query,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Page>, Error> {
+        let call = Call::new(&self.shared, query, options)?;
+        let estimate = batch_estimate(query.page_size(), usize::MAX, Priority::Request);
+        read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.page()).await
+    }
+
+    /// The number of rows that `query` asks for, at one version. Its limit does not apply.
+    pub async fn count(
+        &self,
+        query: &Query,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<u64>, Error> {
+        let call = Call::new(&self.shared, query, options)?;
+        let estimate = batch_estimate(ROWS_PER_LOOKUP, usize::MAX, Priority::Request);
+        read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.count()).await
+    }
+}
+
+/// A valid query for an index that this replica has.
+struct Call<'a> {
+    shared: &'a Shared,
+    indexes: &'a Indexes,
+    definition: &'a IndexDefinition,
+    selection: Selection,
+    /// The keys that the query's rows can have.
+    keys: KeyRange,
+    limit: usize,
+    options: &'a RequestOptions,
+    deadline: Instant,
+}
+
+/// The index and the rows at the version of an answer.
+type Pinned<'a> = (Reader<'a>, PinnedRows, ReadResult<()>);
+
+impl<'a> Call<'a> {
+    fn new(shared: &'a Shared, query: &Query, options: &'a RequestOptions) -> Result<Self, Error> {
+        query.check()?;
+        let Query { table, index, prefix, .. } = query;
+        let indexes = shared.indexes.as_deref();
+        let found = indexes.and_then(|it| Some((it, it.definition(table, index)?)));
+        let (indexes, definition) = found.ok_or_else(|| {
+            Error::NoIndex(format!("this replica was not started with `--index {table}.{index}=…`"))
+        })?;
+        Ok(Self {
+            shared,
+            indexes,
+            definition,
+            selection: Selection::new(definition, query)?,
+            keys: KeyRange::with_prefix(RowKey::prefix(table, prefix)?.as_bytes()),
+            limit: query.page_size(),
+            options,
+            deadline: options.deadline(),
+        })
+    }
+
+    /// Here and below, `None` means that the query must begin again at a newer version.
+    async fn page(&self) -> Result<Option<ReadResult<Page>>, Error> {
+        let Some((reader, rows, answer)) = self.pin().await? else { return Ok(None) };
+        let entries = self.in_time(reader.first(&self.selection, self.limit + 1)).await?;
+        let wanted = &entries[..entries.len().min(self.limit)];
+        let keys: Vec<_> = wanted.iter().filter_map(|it| self.selection.row_of(it)).collect();
+
+        let mut collector = Collector::new(self.limit, self.shared.config.max_row_size);
+        let fetch = rows.visit(&keys, &mut collector);
+        let Some(has_all) = read_view(self.shared, &rows.view, self.deadline, fetch).await? else {
+            return Ok(None);
+        };
+        if has_all && collector.len() < wanted.len() {
+            return Err(Error::NoIndex(reader.discard("it named a row that does not exist")));
+        }
+        let (shown, rest) = entries.split_at(collector.len());
+        let last = shown.last().filter(|_| !rest.is_empty());
+        let next = last.map(|entry| self.selection.cursor_after(entry));
+        Ok(Some(answer.map(|()| Page { next, ..collector.into_page() })))
+    }
+
+    async fn count(&self) -> Result<Option<ReadResult<u64>>, Error> {
+        let Some((reader, _, answer)) = self.pin().await? else { return Ok(None) };
+        let count = self.in_time(reader.count(&self.selection)).await?;
+        Ok(Some(answer.map(|()| count)))
+    }
+
+    async fn pin(&self) -> Result<Option<Pinned<'a>>, Error> {
+        let (mut reader, rows, answer) = {
+            let state = self.shared.lock();
+            let Some(answer) = answer(self.shared, &state, self.options, ()) else { return Ok(None) };
+            let reader = self.indexes.reader(self.definition, state.header().id());
+            (reader.map_err(Error::NoIndex)?, PinnedRows::new(&state, &self.keys), answer)
+        };
+        let own = read_view(self.shared, &rows.view, self.deadline, self.own_changes(&rows));
+        let Some(own) = own.await? else { return Ok(None) };
+        reader.add(own);
+        Ok(Some((reader, rows, answer)))
+    }
+
+    /// What the own writes among `rows` change in the index.
+    async fn own_changes(&self, rows: &PinnedRows) -> tidemark_bucket::Result<Entries> {
+        let recent = self.indexes.recent_rows();
+        let fields = self.indexes.fields_of(self.definition.table());
+        let layer_of = |ops| OwnOp::layer(ops, rows.tide).projected(&fields);
+        let mut layers: Vec<_> = rows.own.iter().map(|(key, ops)| (key, layer_of(ops))).collect();
+        layers.retain(|(_, layer)| !layer.is_empty());
+
+        let mut changes = Entries::default();
+        for layers in layers.chunks_mut(ROWS_PER_LOOKUP) {
+            let keys: Vec<_> = layers.iter().map(|(key, _)| *key).collect();
+            let old_rows = projected_rows(recent, (&rows.view, rows.tide), &keys, &fields).await?;
+            for ((key, layer), (old, was_recent)) in layers.iter_mut().zip(old_rows) {
+                if !was_recent {
+                    recent.insert(key, rows.tide, &old);
+                }
+                let mut new = old.clone();
+                new.join(std::mem::take(layer), 0);
+                self.definition.add_change(key, &old, &new, &mut changes);
+            }
+        }
+        Ok(changes)
+    }
+
+    async fn in_time<T>(&self, search: impl Future<Output = Result<T, String>>) -> Result<T, Error> {
+        timeout_at(self.deadline, search).await.map_err(|_| Error::Timeout)?.map_err(Error::NoIndex)
+    }
+}
