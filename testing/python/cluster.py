@@ -73,6 +73,8 @@ class Cluster:
         """Every process by its name: `store`, `compactor-0`, `replica-2`."""
         self.variables: dict[str, str] = {}
         """Added to the environment of each process that starts later."""
+        self.flags: dict[str, list[str]] = {}
+        """Further flags for single replicas that start later, by name."""
         self._regions = regions
         self._claims: list[socket.socket] = []
         self._store = f"http://{self.free_address()}"
@@ -100,6 +102,7 @@ class Cluster:
             name, url = f"replica-{index}", f"{scheme}://{self.free_address()}"
             region = self._regions[index % len(self._regions)]
             flags = [BUCKET, f"--name={name}", f"--region={region}", *replica_flags]
+            flags += self.flags.get(name, [])
             if region != "us-east":
                 flags.append("--dollars-per-gb=0.02")  # For the cost that the console shows.
             self._spawn(name, region, url, *flags)

@@ -16,3 +16,12 @@ pub enum Pull {
     /// Whatever the replica has.
     None,
 }
+
+impl Pull {
+    /// The level for the pages after the first. The session includes all that a strong first page
+    /// saw, so they need not be strong.
+    #[must_use]
+    pub fn for_later_pages(self) -> Self {
+        if self == Self::Strong { Self::Recent } else { self }
+    }
+}

@@ -100,6 +100,8 @@ pub enum ObjectKey {
     FileTwin(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
     Scratch(u64),
+    /// Not part of the database: a file of the secondary indexes on a replica's disk.
+    IndexFile(Nonce),
 }
 
 impl ObjectKey {
@@ -147,6 +149,7 @@ impl ObjectKey {
                     None => Self::File(name(id)?),
                 }
             }
+            ["indexes", id] => Self::IndexFile(Nonce::parse(id)?),
             ["scratch", number] => Self::Scratch(number.parse().ok()?),
             _ => return None,
         };
@@ -172,7 +175,7 @@ impl ObjectKey {
 
     /// Whether the stored name has the database's id.
     pub(crate) fn is_in_database(self) -> bool {
-        !matches!(self, Self::Manifest | Self::Scratch(_))
+        !matches!(self, Self::Manifest | Self::Scratch(_) | Self::IndexFile(_))
     }
 
     /// The initial value of each checksum in the object, so that intact bytes under the wrong key
@@ -206,6 +209,7 @@ impl fmt::Display for ObjectKey {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }
             Self::FileTwin(name) => write!(f, "{}-twin", Self::File(name)),
+            Self::IndexFile(id) => write!(f, "indexes/{id}"),
             Self::Scratch(number) => write!(f, "scratch/{number}"),
         }
     }
@@ -228,6 +232,8 @@ pub enum Prefix {
     Snapshots,
     /// See [`ObjectKey::Scratch`].
     Scratch,
+    /// See [`ObjectKey::IndexFile`].
+    Indexes,
 }
 
 impl Prefix {
@@ -245,6 +251,7 @@ impl Prefix {
             Self::Copies => format!("copies/{database}"),
             Self::Snapshots => format!("snapshots/{database}"),
             Self::Scratch => "scratch".into(),
+            Self::Indexes => "indexes".into(),
         }
     }
 }

@@ -83,25 +83,33 @@ impl<T> Answer<T> {
     }
 }
 
-/// One page of a scan.
+/// One page of a scan or a query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    /// Rows, in key order.
+    /// Rows, in the order that was asked for.
     pub rows: Vec<Row>,
     /// The keys of the page's other rows, which have more than 64 MiB. Read those with
     /// [`Client::fields`](crate::Client::fields).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub too_large: Vec<String>,
-    /// The [`Scan::after`](crate::Scan::after) of the next page, if there may be one.
+    /// The `after` of the next page, if there may be one. For a scan in reverse it is the `before`.
     pub next: Option<String>,
 }
 
 impl Page {
     /// The rows in key order, with [`Error::RowTooLarge`] in place of each that is too large.
     pub fn into_rows(self) -> Vec<Result<Row, Error>> {
+        self.into_rows_by(|row, too_large| row < too_large)
+    }
+
+    /// As [`Self::into_rows`], where `precedes` orders the key of a row and one that is too large.
+    pub(crate) fn into_rows_by(
+        self,
+        precedes: impl Fn(&str, &str) -> bool,
+    ) -> Vec<Result<Row, Error>> {
         let (mut rows, mut all) = (self.rows.into_iter().peekable(), Vec::new());
         for key in self.too_large {
-            all.extend(std::iter::from_fn(|| rows.next_if(|row| row.key < key)).map(Ok));
+            all.extend(std::iter::from_fn(|| rows.next_if(|row| precedes(&row.key, &key))).map(Ok));
             all.push(Err(Error::RowTooLarge { key }));
         }
         all.extend(rows.map(Ok));

@@ -40,11 +40,33 @@ pub struct Scan {
     pub prefix: String,
     /// Only keys after this.
     pub after: Option<String>,
+    /// Only keys before this.
+    pub before: Option<String>,
+    /// Whether to begin with the last key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reverse: bool,
     /// Rows in a page: 100 by default, and 1,000 at most.
     pub limit: Option<usize>,
     /// How current the rows must be.
     #[serde(skip)]
     pub pull: Pull,
+}
+
+impl Scan {
+    /// The scan for the page that follows one with this [`Page::next`].
+    #[must_use]
+    pub fn continued(self, next: String) -> Self {
+        let pull = self.pull.for_later_pages();
+        match self.reverse {
+            false => Self { after: Some(next), pull, ..self },
+            true => Self { before: Some(next), pull, ..self },
+        }
+    }
+
+    /// As [`Page::into_rows`], in this scan's direction.
+    pub fn rows_of(&self, page: Page) -> Vec<Result<Row, Error>> {
+        page.into_rows_by(|row, too_large| (row < too_large) != self.reverse)
+    }
 }
 
 impl Client {
@@ -133,11 +155,8 @@ impl Client {
         let pages = stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
             let Some(scan) = scan else { return Ok(None) };
             let mut page = client.page(table, &scan).await?.value;
-            let (next, rows) = (page.next.take(), page.into_rows());
-            // The session includes all that a strong first page saw, so the later pages need not be
-            // strong.
-            let pull = if scan.pull == Pull::Strong { Pull::Recent } else { scan.pull };
-            let rest = next.map(|after| Scan { after: Some(after), pull, ..scan });
+            let (next, rows) = (page.next.take(), scan.rows_of(page));
+            let rest = next.map(|next| scan.continued(next));
             Ok::<_, Error>(Some((stream::iter(rows), (client, rest))))
         });
         Box::pin(pages.try_flatten())
@@ -186,8 +205,20 @@ impl Client {
     }
 
     /// Makes a read, whose answer has a `T`'s fields in addition to those that every read has.
-    async fn send_read<T: DeserializeOwned>(
+    pub(crate) async fn send_read<T: DeserializeOwned>(
         &mut self,
+        method: Method,
+        path: &str,
+        pull: Pull,
+        build: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Answer<T>, Error> {
+        self.send_read_of(None, method, path, pull, build).await
+    }
+
+    /// As [`Self::send_read`], for a read that may need a replica with a certain `index`.
+    pub(crate) async fn send_read_of<T: DeserializeOwned>(
+        &mut self,
+        index: Option<&str>,
         method: Method,
         path: &str,
         pull: Pull,
@@ -222,8 +253,9 @@ impl Client {
             ExpectedLatency::Quick
         };
         let on_failure = |_, failure: &mut Failure| self.note_failure(sent, failure);
-        let (mut answer, replica) =
-            self.fleet.retry_with(None, expected, attempt, on_failure).await?;
+        let host = index.and_then(|index| self.fleet.index_hosts.get(index));
+        let (mut answer, mut replica) =
+            self.fleet.retry_with(host, expected, attempt, on_failure).await?;
         self.fleet.record_freshness(replica, answer.1.stale);
         let mut asked = vec![replica];
         while answer.1.stale
@@ -234,10 +266,16 @@ impl Client {
             // If no other replica answers, a stale answer is better than none.
             let Ok((other, from)) = retry.await else { break };
             asked.extend([first, from]);
+            if index.is_some() {
+                asked.extend(self.fleet.passed_between(first, from));
+            }
             self.fleet.record_freshness(from, other.1.stale);
             if !other.1.stale || other.1.age_ms < answer.1.age_ms {
-                answer = other;
+                (answer, replica) = (other, from);
             }
+        }
+        if let Some(index) = index {
+            self.fleet.index_hosts.record(index, replica);
         }
         let (value, Common { version, stale, age_ms, session }) = answer;
         self.session.advance(sent, &session);

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
 use crate::health::{Condition, Health};
+use crate::index_hosts::IndexHosts;
 use crate::keys::Keys;
 use crate::{Error, Options};
 
@@ -31,6 +32,7 @@ pub(crate) struct Fleet {
     replicas: Vec<String>,
     health: Arc<Health>,
     pub keys: Keys,
+    pub index_hosts: IndexHosts,
     has_asked_for_home: OnceCell<()>,
     options: Options,
 }
@@ -58,6 +60,7 @@ impl Fleet {
             replicas,
             health,
             keys,
+            index_hosts: IndexHosts::default(),
             has_asked_for_home: OnceCell::new(),
             options,
         })
@@ -168,6 +171,11 @@ impl Fleet {
     /// A replica that may give a fresher answer than those `asked` did.
     pub fn take_alternative(&self, asked: &[usize]) -> Option<usize> {
         self.health.take_alternative(asked)
+    }
+
+    /// The replicas that failed when a call began at `first` and was answered by `last`.
+    pub fn passed_between(&self, first: usize, last: usize) -> impl Iterator<Item = usize> {
+        (0..self.replicas.len()).cycle().skip(first).take_while(move |&replica| replica != last)
     }
 
     /// Makes every session prefer the other replicas, until this one is ready again.

@@ -33,15 +33,17 @@ mod error;
 mod events;
 mod fleet;
 mod health;
+mod index_hosts;
 mod keys;
 mod op;
 mod options;
 mod outdated;
+mod queries;
 mod session;
 mod watch;
 mod write;
 
-pub use tidemark_api::{Code, Pull};
+pub use tidemark_api::{Code, Pull, Query};
 pub use tidemark_crdt::Json;
 
 pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};

@@ -161,7 +161,8 @@ impl StatusTracker {
                 ObjectKey::Manifest
                 | ObjectKey::NewestCopy
                 | ObjectKey::LossReport(_)
-                | ObjectKey::Scratch(_),
+                | ObjectKey::Scratch(_)
+                | ObjectKey::IndexFile(_),
             )
             | None => {
                 return;

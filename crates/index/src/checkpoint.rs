@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_bucket::format::TideId;
-use tidemark_bucket::{Nonce, ObjectKey, section};
+use tidemark_bucket::{Nonce, section};
 
 use crate::definition::IndexDefinition;
-use crate::files::Files;
+use crate::files::{CHECKPOINT, Files};
 use crate::run::{Run, Slice};
 use crate::tree::Tree;
 
@@ -24,7 +24,7 @@ pub(crate) struct Checkpoint {
 impl Checkpoint {
     /// The checkpoint on the disk, unless it is missing or damaged.
     pub async fn load(files: &Files) -> Option<Self> {
-        let stored = files.disk.get(ObjectKey::Manifest).await.ok()??;
+        let stored = files.disk.get(CHECKPOINT).await.ok()??;
         postcard::from_bytes(&section::open(&stored, FORMAT)?).ok()
     }
 
@@ -32,7 +32,7 @@ impl Checkpoint {
     pub async fn store(&self, files: &Files) {
         let (plain, mut stored) = (postcard::to_stdvec(self), Vec::new());
         section::append(&plain.expect("a vector takes any bytes"), FORMAT, &mut stored);
-        if let Err(error) = files.disk.put(ObjectKey::Manifest, stored.into()).await {
+        if let Err(error) = files.disk.put(CHECKPOINT, stored.into()).await {
             tracing::warn!(%error, "cannot store the checkpoint of the indexes");
         }
     }

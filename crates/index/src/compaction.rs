@@ -66,7 +66,8 @@ impl Compaction {
 
     /// Writes the next file. Nothing else may change the input runs until it is installed.
     pub async fn step(&self, tree: &Tree, files: &Files) -> Result<Step> {
-        let runs: Vec<_> = self.inputs.iter().filter_map(|id| Some(&**tree.runs.get(id)?)).collect();
+        let runs: Vec<_> =
+            self.inputs.iter().filter_map(|id| Some(&**tree.runs.get(id)?)).collect();
         let mut merge = Merge::open(files, &runs, &[], &self.range).await?;
         let output = merge.write_file().await?;
         Ok(Step(output, merge.peek().unwrap_or(&self.range.end).to_vec()))

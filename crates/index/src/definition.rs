@@ -79,9 +79,11 @@ impl FromStr for IndexDefinition {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        let parts = text.split_once('=').and_then(|(name, rest)| Some((name.split_once('.')?, rest)));
+        let parts =
+            text.split_once('=').and_then(|(name, rest)| Some((name.split_once('.')?, rest)));
         let Some(((table, name), fields)) = parts else {
-            let form = "expected TABLE.NAME=FIELD[,FIELD…], such as shipments.by_depot=depot,status";
+            let form =
+                "expected TABLE.NAME=FIELD[,FIELD…], such as shipments.by_depot=depot,status";
             return Err(Invalid::Malformed(form.into()));
         };
         check_name("table", table)?;

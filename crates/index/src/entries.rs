@@ -51,7 +51,11 @@ impl Entries {
     }
 
     /// Adds the entry that `write` appends, unless that returns `None`.
-    pub(crate) fn push_with(&mut self, weight: i32, write: impl FnOnce(&mut Vec<u8>) -> Option<()>) {
+    pub(crate) fn push_with(
+        &mut self,
+        weight: i32,
+        write: impl FnOnce(&mut Vec<u8>) -> Option<()>,
+    ) {
         let start = self.bytes.len();
         if write(&mut self.bytes).is_none() {
             return self.bytes.truncate(start);

@@ -16,10 +16,12 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey, Prefix, section};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, section};
 
 use crate::entries::{Entries, EntryRange, successor};
 
+/// The only file that is overwritten. All others have random names.
+pub(crate) const CHECKPOINT: ObjectKey = ObjectKey::IndexFile(Nonce(0));
 /// A block is finished when its entries take this much memory.
 const BLOCK_MEMORY: usize = 48 << 10;
 
@@ -91,9 +93,11 @@ impl Files {
 
     /// Finds the files of an earlier process. Those that are not [adopted](Self::adopt) are unused.
     pub async fn list(&self) {
-        for listed in self.disk.list(Prefix::Snapshots, usize::MAX).await.unwrap_or_default() {
-            if let ObjectKey::File(name) = listed.key {
-                self.known.lock().entry(name.id).or_insert((listed.size, Weak::new()));
+        for listed in self.disk.list(Prefix::Indexes, usize::MAX).await.unwrap_or_default() {
+            if let ObjectKey::IndexFile(id) = listed.key
+                && listed.key != CHECKPOINT
+            {
+                self.known.lock().entry(id).or_insert((listed.size, Weak::new()));
             }
         }
     }
@@ -113,7 +117,7 @@ impl Files {
             (user.strong_count() == 0).then_some(*id)
         };
         let unused: Vec<_> = self.known.lock().iter().filter_map(is_unused).collect();
-        let keys: Vec<_> = unused.iter().copied().map(key_of).collect();
+        let keys: Vec<_> = unused.iter().copied().map(ObjectKey::IndexFile).collect();
         if self.disk.delete(&keys).await.is_ok() {
             self.known.lock().retain(|id, _| unused.binary_search(id).is_err());
         }
@@ -148,7 +152,7 @@ impl Files {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes> {
-        let read = Box::pin(self.disk.get_range(key_of(file.id), range)).await;
+        let read = Box::pin(self.disk.get_range(ObjectKey::IndexFile(file.id), range)).await;
         read.map_err(|error| {
             tracing::debug!(%error, "cannot read a file of an index");
             format!("its file {} could not be read", file.id)
@@ -166,7 +170,7 @@ impl Files {
                 "the rows leave only {room} bytes of `--disk` for indexes; raise `--disk`"
             ));
         }
-        let stored = self.disk.put(key_of(file.id), bytes.into()).await;
+        let stored = self.disk.put(ObjectKey::IndexFile(file.id), bytes.into()).await;
         stored.map_err(|error| format!("a file could not be written to the disk ({error})"))
     }
 }
@@ -222,7 +226,8 @@ impl<'a> FileWriter<'a> {
         self.finish_block();
         let Directory { offsets, blocks } = &self.directory;
         let Some(end) = blocks.last().map(successor) else { return Ok(None) };
-        let (directory_start, weight) = (self.out.len() as u64, blocks.total_weight(0..blocks.len()));
+        let (directory_start, weight) =
+            (self.out.len() as u64, blocks.total_weight(0..blocks.len()));
         let offsets = postcard::to_stdvec(offsets).expect("a vector takes any bytes");
         self.append_section(&[offsets, blocks.encode()].concat());
         let Self { files, id, out, first, entries, .. } = self;
@@ -230,10 +235,6 @@ impl<'a> FileWriter<'a> {
         files.store(&file, out).await?;
         Ok(Some((file, first..end)))
     }
-}
-
-fn key_of(id: Nonce) -> ObjectKey {
-    ObjectKey::File(FileName { epoch: 0, id })
 }
 
 /// Makes a section's checksum cover its place too.

@@ -89,7 +89,7 @@ impl State {
 }
 
 impl Indexes {
-    /// Indexes that are not built yet. `disk` must be a folder of their own.
+    /// Indexes that are not built yet.
     pub fn new(definitions: &[IndexDefinition], disk: Bucket, options: Options) -> Self {
         let slots = definitions.iter().map(|it| Slot::new(it.clone(), Instant::now())).collect();
         Self {
@@ -203,7 +203,8 @@ impl Indexes {
         let rest = claimable.min_by(|a, b| a.from.cmp(&b.from))?;
         let keys = rest.intersect(&KeyRange { from: Vec::new(), until: end_of(&rest) });
         let mut targets = Vec::new();
-        for (target, slot) in state.live().filter(|(_, it)| it.claimable().as_ref() == Some(&rest)) {
+        for (target, slot) in state.live().filter(|(_, it)| it.claimable().as_ref() == Some(&rest))
+        {
             slot.claim(keys.until.clone());
             targets.push(target);
         }
@@ -250,7 +251,11 @@ impl Indexes {
     }
 
     /// Calls `change` unless `target` has been discarded, and wakes the tasks that wait.
-    pub(crate) fn update<T>(&self, target: &Target, change: impl FnOnce(&mut Slot) -> T) -> Option<T> {
+    pub(crate) fn update<T>(
+        &self,
+        target: &Target,
+        change: impl FnOnce(&mut Slot) -> T,
+    ) -> Option<T> {
         let result = self.state.lock().slot(target).map(change);
         self.changed.notify_waiters();
         result

@@ -41,11 +41,17 @@ impl Slice {
         Ok(self.weight_below(&self.range.end, &directory, files).await? - below_start)
     }
 
-    async fn weight_below(&self, bound: &[u8], directory: &Directory, files: &Files) -> Result<i64> {
+    async fn weight_below(
+        &self,
+        bound: &[u8],
+        directory: &Directory,
+        files: &Files,
+    ) -> Result<i64> {
         let number = directory.blocks.seek(bound);
         let mut weight = directory.blocks.total_weight(0..number);
         if number < directory.blocks.len() {
-            let block = files.blocks(&self.file, directory, number..number + 1).await?[0].decode()?;
+            let block =
+                files.blocks(&self.file, directory, number..number + 1).await?[0].decode()?;
             weight += block.total_weight(0..block.seek(bound));
         }
         Ok(weight)

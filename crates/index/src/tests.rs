@@ -75,7 +75,8 @@ impl Rig {
     }
 
     async fn check(&self, (from, to): (u32, u32), prefix: &str) {
-        let matches = |(key, n): &(&String, &u32)| key.starts_with(prefix) && (from..to).contains(n);
+        let matches =
+            |(key, n): &(&String, &u32)| key.starts_with(prefix) && (from..to).contains(n);
         let mut expected: Vec<_> = self.rows.iter().filter(matches).collect();
         expected.sort_by_key(|&(key, n)| (n, key));
         let expected: Vec<_> = expected.into_iter().map(|(key, _)| key.clone()).collect();
@@ -157,7 +158,7 @@ async fn any_damaged_byte_of_a_file_is_an_error() {
     rig.change((0..100).map(|key| (key, Some(key % 7))));
     rig.flush().await;
     let (disk, all) = (&rig.files.disk, rig.selection(&Query::new("t", "i")));
-    let key = disk.list(Prefix::Snapshots, 1).await.unwrap()[0].key;
+    let key = disk.list(Prefix::Indexes, 1).await.unwrap()[0].key;
     let intact = disk.get(key).await.unwrap().unwrap();
     for at in 0..intact.len() {
         let mut damaged = intact.to_vec();

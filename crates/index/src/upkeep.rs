@@ -47,7 +47,8 @@ impl Indexes {
         let _compactions = join_all((0..CONCURRENT_COMPACTIONS).map(compact));
         loop {
             let is_due = |state: &mut State| {
-                let is_due = |it: &Slot| it.is_built() || it.contents.tree.batches.len() > MAX_BATCHES;
+                let is_due =
+                    |it: &Slot| it.is_built() || it.contents.tree.batches.len() > MAX_BATCHES;
                 let is_half_full = batch_memory(state) > self.options.memory / 8;
                 (is_half_full || state.slots.iter().any(is_due)).then_some(())
             };
@@ -97,7 +98,9 @@ impl Indexes {
         let mut saved = Vec::new();
         for (target, batches, is_complete, is_built) in frozen {
             let run = write_run(&self.files, &batches).await;
-            let Ok(run) = run.inspect_err(|problem| self.discard(&target, problem)) else { continue };
+            let Ok(run) = run.inspect_err(|problem| self.discard(&target, problem)) else {
+                continue;
+            };
             let runs = self.update(&target, |slot| {
                 let tree = &mut slot.contents.tree;
                 tree.batches.drain(..batches.len());

@@ -5,7 +5,6 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::prefix::PrefixStore;
 use serde::Serialize;
 use tidemark_bucket::{Bucket, Nonce};
 use tidemark_index::{IndexDefinition, Indexes, Options};
@@ -13,8 +12,6 @@ use tidemark_lsm::CompactionOptions;
 
 /// The threads that scan rows to build an index. As many others look up the rows of each tide.
 pub(crate) const INDEX_THREADS: usize = 4;
-/// The folder of the indexes, within the replica's disk.
-pub(crate) const INDEX_FOLDER: &str = "indexes";
 
 /// How much of the database a replica keeps on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -96,7 +93,9 @@ impl Config {
     /// Says what is wrong with the settings, if anything is.
     pub fn check(&self) -> Result<(), String> {
         if !self.indexes.is_empty() && self.hold != Hold::All {
-            return Err("`--index` needs `--hold all`, since an index is made from every row".into());
+            return Err(
+                "`--index` needs `--hold all`, since an index is made from every row".into()
+            );
         }
         let mut names = BTreeSet::new();
         match self.indexes.iter().find(|index| !names.insert(index.full_name())) {
@@ -110,12 +109,15 @@ impl Config {
         if self.indexes.is_empty() { 0 } else { self.memory / 4 }
     }
 
-    /// The indexes of `database` in their folder of `disk`, if any are wanted.
+    /// The indexes of `database` on `disk`, if any are wanted.
     pub(crate) fn open_indexes(&self, disk: &Bucket, database: Nonce) -> Option<Arc<Indexes>> {
         (!self.indexes.is_empty()).then(|| {
-            let folder = disk.wrap_local(|store| Arc::new(PrefixStore::new(store, INDEX_FOLDER)));
             let (memory, file_size) = (self.index_memory() as usize, self.compaction.file_size);
-            Arc::new(Indexes::new(&self.indexes, folder, Options { database, memory, file_size }))
+            Arc::new(Indexes::new(
+                &self.indexes,
+                disk.clone(),
+                Options { database, memory, file_size },
+            ))
         })
     }
 }

@@ -6,7 +6,7 @@ use tidemark_bucket::format::Settings;
 use tidemark_bucket::sst::Readahead;
 use tidemark_lsm::CompactionOptions;
 use tidemark_lsm::Policy;
-use tidemark_replica::Hold;
+use tidemark_replica::{Hold, IndexDefinition};
 
 use crate::{Latency, Region, SimRng};
 
@@ -68,6 +68,8 @@ pub struct Plan {
     pub changes_remember: bool,
     /// Whether compactors delete due rows, and workloads give rows deadlines.
     pub expire: bool,
+    /// The secondary indexes of each replica that has [`Hold::All`].
+    pub indexes: Vec<IndexDefinition>,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -90,6 +92,7 @@ impl Default for Plan {
             plain_keys: 0.0,
             changes_remember: false,
             expire: false,
+            indexes: Vec::new(),
         }
     }
 }

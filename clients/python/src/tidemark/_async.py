@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar, cast
 from . import _calls
 from ._admission import Admission, Permit
 from ._async_transport import Connection, Transport
-from ._calls import Call
+from ._calls import Call, KeyRange, Pages, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
@@ -92,29 +92,84 @@ class AsyncClient:
         prefix: str = "",
         *,
         after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
         limit: int = 100,
         pull: Pull = "recent",
     ) -> Answer[Page]:
         """Up to `limit` rows whose keys start with `prefix`, in key order and at one version."""
-        return await self._call(_calls.page(table, prefix, after, limit, pull))
+        keys = KeyRange(prefix, after, before, reverse)
+        return await self._call(_calls.page(table, keys, limit, pull))
 
-    async def scan(
+    def scan(
         self,
         table: str,
         prefix: str = "",
         *,
         after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
     ) -> AsyncIterator[Row]:
         """Every row whose key starts with `prefix`. A later page may be newer, but never older."""
-        call: Call[Answer[Page]] | None = _calls.page(table, prefix, after, page_size, pull)
-        while call is not None:
-            page = (await self._call(call)).value
-            for row in _calls.rows_of(page, on_too_large):
-                yield row
-            call = _calls.next_page(call, page)
+        keys = KeyRange(prefix, after, before, reverse)
+        return self._rows(_calls.scan(table, keys, page_size, pull), on_too_large)
+
+    async def query_page(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        after: str | None = None,
+        limit: int = 100,
+        pull: Pull = "recent",
+    ) -> Answer[Page]:
+        """As `Client.query_page`."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return await self._call(_calls.query_page(query, after, limit, pull))
+
+    def query(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        after: str | None = None,
+        page_size: int = 500,
+        pull: Pull = "recent",
+        on_too_large: Callable[[RowId], object] | None = None,
+    ) -> AsyncIterator[Row]:
+        """As `Client.query`."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return self._rows(_calls.query(query, after, page_size, pull), on_too_large)
+
+    async def count(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Answer[int]:
+        """How many rows `query` would find, at one version."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return await self._call(_calls.count(query, pull))
+
+    async def tables(self, *, pull: Pull = "recent") -> Answer[list[str]]:
+        """The names of the tables that have any row, in order."""
+        return await self._call(_calls.tables(pull))
 
     async def digest(self, *, pull: Pull = "recent") -> Answer[Digest]:
         """A hash of every row. It reads the whole database, and needs an `admin` token."""
@@ -154,6 +209,11 @@ class AsyncClient:
 
     async def __aexit__(self, *exception: object) -> None:
         await self.aclose()
+
+    async def _rows(self, pages: Pages, on_too_large: Callable[[RowId], object] | None) -> AsyncIterator[Row]:
+        while pages.call is not None:
+            for row in pages.take((await self._call(pages.call)).value, on_too_large):
+                yield row
 
     def _call(self, call: Call[T]) -> Awaitable[T]:
         return _execute(self._http.get(), self._fleet.plan(call, self._session))

@@ -2,8 +2,9 @@
 
 import json
 import re
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
@@ -51,6 +52,8 @@ class Call(Generic[T]):
     key: str | None = None
     """A write's idempotency key, if the caller has chosen it."""
     is_stream: bool = False
+    index: str | None = None
+    """The secondary index that the replica must have."""
 
     @property
     def is_quick(self) -> bool:
@@ -64,6 +67,49 @@ class Call(Generic[T]):
         for name, value in self.params.items():
             target += f"&{name}={quote(str(value), safe='')}"
         return target
+
+
+@dataclass(frozen=True, slots=True)
+class KeyRange:
+    """Which rows of a table a scan reads, and in which direction."""
+
+    prefix: str
+    after: str | None
+    before: str | None
+    reverse: bool
+
+
+@dataclass(frozen=True)
+class Query:
+    """Which rows of an index a query reads or counts."""
+
+    table: str
+    index: str
+    equals: Sequence[object]
+    from_: object
+    to: object
+    prefix: str
+
+
+@dataclass(slots=True)
+class Pages:
+    """The pages of a scan or a query. `call` reads the next one, until there is none."""
+
+    call: Call[Answer[Page]] | None
+    next_page: Callable[[str], Call[Answer[Page]]]
+    arrange: Callable[[list[Row | RowId]], list[Row | RowId]]
+    """Puts the rows that are too large at their places among the others."""
+
+    def take(self, page: Page, on_too_large: Callable[[RowId], object] | None) -> Iterator[Row]:
+        """The rows of `page`, which `call` has read."""
+        self.call = None if page.next is None else self.next_page(page.next)
+        for row in self.arrange([*page.rows, *page.too_large]):
+            if isinstance(row, Row):
+                yield row
+            elif on_too_large is None:
+                raise RowTooLarge(row)
+            else:
+                on_too_large(row)
 
 
 def write(ops: Iterable[Op], if_exists: bool, key: str | None, pull: Pull) -> Call[Saved]:
@@ -90,39 +136,39 @@ def fields(row: RowId, after: str | None, limit: int, pull: Pull) -> Call[Answer
     return Call(_table_path(row.table, "fields"), decode, params)
 
 
-def page(table: str, prefix: str, after: str | None, limit: int, pull: Pull) -> Call[Answer[Page]]:
-    params: dict[str, str | int] = {"prefix": prefix, "limit": limit, "pull": pull}
-    if after is not None:
-        params["after"] = after
-
-    def value(body: Any) -> Page:
-        too_large = [RowId(table, key) for key in body.get("too_large", [])]
-        return Page([_row(row) for row in body["rows"]], body["next"], too_large)
-
-    return Call(_table_path(table, "rows"), _answer(value), params)
+def page(table: str, keys: KeyRange, limit: int, pull: Pull) -> Call[Answer[Page]]:
+    params: dict[str, str | int] = {"prefix": keys.prefix, "limit": limit, "pull": pull}
+    given = {"after": keys.after, "before": keys.before, "reverse": "true" if keys.reverse else None}
+    params |= {name: value for name, value in given.items() if value is not None}
+    return Call(_table_path(table, "rows"), _answer(partial(_page, table)), params)
 
 
-def rows_of(page: Page, on_too_large: Callable[[RowId], object] | None) -> Iterator[Row]:
-    """The rows of a page. Each that is too large is reported at its place in key order."""
-    rows: list[Row | RowId] = [*page.rows, *page.too_large]
-    for row in sorted(rows, key=lambda row: row.key):
-        if isinstance(row, Row):
-            yield row
-        elif on_too_large is None:
-            raise RowTooLarge(row)
-        else:
-            on_too_large(row)
+def scan(table: str, keys: KeyRange, limit: int, pull: Pull) -> Pages:
+    def next_page(key: str) -> Call[Answer[Page]]:
+        rest = replace(keys, before=key) if keys.reverse else replace(keys, after=key)
+        return page(table, rest, limit, _for_later_pages(pull))
+
+    def arrange(rows: list[Row | RowId]) -> list[Row | RowId]:
+        return sorted(rows, key=lambda row: row.key, reverse=keys.reverse)
+
+    return Pages(page(table, keys, limit, pull), next_page, arrange)
 
 
-def next_page(call: Call[Answer[Page]], page: Page) -> Call[Answer[Page]] | None:
-    """The call for the page after this one."""
-    if page.next is None:
-        return None
-    params = {**call.params, "after": page.next}
-    if params["pull"] == "strong":
-        # The session now carries whatever the first page saw to all the others.
-        params["pull"] = "recent"
-    return Call(call.path, call.decode, params)
+def query_page(query: Query, after: str | None, limit: int, pull: Pull) -> Call[Answer[Page]]:
+    return _query(query, {"after": after, "limit": limit}, pull, partial(_page, query.table))
+
+
+def query(query: Query, after: str | None, limit: int, pull: Pull) -> Pages:
+    next_page = partial(query_page, query, limit=limit, pull=_for_later_pages(pull))
+    return Pages(query_page(query, after, limit, pull), next_page, list)
+
+
+def count(query: Query, pull: Pull) -> Call[Answer[int]]:
+    return _query(query, {"count": True}, pull, lambda body: int(body["count"]))
+
+
+def tables(pull: Pull) -> Call[Answer[list[str]]]:
+    return Call("/v1/tables", _answer(lambda body: list(body["tables"])), {"pull": pull})
 
 
 def digest(pull: Pull) -> Call[Answer[Digest]]:
@@ -165,6 +211,26 @@ def too_large(data: bytes) -> TooLarge:
 def _fetch(rows: Iterable[RowId], pull: Pull, value: Callable[[Any], T]) -> Call[Answer[T]]:
     body = _encode({"rows": [{"table": row.table, "key": row.key} for row in rows]})
     return Call("/v1/read", _answer(value), {"pull": pull}, body=body)
+
+
+def _query(
+    query: Query, more: dict[str, object], pull: Pull, value: Callable[[Any], T]
+) -> Call[Answer[T]]:
+    if isinstance(query.equals, str):
+        raise TypeError("`equals` must be a list, with a value for each leading field")
+    body = {name.rstrip("_"): given for name, given in vars(query).items()} | more
+    index = f"{query.table}.{query.index}"
+    return Call("/v1/query", _answer(value), {"pull": pull}, body=_encode(body), index=index)
+
+
+def _for_later_pages(pull: Pull) -> Pull:
+    """The session carries whatever a strong first page saw to all the others."""
+    return "recent" if pull == "strong" else pull
+
+
+def _page(table: str, body: Any) -> Page:
+    too_large = [RowId(table, key) for key in body.get("too_large", [])]
+    return Page([_row(row) for row in body["rows"]], body["next"], too_large)
 
 
 def _answer(value: Callable[[Any], T]) -> Callable[[Response], tuple[Answer[T], str]]:

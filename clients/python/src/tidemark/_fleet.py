@@ -25,6 +25,7 @@ from ._errors import (
 )
 from ._health import Condition, Health
 from ._http import NotSent, Origin, Request, Response, TransportError
+from ._index_hosts import IndexHosts
 from ._keys import Attempts, Keys
 from ._model import Answer, Saved
 from ._session import Session, check_token
@@ -98,6 +99,7 @@ class Fleet:
         self.origins = [Origin(url) for url in urls]
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
+        self._index_hosts = IndexHosts()
         self._has_asked_for_home = False
         self._timeout = timeout
         self.retry_for = max(DEFAULT_RETRY_FOR, 3 * timeout) if retry_for is None else retry_for
@@ -113,9 +115,11 @@ class Fleet:
         """
         limit = self.retry_for - min(TIMER_SLACK, self.retry_for / 10)
         deadline, sent = time.monotonic() + (limit or math.inf), session.token
+        if call.index is not None:
+            first = self._index_hosts.get(call.index)
         result, received, index = yield from self._retry(call, session, sent, first, deadline)
         self._note_freshness(index, result)
-        asked = {index}
+        asked, source, count = {index}, index, len(self.origins)
         while isinstance(result, Answer) and result.stale and call.params["pull"] == "recent":
             first = self._health.take_alternative(asked)
             if first is None or self._spare_time(deadline) <= 0:
@@ -126,9 +130,14 @@ class Fleet:
                 # No other replica answers, and a stale answer is better than none.
                 break
             asked |= {first, index}
+            if call.index is not None:
+                # The replicas in between have just failed to answer.
+                asked |= {(first + step) % count for step in range((index - first) % count)}
             self._note_freshness(index, other)
             if isinstance(other, Answer) and (not other.stale or other.age_ms < result.age_ms):
-                result, received = other, token
+                result, received, source = other, token, index
+        if call.index is not None:
+            self._index_hosts.note(call.index, source)
         if received is not None:
             session.advance(sent, received)
         return result

@@ -121,7 +121,10 @@ class Answer(Generic[T_co]):
 
 @dataclass(frozen=True, slots=True)
 class Page:
-    """One page of a scan. `next` is the following page's `after`, if there may be one."""
+    """One page of a scan or a query.
+
+    `next` is the following page's `after`, if there may be one. In reverse, it is its `before`.
+    """
 
     rows: list[Row]
     next: str | None

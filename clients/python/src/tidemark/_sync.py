@@ -8,7 +8,7 @@ from typing import Any, Self, TypeVar, cast
 
 from . import _calls
 from ._admission import Admission
-from ._calls import Call
+from ._calls import Call, KeyRange, Pages, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
@@ -118,11 +118,14 @@ class Client:
         prefix: str = "",
         *,
         after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
         limit: int = 100,
         pull: Pull = "recent",
     ) -> Answer[Page]:
         """Up to `limit` rows whose keys start with `prefix`, in key order and at one version."""
-        return self._call(_calls.page(table, prefix, after, limit, pull))
+        keys = KeyRange(prefix, after, before, reverse)
+        return self._call(_calls.page(table, keys, limit, pull))
 
     def scan(
         self,
@@ -130,6 +133,8 @@ class Client:
         prefix: str = "",
         *,
         after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
@@ -140,11 +145,69 @@ class Client:
 
         The rows do not say whether they are stale: use `page` to know, or `pull="strong"`.
         """
-        call: Call[Answer[Page]] | None = _calls.page(table, prefix, after, page_size, pull)
-        while call is not None:
-            page = self._call(call).value
-            yield from _calls.rows_of(page, on_too_large)
-            call = _calls.next_page(call, page)
+        keys = KeyRange(prefix, after, before, reverse)
+        return self._rows(_calls.scan(table, keys, page_size, pull), on_too_large)
+
+    def query_page(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        after: str | None = None,
+        limit: int = 100,
+        pull: Pull = "recent",
+    ) -> Answer[Page]:
+        """Up to `limit` rows of an index, in its order and at one version.
+
+        `equals` fixes the index's leading fields. `from_` (inclusive) and `to` (exclusive) bound
+        the next field, and `prefix` the keys. The client finds a replica that has the index.
+        """
+        query = Query(table, index, equals, from_, to, prefix)
+        return self._call(_calls.query_page(query, after, limit, pull))
+
+    def query(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        after: str | None = None,
+        page_size: int = 500,
+        pull: Pull = "recent",
+        on_too_large: Callable[[RowId], object] | None = None,
+    ) -> Iterator[Row]:
+        """Every row that `query_page` would find, fetched a page at a time as `scan` does.
+
+        A row whose indexed values change between two pages may come twice, or not at all.
+        """
+        query = Query(table, index, equals, from_, to, prefix)
+        return self._rows(_calls.query(query, after, page_size, pull), on_too_large)
+
+    def count(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Answer[int]:
+        """How many rows `query` would find, at one version."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return self._call(_calls.count(query, pull))
+
+    def tables(self, *, pull: Pull = "recent") -> Answer[list[str]]:
+        """The names of the tables that have any row, in order."""
+        return self._call(_calls.tables(pull))
 
     def digest(self, *, pull: Pull = "recent") -> Answer[Digest]:
         """A hash of every row. It reads the whole database, and needs an `admin` token."""
@@ -181,6 +244,10 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _rows(self, pages: Pages, on_too_large: Callable[[RowId], object] | None) -> Iterator[Row]:
+        while pages.call is not None:
+            yield from pages.take(self._call(pages.call).value, on_too_large)
 
     def _call(self, call: Call[T]) -> T:
         return _execute(self._http.get(), self._fleet.plan(call, self._session))

@@ -8,6 +8,7 @@ mod connections;
 mod failover;
 mod large_rows;
 mod lost_answers;
+mod queries;
 mod security;
 mod sessions;
 mod watch;

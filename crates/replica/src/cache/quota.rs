@@ -18,7 +18,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use tidemark_bucket::{Env, ObjectKey};
+use tidemark_bucket::{Env, Nonce, ObjectKey, Prefix};
 use tidemark_folder::FolderLock;
 use tokio::sync::{Mutex, oneshot};
 
@@ -33,6 +33,7 @@ const CACHE_FOLDER: &str = "tidemark-cache";
 pub(crate) async fn open_disk(
     data: &std::path::Path,
     env: Env,
+    has_indexes: bool,
 ) -> io::Result<(Arc<OnceLock<FolderLock>>, TimedDisk)> {
     let (lock, store) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
     let (disk, data) = (TimedDisk::new(store.clone(), env), data.to_owned());
@@ -40,6 +41,10 @@ pub(crate) async fn open_disk(
     let lock_for_thread = lock.clone();
     let lock_and_open = move || {
         lock_for_thread.set(FolderLock::acquire(&data, "replica", &[])?).ok();
+        if !has_indexes {
+            fs::remove_dir_all(data.join(CACHE_FOLDER).join(Prefix::Indexes.stored_name(Nonce(0))))
+                .ok();
+        }
         store.set(Arc::new(open(&data.join(CACHE_FOLDER))?)).ok();
         io::Result::Ok(())
     };
@@ -233,7 +238,7 @@ mod tests {
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
-    use tidemark_bucket::{FileName, Nonce};
+    use tidemark_bucket::FileName;
 
     use super::*;
 

@@ -88,7 +88,8 @@ impl Claim {
         let size_within = |keys: &KeyRange| -> u64 {
             files_ending_in(&self.view.snapshot, keys).map(SstMeta::size).sum()
         };
-        let table = RowKey::table_prefix(&self.keys.from).map_or(KeyRange::ALL, KeyRange::with_prefix);
+        let table =
+            RowKey::table_prefix(&self.keys.from).map_or(KeyRange::ALL, KeyRange::with_prefix);
         size_within(&self.keys) as f64 / size_within(&table).max(1) as f64
     }
 }
@@ -112,6 +113,9 @@ fn end_after(snapshot: &Snapshot, keys: &KeyRange, size: u64) -> Option<Vec<u8>>
     KeyRange::of_key(&last.last).until
 }
 
-fn files_ending_in<'a>(snapshot: &'a Snapshot, keys: &KeyRange) -> impl Iterator<Item = &'a SstMeta> {
+fn files_ending_in<'a>(
+    snapshot: &'a Snapshot,
+    keys: &KeyRange,
+) -> impl Iterator<Item = &'a SstMeta> {
     snapshot.files().map(|file| &file.sst().meta).filter(|file| keys.contains(&file.last))
 }

@@ -162,7 +162,9 @@ impl Table {
             let value = block.value(at);
             let delta = match Value::is_split(&value) {
                 true => Delta::decode(key, &value, &[rows.clone() as Arc<dyn Source>])?,
-                false => Delta::Whole(Row::decode_projected(&value, &self.fields).map_err(corrupt)?),
+                false => {
+                    Delta::Whole(Row::decode_projected(&value, &self.fields).map_err(corrupt)?)
+                }
             };
             if !matches!(&delta, Delta::Whole(row) if row.is_empty()) {
                 deltas.push((RowKey::from_bytes(key).map_err(corrupt)?, delta));

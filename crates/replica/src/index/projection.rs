@@ -16,7 +16,9 @@ pub(super) async fn project(joined: Joined, fields: &[Text]) -> Result<Row> {
     for field in fields {
         let key = ElementKey { field: field.clone(), ..ElementKey::MIN };
         let chunk = Box::pin(joined.duplicate().read_from(key.clone()).next()).await?;
-        if let Some(element) = chunk.and_then(|it| it.row.into_elements().find(|it| *it.key() == key)) {
+        if let Some(element) =
+            chunk.and_then(|it| it.row.into_elements().find(|it| *it.key() == key))
+        {
             row.push(element);
         }
     }

@@ -110,7 +110,9 @@ impl<'a> Call<'a> {
     async fn pin(&self) -> Result<Option<Pinned<'a>>, Error> {
         let (mut reader, rows, answer) = {
             let state = self.shared.lock();
-            let Some(answer) = answer(self.shared, &state, self.options, ()) else { return Ok(None) };
+            let Some(answer) = answer(self.shared, &state, self.options, ()) else {
+                return Ok(None);
+            };
             let reader = self.indexes.reader(self.definition, state.header().id());
             (reader.map_err(Error::NoIndex)?, PinnedRows::new(&state, &self.keys), answer)
         };
@@ -144,7 +146,10 @@ impl<'a> Call<'a> {
         Ok(changes)
     }
 
-    async fn in_time<T>(&self, search: impl Future<Output = Result<T, String>>) -> Result<T, Error> {
+    async fn in_time<T>(
+        &self,
+        search: impl Future<Output = Result<T, String>>,
+    ) -> Result<T, Error> {
         timeout_at(self.deadline, search).await.map_err(|_| Error::Timeout)?.map_err(Error::NoIndex)
     }
 }

@@ -84,7 +84,8 @@ impl Tail {
         let range = &layer.keys;
         let reached = layer.sources.partition_point(|it| !range.ends_before(&it.sst().meta.first));
         // No row starts in a continuation.
-        let source = layer.sources[..reached].iter().rfind(|it| it.sst().meta.continuation.is_none());
+        let source =
+            layer.sources[..reached].iter().rfind(|it| it.sst().meta.continuation.is_none());
         let source = source.filter(|it| it.sst().meta.last >= range.from);
         let Some(source) = source.filter(|_| !range.ends_before(&range.from)) else {
             return Ok(None);
@@ -92,7 +93,8 @@ impl Tail {
         let index = source.index().await?;
         let last = range.until.as_ref().map_or(index.blocks() - 1, |until| index.find(until));
         let end = (last + usize::from(!range.ends_before(&index.separator(last)))).max(1);
-        let start = end.saturating_sub(1 + self.wanted / KEYS_PER_BLOCK).max(index.find(&range.from));
+        let start =
+            end.saturating_sub(1 + self.wanted / KEYS_PER_BLOCK).max(index.find(&range.from));
         let blocks = source.blocks(&index, start..end).await?;
 
         let entries = blocks.iter().flat_map(|block| (0..block.count()).map(move |at| (block, at)));

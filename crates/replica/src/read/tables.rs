@@ -33,7 +33,8 @@ impl Visitor for Tables {
             return Ok(true);
         }
         self.names.push(key.table().into());
-        self.end = RowKey::table_prefix(key.as_bytes()).and_then(|it| KeyRange::with_prefix(it).until);
+        self.end =
+            RowKey::table_prefix(key.as_bytes()).and_then(|it| KeyRange::with_prefix(it).until);
         Ok(charge(size_of::<Text>() + 2 * key.table().len()))
     }
 

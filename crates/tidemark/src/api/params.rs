@@ -25,7 +25,7 @@ pub enum Vector {
 /// The parameters that every call accepts, so that a client can send the same ones everywhere.
 const COMMON: [&str; 3] = ["timeout_ms", "pull", "vector"];
 /// The number of fields in [`Params`].
-const MAX_PARAMETERS: usize = 8;
+const MAX_PARAMETERS: usize = 10;
 
 /// Every parameter that the API has. No part of a query is ignored, since it may be a mistyped
 /// `pull=strong`, or may be meant to select other rows.
@@ -38,6 +38,8 @@ pub struct Params<'a> {
     pub key: Cow<'a, str>,
     pub prefix: Cow<'a, str>,
     pub after: Option<Cow<'a, str>>,
+    pub before: Option<Cow<'a, str>>,
+    pub reverse: bool,
     limit: Option<Cow<'a, str>>,
 }
 
@@ -52,6 +54,8 @@ impl<'a> Params<'a> {
             key: Cow::Borrowed(""),
             prefix: Cow::Borrowed(""),
             after: None,
+            before: None,
+            reverse: false,
             limit: None,
         };
         let (known, mut given) = (|| COMMON.iter().chain(own).copied(), [None; MAX_PARAMETERS]);
@@ -83,7 +87,7 @@ impl<'a> Params<'a> {
     fn set(&mut self, name: &str, value: Cow<'a, str>) -> Result<(), Problem> {
         match (name, &*value) {
             // A loop over pages may send these empty for its first page.
-            ("after" | "limit", "") => {}
+            ("after" | "before" | "limit", "") => {}
             ("timeout_ms", text) => {
                 self.timeout = Duration::from_millis(number(name, text, 1..=MAX_TIMEOUT_MS)?);
             }
@@ -98,6 +102,9 @@ impl<'a> Params<'a> {
             ("rows", "true") => self.rows = true,
             ("rows", "false") => self.rows = false,
             ("rows", _) => return Err(Problem::invalid("`rows` must be true or false")),
+            ("reverse", "true" | "false") => self.reverse = value == "true",
+            ("reverse", _) => return Err(Problem::invalid("`reverse` must be true or false")),
+            ("before", _) => self.before = Some(value),
             ("key", _) => self.key = value,
             ("prefix", _) => self.prefix = value,
             ("after", _) => self.after = Some(value),

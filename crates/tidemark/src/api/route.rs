@@ -16,6 +16,8 @@ pub enum Endpoint {
     Fields,
     Read,
     Scan,
+    Query,
+    Tables,
     Watch,
     Digest,
     Status,
@@ -36,7 +38,7 @@ impl Endpoint {
     /// The query parameters that the endpoint takes, besides those that every call does.
     pub fn parameters(self) -> &'static [&'static str] {
         match self {
-            Self::Scan => &["prefix", "after", "limit"],
+            Self::Scan => &["prefix", "after", "before", "reverse", "limit"],
             Self::Fields => &["key", "after", "limit"],
             Self::Watch => &["prefix", "rows"],
             _ => &[],
@@ -44,7 +46,7 @@ impl Endpoint {
     }
 
     fn is_posted(self) -> bool {
-        matches!(self, Self::Write | Self::Read)
+        matches!(self, Self::Write | Self::Read | Self::Query)
     }
 }
 
@@ -68,6 +70,8 @@ impl<'a> Route<'a> {
         let (endpoint, table, key) = match call {
             "write" => (Endpoint::Write, "", ""),
             "read" => (Endpoint::Read, "", ""),
+            "query" => (Endpoint::Query, "", ""),
+            "tables" => (Endpoint::Tables, "", ""),
             "digest" => (Endpoint::Digest, "", ""),
             "status" => (Endpoint::Status, "", ""),
             _ => in_table(call).unwrap_or((Endpoint::Unknown, "", "")),

@@ -99,6 +99,27 @@ pub struct Status {
     /// The last object that this process found lost or damaged, if that was within 15 minutes.
     #[schema(inline)]
     alarm: Option<Alarm>,
+    /// A replica's secondary indexes.
+    #[schema(inline, required = false)]
+    indexes: Vec<Index>,
+}
+
+#[derive(ToSchema)]
+struct Index {
+    table: String,
+    name: String,
+    fields: Vec<String>,
+    #[schema(pattern = "^(waiting|building|ready)$")]
+    state: String,
+    /// The share of the build that is done, from 0 to 1.
+    progress: f64,
+    /// The size of the index's files.
+    bytes: u64,
+    runs: u64,
+    /// How many builds this process has begun.
+    builds: u64,
+    /// Why the index was last discarded, until it is ready again.
+    problem: Option<String>,
 }
 
 #[derive(ToSchema)]
@@ -204,6 +225,12 @@ pub struct Paging {
     /// Only rows whose keys sort after this: the `next` of the page before.
     #[param(max_length = 1024)]
     after: Option<String>,
+    /// Only rows whose keys sort before this. In reverse, it is the `next` of the page before.
+    #[param(max_length = 1024)]
+    before: Option<String>,
+    /// Begin with the last row.
+    #[param(default = false)]
+    reverse: Option<bool>,
     /// The most rows to return.
     #[param(default = 100, minimum = 1, maximum = 1000)]
     limit: Option<u32>,

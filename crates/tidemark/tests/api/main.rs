@@ -17,6 +17,7 @@ mod lifecycle;
 mod load;
 mod memory;
 mod pauses;
+mod queries;
 mod rows;
 mod security;
 mod watch;

@@ -10,7 +10,7 @@
 //! - `keyed` does the same for the attempts of a keyed write and for proposals, and `receipts`
 //!   checks how long keys are remembered. `expiry` checks the reaper's deletes, and `clocks`
 //!   compares clocks and timestamps with the true time.
-//! - `rows` is the conflict rules, and `reads` checks answers by them.
+//! - `rows` is the conflict rules, and `reads` and `queries` check answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 
 mod bucket;
@@ -20,6 +20,7 @@ mod history;
 mod keyed;
 mod losses;
 mod promise;
+mod queries;
 mod reads;
 mod receipts;
 mod rows;
@@ -44,6 +45,7 @@ use self::keyed::Undecided;
 use self::losses::Losses;
 pub use self::promise::{Promise, Violation};
 pub(crate) use self::promise::{bail, ensure};
+pub(crate) use self::queries::first_page;
 pub(crate) use self::reads::{Asked, expect_digest};
 pub(crate) use self::receipts::Arrival;
 use self::rows::Event;
@@ -79,6 +81,8 @@ pub struct Tally {
     pub answers: u64,
     /// Checked answers to strong reads.
     pub strong_answers: u64,
+    /// Rows in checked answers to queries.
+    pub queried_rows: u64,
     /// Tides.
     pub tides: u64,
     /// Gatherers' terms.
@@ -121,6 +125,7 @@ impl std::ops::AddAssign for Tally {
         self.expired_rows += other.expired_rows;
         self.answers += other.answers;
         self.strong_answers += other.strong_answers;
+        self.queried_rows += other.queried_rows;
         self.tides += other.tides;
         self.terms += other.terms;
         self.epochs += other.epochs;

@@ -7,7 +7,7 @@ use tidemark_crdt::{Change, Json, Op, RowKey, Text};
 use tidemark_replica::{Pull, Scan};
 use tokio::time::sleep;
 
-use super::keyed;
+use super::{indexes, keyed};
 use crate::{Client, Node, SimRng, World};
 
 const TABLE: &str = "shipments";
@@ -60,6 +60,9 @@ impl Workload {
     /// Starts the clients. Dropping the tasks stops them, and cancels their calls.
     pub fn start(self, world: &World) -> Vec<Task<()>> {
         let clients = (0..self.clients).map(|_| world.spawn(self.work(world.clone())));
+        let queriers = 0..if world.plan().indexes.is_empty() { 0 } else { 3 };
+        let clients =
+            clients.chain(queriers.map(|_| world.spawn(indexes::work(world.clone(), self.rows))));
         clients.chain(self.queue.then(|| world.spawn(work_queue(world.clone())))).collect()
     }
 

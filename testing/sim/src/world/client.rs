@@ -25,7 +25,7 @@ const GRACE: Duration = Duration::from_millis(200);
 
 /// Makes one call at a time, to any replica, carrying its session token.
 pub struct Client {
-    oracle: Arc<SharedOracle>,
+    pub(super) oracle: Arc<SharedOracle>,
     pub(super) token: Option<Token>,
     /// The writes that the session has written or been shown.
     pub(super) known: WriteSet,
@@ -169,7 +169,7 @@ impl Client {
         Ok(saved)
     }
 
-    async fn send_read<T, F>(
+    pub(super) async fn send_read<T, F>(
         &mut self,
         node: &Node,
         pull: Pull,

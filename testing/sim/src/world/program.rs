@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidemark_bucket::{Bucket, Host};
 use tidemark_compactor::Compactor;
-use tidemark_replica::{Reaper, Replica};
+use tidemark_replica::{Hold, Reaper, Replica};
 use tokio::time::sleep;
 
 use super::Node;
@@ -80,6 +80,7 @@ impl Machine {
             name,
             region,
             hold,
+            indexes: if hold == Hold::All { cluster.indexes.clone() } else { Vec::new() },
             memory,
             disk,
             push_gap,

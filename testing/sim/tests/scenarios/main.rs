@@ -16,6 +16,7 @@ mod half_working;
 mod heavy_traffic;
 mod histories;
 mod holes;
+mod indexes;
 mod keyed;
 mod large_tides;
 mod late_recovery;

@@ -62,8 +62,6 @@ pub async fn scan(
     let scan = RangeScan { scan, before, reverse: params.reverse };
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let answer = replica.scan_range(&scan, &options).await?;
-    reply(replica, answer, params.vector, |page, metadata| {
-        json(&PageAnswer::new(page, metadata))
-    })
-    .await
+    reply(replica, answer, params.vector, |page, metadata| json(&PageAnswer::new(page, metadata)))
+        .await
 }

@@ -31,6 +31,8 @@ pub async fn tables(replica: &Replica, input: &Input<'_>) -> Result<Response, Pr
     let params = input.params()?;
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let answer = replica.tables(&options).await?;
-    reply(replica, answer, params.vector, |tables, metadata| json(&TablesAnswer { tables, metadata }))
-        .await
+    reply(replica, answer, params.vector, |tables, metadata| {
+        json(&TablesAnswer { tables, metadata })
+    })
+    .await
 }

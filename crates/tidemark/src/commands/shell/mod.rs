@@ -1,8 +1,9 @@
-//! The API from a shell: `get`, `scan`, `watch`, and one verb for each kind of write.
+//! The API from a shell: `get`, `scan`, `query`, `tables`, `watch`, and one verb for each kind of write.
 //!
 //! Each verb is one call of the Rust client, and prints the API's answer as one line of JSON, so
 //! that `jq` and the API's documentation apply to it unchanged.
 
+mod query;
 mod read;
 mod target;
 mod write;
@@ -33,8 +34,20 @@ pub enum Verb {
     #[command(after_help = "Examples:
   tidemark scan shipments
   tidemark scan shipments SYD- --limit 10 --after SYD-0042
+  tidemark scan events S1/ --reverse --limit 5
   tidemark scan shipments --all | jq -r .key")]
     Scan(read::Scan),
+
+    /// Print or count the rows that have some values, by an index
+    #[command(after_help = "Examples, with `replica --index shipments.by_depot=depot,weight`:
+  tidemark query shipments by_depot SYD
+  tidemark query shipments by_depot SYD --from 100 --to 500 --all | jq -r .key
+  tidemark query shipments by_depot SYD --count")]
+    Query(query::Query),
+
+    /// Print the names of the tables
+    #[command(after_help = "Example:\n  tidemark tables | jq -r '.tables[]'")]
+    Tables(query::Tables),
 
     /// Print changes to a table's rows as they happen
     #[command(after_help = "Examples:
@@ -89,6 +102,8 @@ impl Verb {
             match self {
                 Self::Get(args) => args.run().await,
                 Self::Scan(args) => args.run().await,
+                Self::Query(args) => args.run().await,
+                Self::Tables(args) => args.run().await,
                 Self::Watch(args) => args.run().await,
                 Self::Set(args) => args.run().await,
                 Self::Unset(args) => args.run().await,

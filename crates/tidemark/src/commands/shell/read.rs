@@ -61,7 +61,7 @@ async fn print_pages(client: &mut Client, row: &RowId, pull: Pull) -> Result<()>
 }
 
 /// The value of `page`, for output that has no place for the mark `stale`.
-fn warn_if_stale<T>(page: Answer<T>) -> T {
+pub(super) fn warn_if_stale<T>(page: Answer<T>) -> T {
     if page.stale {
         note!("warning: this page is stale, and may lack the last {} ms of changes", page.age_ms);
     }
@@ -69,7 +69,7 @@ fn warn_if_stale<T>(page: Answer<T>) -> T {
 }
 
 /// What is printed in place of a row that must be read in pages.
-fn print_too_large(table: &str, key: &str) -> Result<()> {
+pub(super) fn print_too_large(table: &str, key: &str) -> Result<()> {
     print(&serde_json::json!({"table": table, "key": key, "too_large": true}))
 }
 
@@ -81,6 +81,16 @@ pub struct Scan {
     /// Only keys after this one, such as the `next` of the page before
     #[arg(long, env = "TIDEMARK_AFTER", value_name = "KEY", allow_hyphen_values = true)]
     after: Option<String>,
+
+    /// Only keys before this one. With --reverse, the `next` of the page before
+    #[arg(long, env = "TIDEMARK_BEFORE", value_name = "KEY", allow_hyphen_values = true)]
+    before: Option<String>,
+
+    /// Begin with the last key
+    // This changes the order; there is no gain to measure. Off because keys ascend everywhere else.
+    // Turn it on for the newest rows, if keys have a time. See journal/indexes.md.
+    #[arg(long, env = "TIDEMARK_REVERSE")]
+    reverse: bool,
 
     /// Rows in a page, up to 1000
     #[arg(long, env = "TIDEMARK_LIMIT", default_value_t = 100)]
@@ -103,10 +113,13 @@ pub struct Scan {
 
 impl Scan {
     pub async fn run(self) -> Result<()> {
-        let Self { rows: Rows { table, prefix }, after, limit, all, pull, target } = self;
+        let Self { rows: Rows { table, prefix }, after, before, reverse, limit, all, pull, target } =
+            self;
         let mut scan = tidemark_client::Scan {
             prefix: prefix.unwrap_or_default(),
             after,
+            before,
+            reverse,
             limit: Some(limit),
             pull,
         };
@@ -117,20 +130,15 @@ impl Scan {
         }
         loop {
             let mut page = warn_if_stale(client.page(&table, &scan).await.map_err(advise)?);
-            scan.after = page.next.take();
-            for row in page.into_rows() {
+            let next = page.next.take();
+            for row in scan.rows_of(page) {
                 match row {
                     Err(Error::RowTooLarge { key }) => print_too_large(&table, &key)?,
                     row => print(&row.map_err(advise)?)?,
                 }
             }
-            if scan.after.is_none() {
-                return Ok(());
-            }
-            // The session includes all that a strong first page saw.
-            if scan.pull == Pull::Strong {
-                scan.pull = Pull::Recent;
-            }
+            let Some(next) = next else { return Ok(()) };
+            scan = scan.continued(next);
         }
     }
 }
@@ -202,7 +210,11 @@ fn print_change(change: impl Serialize, client: &Client) -> Result<()> {
     print(&Printed { change, session: client.session_token() })
 }
 
-fn print_answer<T>(found: impl Serialize, answer: &Answer<T>, client: &Client) -> Result<()> {
+pub(super) fn print_answer<T>(
+    found: impl Serialize,
+    answer: &Answer<T>,
+    client: &Client,
+) -> Result<()> {
     #[derive(Serialize)]
     struct Printed<'a, F> {
         #[serde(flatten)]

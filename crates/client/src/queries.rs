@@ -1,0 +1,65 @@
+//! Queries of secondary indexes, and the list of tables.
+
+use futures::{Stream, TryStreamExt, stream};
+use reqwest::Method;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::client::json_body;
+use crate::{Answer, Client, Error, Page, Pull, Query, Row};
+
+impl Client {
+    /// One page of the rows that `query` asks for, at one version. It goes to the nearest replica
+    /// that has the index.
+    pub async fn query_page(&mut self, query: &Query, pull: Pull) -> Result<Answer<Page>, Error> {
+        self.send_query(query.clone(), false, pull).await
+    }
+
+    /// Every row that `query` asks for, fetched a page at a time, as [`Self::scan`] does. A row whose
+    /// indexed values change between two pages may come twice, or not at all.
+    pub fn query(
+        &mut self,
+        query: Query,
+        pull: Pull,
+    ) -> impl Stream<Item = Result<Row, Error>> + Send + Unpin {
+        let pages =
+            stream::try_unfold((self, Some(query), pull), |(client, query, pull)| async move {
+                let Some(query) = query else { return Ok(None) };
+                let page = client.query_page(&query, pull).await?.value;
+                let rest = page.next.as_deref().map(|cursor| query.after(cursor));
+                let rows = stream::iter(page.into_rows_by(|_, _| true));
+                Ok::<_, Error>(Some((rows, (client, rest, pull.for_later_pages()))))
+            });
+        Box::pin(pages.try_flatten())
+    }
+
+    /// The number of rows that `query` asks for, at one version.
+    pub async fn count(&mut self, query: &Query, pull: Pull) -> Result<Answer<u64>, Error> {
+        #[derive(Deserialize)]
+        struct Counted {
+            count: u64,
+        }
+        Ok(self.send_query(query.clone(), true, pull).await?.map(|Counted { count }| count))
+    }
+
+    /// The names of the tables that have any row, in order.
+    pub async fn tables(&mut self, pull: Pull) -> Result<Answer<Vec<String>>, Error> {
+        #[derive(Deserialize)]
+        struct Listed {
+            tables: Vec<String>,
+        }
+        let answer = self.send_read(Method::GET, "/v1/tables", pull, |request| request).await?;
+        Ok(answer.map(|Listed { tables }| tables))
+    }
+
+    async fn send_query<T: DeserializeOwned>(
+        &mut self,
+        mut query: Query,
+        count: bool,
+        pull: Pull,
+    ) -> Result<Answer<T>, Error> {
+        query.count = count;
+        let index = format!("{}.{}", query.table, query.index);
+        self.send_read_of(Some(&index), Method::POST, "/v1/query", pull, json_body(&query)).await
+    }
+}

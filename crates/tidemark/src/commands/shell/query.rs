@@ -1,0 +1,106 @@
+//! `tidemark query` and `tables`
+
+use anyhow::Result;
+use serde_json::json;
+use tidemark_client::{Json, Pull};
+
+use super::print;
+use super::read::{print_answer, print_too_large, warn_if_stale};
+use super::target::{Target, advise};
+use super::write::json_or_string;
+
+#[derive(Debug, clap::Args)]
+pub struct Query {
+    /// The table
+    table: String,
+    /// The index's name, as in `replica --index TABLE.NAME=...`
+    index: String,
+    /// The values of the index's leading fields. Each is JSON, or else taken as a string
+    #[arg(value_name = "VALUE", value_parser = json_or_string, allow_negative_numbers = true)]
+    equals: Vec<Json>,
+
+    /// The lowest value of the next field
+    #[arg(long, env = "TIDEMARK_FROM", value_name = "VALUE", value_parser = json_or_string)]
+    #[arg(allow_hyphen_values = true)]
+    from: Option<Json>,
+
+    /// The next field must be below this
+    #[arg(long, env = "TIDEMARK_TO", value_name = "VALUE", value_parser = json_or_string)]
+    #[arg(allow_hyphen_values = true)]
+    to: Option<Json>,
+
+    /// Only the rows whose keys start with this
+    #[arg(long, env = "TIDEMARK_PREFIX", allow_hyphen_values = true)]
+    prefix: Option<String>,
+
+    /// The `next` of the page before
+    #[arg(long, env = "TIDEMARK_AFTER", value_name = "CURSOR", allow_hyphen_values = true)]
+    after: Option<String>,
+
+    /// Rows in a page, up to 1000
+    #[arg(long, env = "TIDEMARK_LIMIT", default_value_t = 100)]
+    limit: usize,
+
+    /// Read every page, and print one row on each line
+    // This saves a loop over `--after`; no gain was measured. Off because an index may have millions
+    // of rows. Turn it on for a small result. journal/indexes.md has the cost of a page.
+    #[arg(long, env = "TIDEMARK_ALL")]
+    all: bool,
+
+    /// Print how many rows there are, and not the rows
+    // A count reads no row, so its time does not grow with the result. Off because most callers want
+    // the rows. Turn it on for totals. See journal/indexes.md.
+    #[arg(long, env = "TIDEMARK_COUNT", conflicts_with = "all")]
+    count: bool,
+
+    /// How current the answer must be
+    #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
+    pull: Pull,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Query {
+    pub async fn run(self) -> Result<()> {
+        let mut query = tidemark_client::Query::new(&self.table, &self.index)
+            .prefix(&self.prefix.unwrap_or_default())
+            .limit(self.limit);
+        (query.equals, query.from, query.to) = (self.equals, self.from, self.to);
+        query.after = self.after.map(Into::into);
+        let (mut client, mut pull) = (self.target.client()?, self.pull);
+        if self.count {
+            let answer = client.count(&query, pull).await.map_err(advise)?;
+            return print_answer(json!({"count": answer.value}), &answer, &client);
+        }
+        loop {
+            let answer = client.query_page(&query, pull).await.map_err(advise)?;
+            if !self.all {
+                return print_answer(&answer.value, &answer, &client);
+            }
+            let page = warn_if_stale(answer);
+            page.rows.iter().try_for_each(print)?;
+            page.too_large.iter().try_for_each(|key| print_too_large(&self.table, key))?;
+            let Some(next) = page.next else { return Ok(()) };
+            (query, pull) = (query.after(&next), pull.for_later_pages());
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Tables {
+    /// How current the answer must be
+    #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
+    pull: Pull,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Tables {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.target.client()?;
+        let answer = client.tables(self.pull).await.map_err(advise)?;
+        print_answer(json!({"tables": answer.value}), &answer, &client)
+    }
+}

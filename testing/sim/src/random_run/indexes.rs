@@ -1,0 +1,135 @@
+//! Random runs with secondary indexes: clients that write values of every type, and query them.
+
+use std::time::Duration;
+
+use tidemark_crdt::{Change, Json, Op, RowKey};
+use tidemark_replica::{Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
+use tokio::time::sleep;
+
+use crate::{Client, Node, Plan, SimRng, World};
+
+const INDEXES: [&str; 4] =
+    ["shipments.ab=a,b", "shipments.b=b", "shipments.due=_expires", "depots.ba=b,a"];
+/// Few enough that many rows have the same. Some are equal, though they are written differently.
+const VALUES: [&str; 14] = [
+    "null",
+    "true",
+    "-3",
+    "1",
+    "1.0",
+    "2.5",
+    "9",
+    "10",
+    "1e1",
+    "\"\"",
+    "\"x\"",
+    "\"xy\"",
+    "[1]",
+    "{\"k\":1}",
+];
+
+/// Gives indexes to the first replica, and to the others that hold everything.
+pub(super) fn plan(mut plan: Plan, rng: &SimRng) -> Plan {
+    plan.replicas[0].hold = Hold::All;
+    for replica in plan.replicas.iter_mut().filter(|replica| replica.hold == Hold::All) {
+        replica.disk = 20 << 30;
+    }
+    let indexes = INDEXES[..rng.pick(&[1, 2, 4, 4])].iter();
+    Plan { indexes: indexes.map(|it| it.parse().expect("it is well formed")).collect(), ..plan }
+}
+
+/// A client that chooses among this many `rows`, which the other clients write to as well.
+pub(super) async fn work(world: World, rows: usize) {
+    let mut user = User { rng: world.rng().fork(), client: world.client(), rows };
+    let mut node = world.replicas[0].clone();
+    loop {
+        sleep(user.rng.millis(1..=100)).await;
+        if user.rng.chance(0.05) {
+            user.client.forget();
+        }
+        if !user.call(&world, &node).await || user.rng.chance(0.1) {
+            node = user.rng.pick(&world.replicas);
+        }
+    }
+}
+
+struct User {
+    rng: SimRng,
+    client: Client,
+    rows: usize,
+}
+
+impl User {
+    async fn call(&mut self, world: &World, node: &Node) -> bool {
+        let index = &self.rng.pick(&world.plan().indexes);
+        let pull = self.rng.pick(&[Pull::Recent, Pull::None, Pull::None, Pull::None, Pull::Strong]);
+        let (query, range) = (self.any_query(index), self.any_range());
+        let ops = self.any_write();
+        match self.rng.below(12) {
+            0..3 => self.client.write(node, ops).await.is_ok(),
+            3..5 => self.client.count(node, (index, query), pull).await.is_ok(),
+            5..7 => self.client.scan_range(node, range, pull).await.is_ok(),
+            7 => self.client.tables(node, pull).await.is_ok(),
+            _ => {
+                let (mut previous, mut pull) = (None, pull);
+                loop {
+                    let page =
+                        self.client.query(node, (index, query.clone()), previous.as_ref(), pull);
+                    match page.await.map(|answer| answer.value) {
+                        Ok(page) if page.next.is_some() => {
+                            (previous, pull) = (Some(page), Pull::None)
+                        }
+                        last => return last.is_ok(),
+                    }
+                }
+            }
+        }
+    }
+
+    fn any_table(&self) -> &'static str {
+        self.rng.pick(&["shipments", "shipments", "shipments", "depots", "shipments-2"])
+    }
+
+    fn any_key(&self, table: &str) -> RowKey {
+        let rows = if table == "shipments" { self.rows } else { 3 };
+        RowKey::new(table, &format!("S{}", self.rng.below(rows))).expect("it is a good key")
+    }
+
+    fn any_value(&self) -> Json {
+        serde_json::from_str(self.rng.pick(&VALUES)).expect("it is JSON")
+    }
+
+    fn any_write(&self) -> Vec<Op> {
+        let deletes = self.rng.chance(0.15);
+        let any_op = |_| {
+            let field = self.rng.pick(&["a", "b"]).into();
+            let change = match self.rng.below(12) {
+                _ if deletes => Change::Delete,
+                0 => Change::Unset { field },
+                _ => Change::Set { field, value: self.any_value() },
+            };
+            Op { row: self.any_key(self.any_table()), change }
+        };
+        (0..if deletes { 3 } else { self.rng.pick(&[1, 4, 30]) }).map(any_op).collect()
+    }
+
+    fn any_query(&self, index: &IndexDefinition) -> Query {
+        let mut query = Query::new(index.table(), index.name())
+            .prefix(self.rng.pick(&["", "", "", "S1"]))
+            .limit(self.rng.pick(&[2, 7, 100]));
+        let fixed = self.rng.pick(&[0, 0, 0, 1, 1, 2]).min(index.fields().len());
+        let any_bound =
+            || (fixed < index.fields().len() && self.rng.chance(0.3)).then(|| self.any_value());
+        query.equals = (0..fixed).map(|_| self.any_value()).collect();
+        (query.from, query.to) = (any_bound(), any_bound());
+        query
+    }
+
+    fn any_range(&self) -> RangeScan {
+        let table = self.any_table();
+        let prefix = RowKey::prefix(table, self.rng.pick(&["", "", "S1"])).expect("it is good");
+        let any_bound = || self.rng.chance(0.4).then(|| self.any_key(table));
+        let scan = Scan { prefix, after: any_bound(), limit: self.rng.pick(&[1, 5, 100]) };
+        RangeScan { scan, before: any_bound(), reverse: self.rng.chance(0.7) }
+    }
+}

@@ -1,0 +1,111 @@
+//! A client's queries, scans of a range and lists of tables, and the liveness of indexes.
+
+use std::time::Duration;
+
+use tidemark_crdt::{RowValue, Text};
+use tidemark_replica::{
+    Error, IndexDefinition, IndexState, Page, Pull, Query, RangeScan, ReadResult, Replica,
+};
+
+use super::{Client, Node, World};
+use crate::oracle::{Oracle, WriteSet, first_page};
+use crate::{Promise, Violation};
+
+/// A page of a query. The oracle does not know how cursors are made, so all count as equal.
+#[derive(Clone, Debug)]
+pub struct QueryPage {
+    /// The page's rows.
+    pub rows: Vec<RowValue>,
+    /// The cursor, if another page follows.
+    pub next: Option<Text>,
+}
+
+impl PartialEq for QueryPage {
+    fn eq(&self, other: &Self) -> bool {
+        self.rows == other.rows && self.next.is_some() == other.next.is_some()
+    }
+}
+
+impl Client {
+    /// Reads the first page of `query` from `index`, or the one that follows `previous`.
+    pub async fn query(
+        &mut self,
+        node: &Node,
+        (index, mut query): (&IndexDefinition, Query),
+        previous: Option<&QueryPage>,
+        pull: Pull,
+    ) -> Result<ReadResult<QueryPage>, Error> {
+        query.after = previous.and_then(|page| page.next.clone());
+        let after = previous.and_then(|page| page.rows.last().cloned());
+        let (wanted, fields) = (query.clone(), index.fields().to_vec());
+        let expect = move |oracle: &Oracle, writes: &WriteSet| {
+            let all = oracle.matches((&wanted, &fields), after.as_ref(), writes);
+            let (rows, has_more) = first_page(all, wanted.page_size());
+            QueryPage { rows, next: has_more.then(Text::default) }
+        };
+        let read = move |replica: Replica, call| async move {
+            tracing::debug!("a {pull:?} {query:?}");
+            let answer = replica.query(&query, &call).await?;
+            Ok(answer.map(|Page { rows, next, .. }| QueryPage { rows, next }))
+        };
+        let answer = self.send_read(node, pull, read, expect).await?;
+        self.oracle.lock().tally.queried_rows += answer.value.rows.len() as u64;
+        Ok(answer)
+    }
+
+    /// Counts the rows of `query` in `index`.
+    pub async fn count(
+        &mut self,
+        node: &Node,
+        (index, query): (&IndexDefinition, Query),
+        pull: Pull,
+    ) -> Result<ReadResult<u64>, Error> {
+        let (wanted, fields) = (query.clone(), index.fields().to_vec());
+        let expect = move |oracle: &Oracle, writes: &WriteSet| {
+            oracle.matches((&wanted, &fields), None, writes).len() as u64
+        };
+        let read = move |replica: Replica, call| async move {
+            tracing::debug!("a {pull:?} count of {query:?}");
+            replica.count(&query, &call).await
+        };
+        self.send_read(node, pull, read, expect).await
+    }
+
+    /// Reads a page of a range of a table.
+    pub async fn scan_range(
+        &mut self,
+        node: &Node,
+        range: RangeScan,
+        pull: Pull,
+    ) -> Result<ReadResult<Page>, Error> {
+        let wanted = range.clone();
+        let expect = move |oracle: &Oracle, writes: &WriteSet| oracle.range_page(&wanted, writes);
+        let read = move |replica: Replica, call| async move {
+            tracing::debug!("a {pull:?} {range:?}");
+            replica.scan_range(&range, &call).await
+        };
+        self.send_read(node, pull, read, expect).await
+    }
+
+    /// Lists the tables.
+    pub async fn tables(
+        &mut self,
+        node: &Node,
+        pull: Pull,
+    ) -> Result<ReadResult<Vec<Text>>, Error> {
+        let read = move |replica: Replica, call| async move { replica.tables(&call).await };
+        self.send_read(node, pull, read, Oracle::tables).await
+    }
+}
+
+impl World {
+    /// Checks that within `limit` every index of every running replica is ready.
+    pub async fn indexes_ready_within(&self, limit: Duration) -> Result<(), Violation> {
+        let all_ready = || {
+            let statuses = self.replicas.iter().filter_map(Node::replica_status);
+            let late = statuses.flat_map(|it| it.indexes).find(|it| it.state != IndexState::Ready);
+            late.map_or(Ok(()), |index| Err(format!("an index is not ready: {index:?}")))
+        };
+        self.within(limit, Promise::Progress, all_ready).await
+    }
+}
