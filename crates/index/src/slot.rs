@@ -220,13 +220,4 @@ impl IndexStatus {
         let cause = self.problem.as_ref().map(|it| format!(", because {it}")).unwrap_or_default();
         format!("the index {} {state} on this replica{cause}", self.definition.full_name())
     }
-
-    pub(crate) fn publish_metrics(&self) {
-        let labels = [("index", self.definition.full_name())];
-        let is_ready = self.state == IndexState::Ready;
-        metrics::gauge!("tidemark_index_ready", &labels).set(f64::from(is_ready));
-        metrics::gauge!("tidemark_index_build_progress", &labels).set(self.progress);
-        metrics::gauge!("tidemark_index_bytes", &labels).set(self.bytes as f64);
-        metrics::gauge!("tidemark_index_runs", &labels).set(self.runs as f64);
-    }
 }

@@ -11,7 +11,7 @@ use crate::checkpoint::Checkpoint;
 use crate::compaction::Compaction;
 use crate::definition::IndexDefinition;
 use crate::indexes::{Indexes, State, Target};
-use crate::slot::{IndexStatus, Slot};
+use crate::slot::{IndexState, IndexStatus, Slot};
 use crate::tree::write_run;
 
 /// Small compactions go on while two indexes have large ones.
@@ -56,7 +56,7 @@ impl Indexes {
                 self.save().await;
             }
             self.files.delete_unused().await;
-            self.status().iter().for_each(IndexStatus::publish_metrics);
+            publish_metrics(&self.status());
         }
     }
 
@@ -153,4 +153,15 @@ impl Indexes {
 
 fn batch_memory(state: &State) -> usize {
     state.slots.iter().map(|slot| slot.contents.tree.memory()).sum()
+}
+
+/// Metrics need no token, so they name no table or index.
+fn publish_metrics(all: &[IndexStatus]) {
+    let each = |figure: fn(&IndexStatus) -> f64| all.iter().map(figure);
+    let not_ready = each(|it| f64::from(it.state != IndexState::Ready));
+    metrics::gauge!("tidemark_indexes_not_ready").set(not_ready.sum::<f64>());
+    metrics::gauge!("tidemark_index_build_progress")
+        .set(each(|it| it.progress).fold(1.0, f64::min));
+    metrics::gauge!("tidemark_index_bytes").set(each(|it| it.bytes as f64).sum::<f64>());
+    metrics::gauge!("tidemark_index_runs").set(each(|it| it.runs as f64).fold(0.0, f64::max));
 }

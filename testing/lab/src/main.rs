@@ -24,6 +24,8 @@ struct Cli {
 enum Command {
     /// Start a whole cluster, offer it load, time it, and check its answers.
     Bench(Box<bench::Options>),
+    /// Run the benchmark with two indexes on one replica, and time their build and queries.
+    BenchIndex(Box<bench::indexes::IndexOptions>),
     /// Run one machine's share of a benchmark on several, and write a record of it.
     BenchShare(Box<bench::shares::ShareOptions>),
     /// Make the benchmark's report from the records of all shares.
@@ -46,6 +48,7 @@ enum Command {
 async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Bench(options) => until_interrupted(bench::run(&options)).await,
+        Command::BenchIndex(options) => until_interrupted(bench::indexes::run(*options)).await,
         Command::BenchShare(options) => until_interrupted(bench::shares::run(&options)).await,
         Command::BenchMerge(options) => bench::shares::merge(&options),
         Command::Rows(rows) => print_rows(&rows),

@@ -10,35 +10,45 @@ use crate::{Error, ReadResult, Replica, RequestOptions};
 const READAHEAD: Readahead = Readahead { first: 1, max: 64, depth: 2 };
 
 impl Replica {
-    /// The names of the tables that have any row, in order, at one version.
-    pub async fn tables(&self, options: &RequestOptions) -> Result<ReadResult<Vec<Text>>, Error> {
+    /// The names of the tables that have a row whose key starts with `prefix`, in order, at one version.
+    pub async fn tables(
+        &self,
+        prefix: &str,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Vec<Text>>, Error> {
+        RowKey::prefix("any", prefix)?;
         let (keys, priority) = (KeyRange::without_receipts(), Priority::ShortScan);
         let estimate =
             MemoryEstimate { buffers: READAHEAD_MEMORY, expected: 0, max: usize::MAX, priority };
-        let answer = walk(&self.shared, &keys, READAHEAD, Some(estimate), options, Tables::default);
+        let empty = || Tables { prefix, names: Vec::new(), next_wanted: None };
+        let answer = walk(&self.shared, &keys, READAHEAD, Some(estimate), options, empty);
         Ok(answer.await?.map(|tables| tables.names))
     }
 }
 
-#[derive(Default)]
-struct Tables {
+struct Tables<'a> {
+    prefix: &'a str,
     names: Vec<Text>,
-    /// Where the last of those tables ends.
-    end: Option<Vec<u8>>,
+    next_wanted: Option<Vec<u8>>,
 }
 
-impl Visitor for Tables {
+impl Visitor for Tables<'_> {
     async fn visit(&mut self, key: &RowKey, row: Joined) -> tidemark_bucket::Result<bool> {
-        if self.names.last().is_some_and(|last| last == key.table()) || !exists(row).await? {
+        let Some(table) = RowKey::table_prefix(key.as_bytes()) else { return Ok(true) };
+        let has_prefix = key.key().starts_with(self.prefix);
+        let is_listed = self.names.last().is_some_and(|last| last == key.table());
+        if is_listed || has_prefix && !exists(row).await? {
             return Ok(true);
         }
-        self.names.push(key.table().into());
-        self.end =
-            RowKey::table_prefix(key.as_bytes()).and_then(|it| KeyRange::with_prefix(it).until);
-        Ok(charge(size_of::<Text>() + 2 * key.table().len()))
+        self.next_wanted = match key.key() < self.prefix {
+            true => Some([table, self.prefix.as_bytes()].concat()),
+            false => KeyRange::with_prefix(table).until,
+        };
+        self.names.extend(has_prefix.then(|| key.table().into()));
+        Ok(charge(size_of::<Text>() + 2 * table.len()))
     }
 
     fn next_wanted(&self) -> Option<&[u8]> {
-        self.end.as_deref()
+        self.next_wanted.as_deref()
     }
 }

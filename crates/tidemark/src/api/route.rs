@@ -39,6 +39,7 @@ impl Endpoint {
     pub fn parameters(self) -> &'static [&'static str] {
         match self {
             Self::Scan => &["prefix", "after", "before", "reverse", "limit"],
+            Self::Tables => &["prefix"],
             Self::Fields => &["key", "after", "limit"],
             Self::Watch => &["prefix", "rows"],
             _ => &[],

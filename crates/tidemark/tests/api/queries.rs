@@ -174,7 +174,8 @@ async fn an_index_survives_kills_and_a_cut_and_follows_its_definition() {
 #[tokio::test]
 async fn a_damaged_index_answers_nothing_until_it_is_built_again() {
     let (cluster, client) = imported().await;
-    let damages: [fn(Vec<u8>) -> Option<Vec<u8>>; 3] = [
+    type Damage = fn(Vec<u8>) -> Option<Vec<u8>>;
+    let damages: [Damage; 3] = [
         |bytes| Some(bytes.iter().map(|byte| byte ^ 1).collect()),
         |bytes| Some(bytes[..bytes.len() / 2].to_vec()),
         |_| None,

@@ -10,7 +10,7 @@
 //! 4. Write the `report`. A run with one wrong answer or lost write fails, whatever its speed.
 //!    So does one in which a request to a healthy replica failed, unless that is allowed.
 //!
-//! [`shares`] spreads the same steps over several machines.
+//! [`shares`] spreads the same steps over several machines, and [`indexes`] adds queries to them.
 //!
 //! A module uses only modules that are listed above it. All may use `clock` and [`crate::cluster`].
 //!
@@ -37,6 +37,7 @@ mod clock;
 mod drive;
 mod faults;
 mod fleet;
+pub mod indexes;
 mod load;
 mod measure;
 mod monitor;

@@ -53,8 +53,9 @@ impl Oracle {
         Page { rows, too_large: Vec::new(), next }
     }
 
-    pub fn tables(&self, writes: &WriteSet) -> Vec<Text> {
-        let mut tables: Vec<_> = self.rows(writes).map(|row| row.table).collect();
+    pub fn tables(&self, prefix: &str, writes: &WriteSet) -> Vec<Text> {
+        let rows = self.rows(writes).filter(|row| row.key.starts_with(prefix));
+        let mut tables: Vec<_> = rows.map(|row| row.table).collect();
         tables.dedup();
         tables
     }

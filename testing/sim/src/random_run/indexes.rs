@@ -1,7 +1,5 @@
 //! Random runs with secondary indexes: clients that write values of every type, and query them.
 
-use std::time::Duration;
-
 use tidemark_crdt::{Change, Json, Op, RowKey};
 use tidemark_replica::{Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
 use tokio::time::sleep;
@@ -69,7 +67,7 @@ impl User {
             0..3 => self.client.write(node, ops).await.is_ok(),
             3..5 => self.client.count(node, (index, query), pull).await.is_ok(),
             5..7 => self.client.scan_range(node, range, pull).await.is_ok(),
-            7 => self.client.tables(node, pull).await.is_ok(),
+            7 => self.client.tables(node, self.rng.pick(&["", "S1"]), pull).await.is_ok(),
             _ => {
                 let (mut previous, mut pull) = (None, pull);
                 loop {

@@ -87,14 +87,15 @@ impl Client {
         self.send_read(node, pull, read, expect).await
     }
 
-    /// Lists the tables.
+    /// Lists the tables that have a key with `prefix`.
     pub async fn tables(
         &mut self,
         node: &Node,
+        prefix: &'static str,
         pull: Pull,
     ) -> Result<ReadResult<Vec<Text>>, Error> {
-        let read = move |replica: Replica, call| async move { replica.tables(&call).await };
-        self.send_read(node, pull, read, Oracle::tables).await
+        let read = move |replica: Replica, call| async move { replica.tables(prefix, &call).await };
+        self.send_read(node, pull, read, |oracle, writes| oracle.tables(prefix, writes)).await
     }
 }
 

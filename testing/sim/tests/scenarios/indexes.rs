@@ -105,7 +105,7 @@ fn own_writes_are_found_while_cut_off_until_a_concurrent_delete_overrules_them()
             (world.client(), names(0..2).flat_map(|it| delete(&it)).collect());
         tokio::try_join!(client.write(sydney, book(0..4, "held")), other.write(us_east, deletes))
             .unwrap();
-        sydney.cut_off(Cut::Refuse);
+        sydney.cut_off(Cut::BLACK_HOLE);
         world.compactors.iter().for_each(|it| it.resume());
         sleep(secs(5)).await;
         assert_eq!(found(world, client, "held", Pull::Recent).await, Ok(4));
@@ -277,7 +277,9 @@ fn deleted_rows_hide_neither_the_end_of_a_table_nor_the_next_table() {
         }
         for pause in [0, 1, 12] {
             sleep(secs(pause)).await;
-            assert_eq!(client.tables(us_east, Pull::Recent).await.unwrap().value, ["b", "b-"]);
+            // The simulator marks each write in the table `ids`.
+            let tables = client.tables(us_east, "", Pull::Recent).await.unwrap().value;
+            assert_eq!(tables, ["b", "b-", "ids"]);
             let scan = Scan { prefix: RowKey::prefix("b", "").unwrap(), after: None, limit: 2 };
             let range = RangeScan { scan, before: None, reverse: true };
             let page = client.scan_range(us_east, range, Pull::Recent).await.unwrap().value;

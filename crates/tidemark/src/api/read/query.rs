@@ -18,7 +18,6 @@ const MAX_QUERY_SIZE: usize = 8 << 20;
 /// objects.
 #[derive(Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-#[expect(dead_code, reason = "it only describes `Query`")]
 struct QueryRequest {
     table: schema::Name,
     /// The NAME in the replica's `--index TABLE.NAME=FIELD[,FIELD…]`.

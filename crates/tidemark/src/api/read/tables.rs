@@ -24,13 +24,13 @@ struct TablesAnswer<'a> {
     get,
     path = "/v1/tables",
     tag = "rows",
-    params(schema::SessionHeader, schema::Freshness, schema::Timeout),
+    params(schema::Prefix, schema::SessionHeader, schema::Freshness, schema::Timeout),
     responses((status = 200, description = "The tables", body = TablesAnswer), schema::Failures),
 )]
 pub async fn tables(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
-    let answer = replica.tables(&options).await?;
+    let answer = replica.tables(&params.prefix, &options).await?;
     reply(replica, answer, params.vector, |tables, metadata| {
         json(&TablesAnswer { tables, metadata })
     })

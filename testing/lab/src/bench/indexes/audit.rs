@@ -28,13 +28,15 @@ for row in tidemark.Client(url).query('shipments', 'by_dest', [port], prefix=pre
 /// Compares queries with filtered scans, in some ranges of keys.
 pub async fn against_scans(api: &Api, shipments: &Shipments) -> Result<Value> {
     api.get("/v1/tables?pull=strong&timeout_ms=60000").await?;
-    let (random, [(_, by_dest), (_, by_customer)]) = (&mut SmallRng::seed_from_u64(!shipments.seed), INDEXES);
+    let (random, [(_, by_dest), (_, by_customer)]) =
+        (&mut SmallRng::seed_from_u64(!shipments.seed), INDEXES);
     let (mut compared, mut changed) = (0, 0);
     for _ in 0..RANGES {
         let prefix = any_prefix(shipments, 4, random);
         let mut rows = scan(api, &prefix).await?;
         let is_changed = |row: &&Value| {
-            Row::parse(&row.to_string()).is_ok_and(|(id, row)| shipments.preloaded(&id) != Some(row))
+            Row::parse(&row.to_string())
+                .is_ok_and(|(id, row)| shipments.preloaded(&id) != Some(row))
         };
         let changed_rows: Vec<_> = rows.iter().filter(is_changed).collect();
         (compared, changed) = (compared + rows.len(), changed + changed_rows.len());
@@ -68,9 +70,15 @@ async fn scan(api: &Api, prefix: &str) -> Result<Vec<Value>> {
 
 /// Reads one long result over HTTP, by the shell, which uses the Rust client, and by the Python
 /// client if this runs in the repository. A time includes the client's start and its output.
-pub async fn through_each_client(cluster: &Cluster, api: &Api, shipments: &Shipments) -> Result<Value> {
-    let (port, prefix) = (PORTS[0], any_prefix(shipments, 6, &mut SmallRng::seed_from_u64(shipments.seed)));
-    let query = json!({"table": "shipments", "index": "by_dest", "equals": [port], "prefix": prefix});
+pub async fn through_each_client(
+    cluster: &Cluster,
+    api: &Api,
+    shipments: &Shipments,
+) -> Result<Value> {
+    let (port, prefix) =
+        (PORTS[0], any_prefix(shipments, 6, &mut SmallRng::seed_from_u64(shipments.seed)));
+    let query =
+        json!({"table": "shipments", "index": "by_dest", "equals": [port], "prefix": prefix});
     let began = Instant::now();
     let expected = api.all_rows(query).await?;
     let pages = expected.len().div_ceil(100).max(1);
@@ -81,7 +89,9 @@ pub async fn through_each_client(cluster: &Cluster, api: &Api, shipments: &Shipm
     shell.args(["shipments", "by_dest", port, "--all", "--prefix", &prefix, "--url", &api.url]);
     let (mut python, source) = (Command::new("python3"), Path::new("clients/python/src"));
     python.args(["-B", "-c", PYTHON_QUERY, &api.url, port, &prefix]).env("PYTHONPATH", source);
-    for (name, command) in [("shell", shell)].into_iter().chain(source.exists().then_some(("python", python))) {
+    for (name, command) in
+        [("shell", shell)].into_iter().chain(source.exists().then_some(("python", python)))
+    {
         let began = Instant::now();
         let output = tokio::process::Command::from(command).output().await?;
         figures[name] = ms_a_page(began).into();

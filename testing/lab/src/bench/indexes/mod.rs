@@ -19,9 +19,9 @@ use self::queries::{Api, INDEXES};
 use super::drive::{self, SingleMachine};
 use super::measure::rounded;
 use super::options::Options;
-use super::preload::{Preload, start};
+use super::preload::Preload;
 use super::report::{Label, Report};
-use super::verify;
+use super::{start, verify};
 use crate::cluster::{Cluster, Extras, Node};
 
 const INDEXED: Node = Node::Replica(0);
@@ -47,10 +47,15 @@ pub struct IndexOptions {
 pub async fn run(mut options: IndexOptions) -> Result<()> {
     let bench = &mut options.bench;
     ensure!(*bench.replicas.get_or_insert(30) >= 7, "--replicas must be at least 7");
-    ensure!(bench.trace.is_none() && bench.cluster.fleet.is_none(), "it needs the standard cluster");
+    ensure!(
+        bench.trace.is_none() && bench.cluster.fleet.is_none(),
+        "it needs the standard cluster"
+    );
     ensure!(bench.cluster.hold.is_none(), "--hold is `all` with the indexes, and `hot` elsewhere");
     let mut flags = vec!["--hold=all".to_owned()];
-    flags.extend(INDEXES.map(|(name, fields)| format!("--index=shipments.{name}={}", fields.join(","))));
+    flags.extend(
+        INDEXES.map(|(name, fields)| format!("--index=shipments.{name}={}", fields.join(","))),
+    );
     flags.extend(bench.cluster.memory.take().map(|size| format!("--memory={size}")));
     flags.extend(bench.cluster.disk.take().map(|size| format!("--disk={size}")));
     let mut config = bench.config(None);
@@ -85,27 +90,34 @@ async fn run_on(options: &mut IndexOptions, cluster: &Cluster) -> Result<()> {
         let end = measured_from + duration;
         ensure!(Instant::now() < end, "the build outlasted the load; raise --seconds");
         let queries = queries::offer(&api, &bench.shipments, options.query_rate, end);
-        let (usage, lag, queries) = tokio::try_join!(usage(cluster, end), lag_of(cluster, end), queries)?;
+        let (usage, lag, queries) =
+            tokio::try_join!(usage(cluster, end), lag_of(cluster, end), queries)?;
         Ok(json!({"build": build, "usage": usage, "lag_ms": lag, "query_ms": queries}))
     };
     let load = drive::drive(bench, None, Arc::new(fleet), Some(cluster), &SingleMachine);
     let (mut run, mut figures) = tokio::try_join!(load, measure)?;
 
     figures["audit"] = audit::against_scans(&api, &bench.shipments).await?;
-    figures["ms_a_page_when_idle"] = audit::through_each_client(cluster, &api, &bench.shipments).await?;
+    figures["ms_a_page_when_idle"] =
+        audit::through_each_client(cluster, &api, &bench.shipments).await?;
     let indexes = index_status(cluster).await?;
     ensure!(indexes.iter().all(|it| it["builds"] == 1), "an index was built again: {indexes:?}");
-    figures["indexes"] = indexes.iter().map(|it| json!({"bytes": it["bytes"], "runs": it["runs"]})).collect();
+    figures["indexes"] =
+        indexes.iter().map(|it| json!({"bytes": it["bytes"], "runs": it["runs"]})).collect();
     std::fs::write(bench.json.with_extension("indexes.json"), format!("{figures:#}\n"))?;
 
     let checked = verify::judge(bench, &mut run, Some(cluster)).await;
-    let verdict = checked.and_then(|it| Report::new(Label::new(bench), startup, run, it).publish(&bench.json));
+    let verdict = checked
+        .and_then(|it| Report::new(Label::new(bench), startup, run, it).publish(&bench.json));
     figures.as_object().into_iter().flatten().for_each(|(name, it)| println!("{name}: {it}"));
     verdict
 }
 
 async fn index_status(cluster: &Cluster) -> Result<Vec<Value>> {
-    cluster.status(INDEXED).await?["indexes"].as_array().cloned().context("the status has no indexes")
+    cluster.status(INDEXED).await?["indexes"]
+        .as_array()
+        .cloned()
+        .context("the status has no indexes")
 }
 
 /// Waits until the indexes are ready. Their replica was `started` with an empty disk.

@@ -76,9 +76,11 @@ pub fn place<'a>(row: &'a Value, [first, second]: [&str; 2]) -> Option<[&'a str;
 
 /// Checks that the rows match and ascend, and that the page is full if another follows.
 fn check_page(query: &Value, page: &Value) -> Result<()> {
-    let (_, fields) = INDEXES.into_iter().find(|(name, _)| query["index"] == *name).context("no index")?;
+    let (_, fields) =
+        INDEXES.into_iter().find(|(name, _)| query["index"] == *name).context("no index")?;
     let text = |name: &str| query[name].as_str();
-    let equals: Vec<_> = query["equals"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+    let equals: Vec<_> =
+        query["equals"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
     let mut previous = None;
     for row in rows_of(page) {
         let place = place(row, fields).with_context(|| format!("{row} lacks a field"))?;
@@ -98,7 +100,12 @@ pub async fn offer(api: &Api, shipments: &Shipments, rate: u32, end: Instant) ->
     let (mut due, mut calls) = (Instant::now(), JoinSet::new());
     while due < end {
         sleep_until(due).await;
-        calls.spawn(timed(api.clone(), any_query(shipments, random), random.random_range(1..=2), due));
+        calls.spawn(timed(
+            api.clone(),
+            any_query(shipments, random),
+            random.random_range(1..=2),
+            due,
+        ));
         due += Duration::from_secs_f64(random.sample::<f64, _>(Exp1) / f64::from(rate));
     }
     let mut latencies = BTreeMap::<_, Vec<_>>::new();
@@ -109,7 +116,12 @@ pub async fn offer(api: &Api, shipments: &Shipments, rate: u32, end: Instant) ->
 }
 
 /// Reads up to this many `pages`. Short pages are timed apart, so that they flatter no figure.
-async fn timed(api: Api, mut query: Value, pages: u32, mut due: Instant) -> Result<Vec<(&'static str, f64)>> {
+async fn timed(
+    api: Api,
+    mut query: Value,
+    pages: u32,
+    mut due: Instant,
+) -> Result<Vec<(&'static str, f64)>> {
     let mut latencies = Vec::new();
     for _ in 0..pages {
         let (mut answer, answered) = api.query(&query).await?;
@@ -132,7 +144,8 @@ fn any_query(shipments: &Shipments, random: &mut SmallRng) -> Value {
     let mut popular = |count: u64| {
         random.sample(Zipf::new(count as f64, 1.0).expect("the count is positive")) as usize - 1
     };
-    let (port, status) = (PORTS[popular(PORTS.len() as u64)], STATUSES[popular(STATUSES.len() as u64)]);
+    let (port, status) =
+        (PORTS[popular(PORTS.len() as u64)], STATUSES[popular(STATUSES.len() as u64)]);
     let customer = format!("C{:06}", popular(CUSTOMERS));
     let from = format!("2027-{:02}-{:02}", random.random_range(1..9), random.random_range(1..29));
     let prefix = any_prefix(shipments, 5, random);
@@ -154,6 +167,8 @@ pub fn any_prefix(shipments: &Shipments, digits: usize, random: &mut SmallRng) -
 
 pub fn quantiles(mut values: Vec<f64>) -> Value {
     values.sort_by(f64::total_cmp);
-    let at = |percent: usize| values.get(values.len() * percent / 100).or(values.last()).copied().map(rounded);
+    let at = |percent: usize| {
+        values.get(values.len() * percent / 100).or(values.last()).copied().map(rounded)
+    };
     json!({"n": values.len(), "p50": at(50), "p99": at(99), "max": at(100)})
 }

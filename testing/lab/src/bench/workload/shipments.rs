@@ -20,7 +20,8 @@ const SCRAMBLE: u128 = 2_862_933_555_777_941_801;
 const REGISTERS: [&str; 8] =
     ["status", "origin", "dest", "carrier", "customer", "weight_kg", "eta", "vehicle"];
 const COUNTERS: [&str; 2] = ["scans", "pieces"];
-const STATUSES: [&str; 8] =
+pub(crate) const CUSTOMERS: u64 = 50_000;
+pub(crate) const STATUSES: [&str; 8] =
     ["booked", "collected", "in_transit", "at_depot", "in_customs", "on_van", "delivered", "held"];
 const CARRIERS: [&str; 8] = [
     "Harrowgate",
@@ -32,7 +33,7 @@ const CARRIERS: [&str; 8] = [
     "Southern Cross",
     "Meridian Air",
 ];
-const PORTS: [&str; 24] = [
+pub(crate) const PORTS: [&str; 24] = [
     "USNYC", "USBOS", "USATL", "USMIA", "USCHI", "USORF", "USSAV", "USLAX", "GBLON", "GBFXT",
     "GBSOU", "GBMNC", "NLRTM", "DEHAM", "FRLEH", "IEDUB", "AUSYD", "AUMEL", "AUBNE", "AUPER",
     "NZAKL", "SGSIN", "CNSHA", "JPTYO",
@@ -240,7 +241,7 @@ fn push_value(json: &mut String, field: &str, random: &mut SmallRng) {
     };
     match field {
         "weight_kg" => return push_number("", 1..2_000, 1),
-        "customer" => push_number("\"C", 0..50_000, 6),
+        "customer" => push_number("\"C", 0..CUSTOMERS, 6),
         "vehicle" => push_number("\"TRK-", 0..8_000, 5),
         "eta" => {
             push_number("\"2027-", 1..13, 2);
