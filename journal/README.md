@@ -52,6 +52,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |
 | [caching](caching.md) | Decision | What a replica caches, and why. |
 | [scans](scans.md) | Decision | Scans that do not open every recent tide. |
+| [indexes](indexes.md) | Decision | Secondary indexes: when they are updated, and in which engine. |
 | [disk-quota](disk-quota.md) | Decision | Keeping a replica's files within `--disk`. |
 
 ## Overload

@@ -76,3 +76,26 @@ async fn dev_passes_a_token_file_on_to_its_replicas_and_compactors() {
     admin.write(&[set("admin", 1)]).await.ok();
     assert_eq!(reader.keys().await, ["admin"]);
 }
+
+#[tokio::test]
+async fn the_shell_queries_an_index_that_dev_was_given() {
+    let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
+    let (_dev, members) = start(command(data.path(), &port).arg("--index=t.by_f=f")).await;
+    members[0].write(&[set("a", 10), set("b", -2), set("c", "text"), set("d", 9)]).await.ok();
+    for (line, field, expected) in [
+        ("query t by_f --from -2 --to text --all --limit 2", "/key", r#""b" "d" "a""#),
+        ("query t by_f -2", "/rows/0/key", r#""b""#),
+        ("query t by_f text --count", "/count", "1"),
+        ("scan t --reverse --before d --all --limit 2", "/key", r#""c" "b" "a""#),
+        ("tables", "/tables", r#"["t"]"#),
+    ] {
+        let mut shell = Command::new(BINARY);
+        shell.args(line.split(' ')).arg("--retry-for=60s");
+        let output = shell.arg(format!("--url=http://{}", port.address())).output().await.unwrap();
+        let printed =
+            serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
+        let fields: Vec<_> =
+            printed.map(|it| it.unwrap().pointer(field).unwrap().to_string()).collect();
+        assert_eq!(fields.join(" "), expected, "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}

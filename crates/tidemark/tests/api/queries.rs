@@ -88,8 +88,7 @@ async fn a_query_fixes_leading_fields_bounds_the_next_and_pages_on_any_replica()
         asked["count"] = true.into();
         assert_eq!(query(&clients[1], asked).await.ok()["count"], keys.len(), "{selection}");
     }
-    let is_shown =
-        async || second.metric("tidemark_index_ready{index=\"t.gf\"}").await == Some(1.0);
+    let is_shown = async || second.metric("tidemark_indexes_not_ready").await == Some(0.0);
     eventually("the metrics show the index", is_shown).await;
 }
 

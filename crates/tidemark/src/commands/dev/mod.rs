@@ -13,6 +13,7 @@ use std::pin::pin;
 use anyhow::Result;
 use clap::value_parser;
 use tidemark_devstore::{Latency, Partition};
+use tidemark_replica::IndexDefinition;
 
 pub use self::child::exit_with_parent;
 use self::fleet::Fleet;
@@ -43,6 +44,11 @@ pub struct Args {
     // it makes requests fail. Set it to test throttling. See journal/cloud-profile.md.
     #[arg(long, env = "TIDEMARK_PARTITION", value_name = "WRITES,READS")]
     partition: Option<Partition>,
+
+    /// Give every replica this index, as `tidemark replica --index` does
+    #[arg(long = "index", env = "TIDEMARK_INDEX", value_name = "TABLE.NAME=FIELD[,FIELD...]")]
+    #[arg(value_delimiter = ' ')]
+    indexes: Vec<IndexDefinition>,
 }
 
 impl Args {
