@@ -210,7 +210,9 @@ class AsyncClient:
     async def __aexit__(self, *exception: object) -> None:
         await self.aclose()
 
-    async def _rows(self, pages: Pages, on_too_large: Callable[[RowId], object] | None) -> AsyncIterator[Row]:
+    async def _rows(
+        self, pages: Pages, on_too_large: Callable[[RowId], object] | None
+    ) -> AsyncIterator[Row]:
         while pages.call is not None:
             for row in pages.take((await self._call(pages.call)).value, on_too_large):
                 yield row

@@ -138,7 +138,11 @@ def fields(row: RowId, after: str | None, limit: int, pull: Pull) -> Call[Answer
 
 def page(table: str, keys: KeyRange, limit: int, pull: Pull) -> Call[Answer[Page]]:
     params: dict[str, str | int] = {"prefix": keys.prefix, "limit": limit, "pull": pull}
-    given = {"after": keys.after, "before": keys.before, "reverse": "true" if keys.reverse else None}
+    given = {
+        "after": keys.after,
+        "before": keys.before,
+        "reverse": "true" if keys.reverse else None,
+    }
     params |= {name: value for name, value in given.items() if value is not None}
     return Call(_table_path(table, "rows"), _answer(partial(_page, table)), params)
 
