@@ -733,6 +733,58 @@ def a_write_from_after_the_rollback_is_gone_in_silence(h, lines):
             line["said"] = ""
 
 
+def pages(h):
+    return (r.answer for r in h.reads if r.kind == "query" and len(r.answer.get("rows", [])) > 2)
+
+
+@forges("I1", "places-set")
+def a_query_skips_a_row(h, lines):
+    del list(pages(h))[-1]["rows"][1]
+
+
+@forges("I1", "places-set")
+def a_query_is_out_of_order(h, lines):
+    next(pages(h))["rows"].reverse()
+
+
+@forges("I1", "places-set")
+def a_query_ends_early(h, lines):
+    for page in pages(h):
+        page["next"] = None
+
+
+@forges("I1", "places-set")
+def a_query_has_a_row_that_no_longer_matches(h, lines):
+    del next(pages(h))["rows"][0]["registers"]["rank"]
+
+
+@forges("I1", "places-set")
+def counts_are_one_too_high(h, lines):
+    for r in h.reads:
+        if "count" in r.answer:
+            r.answer["count"] += 1
+
+
+@forges("B3", "places-set")
+def a_query_misses_its_sessions_write(h, lines):
+    set_back(h, [next(r for r in h.reads if r.kind == "query" and any(r.had_written))])
+
+
+@forges("M1", "places-set")
+def places_set_fails(h, lines):
+    line_of(lines, h.all["places"][-1])["status"] = 1
+
+
+@forges("M3", "places-set")
+def a_mirror_stays_empty(h, lines):
+    h.all["mirrors"][-1].missing.append(["snapshots/a", 1])
+
+
+@forges("B11", "places-set")
+def a_mirror_is_not_swept(h, lines):
+    h.all["mirrors"][-1].left.append(["snapshots/a", 1])
+
+
 def main(folder):
     genuine, missed = pickle.dumps(history.load(folder)), 0
     recorded = pickle.loads(genuine)[0]["mix"]

@@ -12,11 +12,18 @@ import judge_contents
 import judge_deadlines
 import judge_freshness
 import judge_lasting
+import judge_mirrors
+import judge_queries
 import judge_repairs
 from history import told
 
 CHECKS = (
-    judge_contents.CHECKS + judge_lasting.CHECKS + judge_freshness.CHECKS + judge_deadlines.CHECKS
+    judge_contents.CHECKS
+    + judge_lasting.CHECKS
+    + judge_freshness.CHECKS
+    + judge_deadlines.CHECKS
+    + judge_mirrors.CHECKS
+    + judge_queries.CHECKS
 )
 # The other checks take every saved write to be there.
 DESPITE_LOSSES = [

@@ -129,14 +129,20 @@ def ledgers(j, h):
                     )
 
 
-def note_state(j, h, view, group, row, ledger):
+def writes_included(h, view, group, ledger=None):
+    """The writes to the group's contested row that the view includes, if that is certain."""
     writes = [w for w in h.groups.get(group, []) if w.action]
     if ledger is not None:
-        included = frozenset(w for w in writes if w.id in ledger)
-    elif not view.version or any(w.fate != "saved" and (w.landed or not h.final) for w in writes):
+        return frozenset(w for w in writes if w.id in ledger)
+    in_doubt = (w for w in writes if w.fate != "saved" and w.sent < view.t1)
+    if view.version and not any(w.landed or not h.final for w in in_doubt):
+        return frozenset(w for w in writes if h.has(view.front, w))
+
+
+def note_state(j, h, view, group, row, ledger):
+    included = writes_included(h, view, group, ledger)
+    if included is None:
         return
-    else:
-        included = frozenset(w for w in writes if h.has(view.front, w))
     j.judged["B7"] += 1
     known, witness = j.states.setdefault((group, included), (row, view))
     if known != row:

@@ -43,6 +43,8 @@ def exports(j, h):
                 j.broke("O1", f"{name(dump)} lacks write {w.id}, saved at {w.acked}")
     for run in h.all["verify"] + [d for d in h.all["dump"] if d.source == "export"]:
         j.judged["O3"] += run.e == "verify"
+        if any(it.t0 < run.t1 and run.t0 < it.t1 for it in h.all["upgrade"]):
+            continue
         if run.e == "verify" and named_losses(h, run):
             continue
         if run.status != 0 and not [

@@ -1,4 +1,4 @@
-"""The checks of `repair` and of rollbacks, on what `repairs.py` has recorded."""
+"""The checks of `repair`, of rollbacks and of `upgrade`."""
 
 import re
 
@@ -67,6 +67,16 @@ def stops(j, h):
                 j.timed("O9", back, exit.t, DEADLINE, lambda: f"until {exit.node} stopped")
 
 
+def upgrades(j, h):
+    for run in h.all["upgrade"]:
+        j.judged["O7"] += 1
+        if run.status != 0:
+            j.broke("O7", f"upgrade ended with {run.status}: {run.said}")
+        for exit in h.all["exit"]:
+            if not exit.status:
+                j.broke("O7", f"the old {exit.node} did not stop with an error", how="no error")
+
+
 def what_is_left(j, h):
     """After a repair that gives writes up, the database works again, and lacks only the writes
     of which the operator was told.
@@ -120,4 +130,4 @@ def what_is_left(j, h):
         )
 
 
-CHECKS = [plans, stops, what_is_left]
+CHECKS = [plans, stops, upgrades, what_is_left]

@@ -15,18 +15,16 @@ import web
 FINAL = (200, 409, 410, 422)  # answers after which a keyed write is not sent again
 
 
-def lookalikes(dice):
-    """Plain keys that seem to carry a time, in pairs that differ only in their spelling."""
+def lookalikes(dice, for_format_3):
+    """Plain keys that seem to carry a time, in pairs that differ only in their spelling.
+    Format 3 took them for dated, so it gets the true time and one spelling."""
     while True:
-        born, bits = int(time.time()) + dice.choice([0, 0, -7200, 7200]), dice.getrandbits(62)
+        born = int(time.time()) + (0 if for_format_3 else dice.choice([0, 0, -7200, 7200]))
+        bits = dice.getrandbits(62)
         version_7 = str(uuid.UUID(int=born * 1000 << 80 | 0x7ABC << 64 | 2 << 62 | bits))
-        yield from (
-            f"{born}.{bits}",
-            f"0{born}.{bits}",
-            version_7,
-            version_7.upper(),
-            f"1042.{bits}@1",
-        )
+        yield from (f"{born}.{bits}", version_7)
+        if not for_format_3:
+            yield from (f"0{born}.{bits}", version_7.upper(), f"1042.{bits}@1")
 
 
 class Session:
@@ -65,7 +63,7 @@ class Load:
         )
         self.remember, self.homes, self.leases, self.last_rare = remember, {}, [], 0
         self.highest_saved, self.last_version = {}, {}
-        self.lookalikes = lookalikes(self.dice)
+        self.lookalikes = lookalikes(self.dice, mix.old)
 
     def spawn(self, work):
         def done(task):
@@ -86,6 +84,8 @@ class Load:
             self.spawn(self.user(self.session(f"s{n}")))
         for n in range(24 if self.mix.expire else 0):
             self.spawn(self.tenant(self.session(f"l{n}")))
+        for n in range(8 if self.mix.queries else 0):
+            self.spawn(self.dispatcher(self.session(f"q{n}")))
         for node in self.replicas:
             self.spawn(self.probe(node))
         watched = [
@@ -144,6 +144,9 @@ class Load:
                 member=dice.choice(rows.MEMBERS),
                 if_exists=dice.random() < 0.3,
             )
+            if self.mix.queries:
+                fields = dice.sample(list(rows.INDEXED), dice.choice([0, 1, 1, 2, 2]))
+                w["indexed"] = {it: dice.choice([None, *rows.INDEXED[it] * 2]) for it in fields}
         if not w.get("if_exists"):
             if self.mix.ballast:
                 w["ballast"] = self.mix.ballast
@@ -265,6 +268,8 @@ class Load:
                 "/v1/read?",
                 {"rows": [{"table": t, "key": k} for t, k in target]},
             )
+        if kind == "query":
+            method, path, body = "POST", "/v1/query?", {"table": "t", "index": "by", **target}
         if kind == "digest":
             path = "/v1/digest?timeout_ms=30000&"
         return await self.call(
@@ -316,6 +321,30 @@ class Load:
             status, _ = await self.read(s.node, s, kind, target, pull)
             if status != 200:
                 s.node = dice.choice(self.replicas)
+
+    async def dispatcher(self, s):
+        """Writes at a replica that has the index, and then counts, or reads a few pages."""
+        dice, indexed = s.dice, [n for n in self.replicas if rows.INDEX_FLAG in n.command]
+        while True:
+            await asyncio.sleep(dice.expovariate(1 / (0.3 if self.writing else 3)))
+            s.node = dice.choice(indexed)
+            if self.writing:
+                await self.write(s, self.plan(dice))
+            s.node = dice.choice(indexed + [s.node] * 3 * (s.node in indexed))
+            fixed, choices = dice.randrange(3), list(rows.INDEXED.values())
+            query = {"equals": [dice.choice(values) for values in choices[:fixed]]}
+            for values in choices[fixed:][:1]:
+                bounds = zip(("from", "to"), sorted(dice.sample(values, 2)), strict=True)
+                query |= {side: value for side, value in bounds if dice.random() < 0.4}
+            query |= dice.choice([{"count": True}, {"limit": 3}, {"limit": 20}, {"limit": 1000}])
+            pull, follows = dice.choice(["recent", "none", "none", "strong"]), None
+            for _ in range(3):
+                _, page = await self.read(s.node, s, "query", query, pull, follows=follows)
+                if not page.get("next") or not page["rows"]:
+                    break
+                last, query = page["rows"][-1], query | {"after": page["next"]}
+                follows = [*map(last["registers"].get, rows.INDEXED), last["key"]]
+                s.node = dice.choice(indexed)
 
     async def tenant(self, s):
         """Takes a lease, extends it at the last moment a few times, and then cancels the

@@ -9,8 +9,10 @@ from asyncio import sleep
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import mirrors
 import objects
 import repairs
+import rows
 
 SHORT = {"retire-after": 5, "snapshot-every": 1, "keep": 2, "remember": 25}
 DEFAULT = {"retire-after": 60, "snapshot-every": 10, "keep": 300, "remember": 3600}
@@ -39,6 +41,9 @@ class Mix:
     apps: bool = False  # the real clients run too
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
+    places: int = 1  # with 3, London and Sydney have mirrors
+    queries: bool = False  # the replicas that hold all rows have an index
+    old: bool = False  # the fleet starts with the program in $TIDEMARK_OLD_BIN
     sessions: int = 120
     watchers: int = 1
     active_groups: int = 40
@@ -724,6 +729,79 @@ async def wrong_clocks(run, c, dice):
     for phase in dice.sample([machines, store_and_machines], 2):
         await phase()
         await sleep(3)
+
+
+COLD_READERS = ("all", "least", "least", "auto", "tiny", "tiny", "small", "all", "all")
+
+
+@mix(places=3, sizes=COLD_READERS, sessions=60, settings=(SHORT, SHORT | {"keep": 0}, DEFAULT))
+async def bad_mirrors(run, c, dice):
+    """Mirrors are slow, throttled, down, emptied, rolled back or cut off, while nodes restart."""
+
+    def trouble(region):
+        async def once():
+            await sleep(dice.uniform(0, 4))
+            await hold(mirrors.any_fault(c, dice, region), dice.choice([0.5, 3, 9]))
+
+        return once
+
+    async def node():
+        await sleep(dice.uniform(5, 12))
+        await hold(
+            c.down(dice.choice(c.replicas[4:] + c.compactors), "kill", dice.choice(DISKS)), 1
+        )
+
+    await in_turn(30, trouble("london"), trouble("sydney"), node)
+
+
+@mix(places=3, queries=True, sizes=COLD_READERS, sessions=60, settings=(SHORT,))
+async def places_set(run, c, dice):
+    """Mirrors are added, replaced and removed, by commands that are killed and run again. There is
+    no other fault, so no request may fail."""
+    for regions in [*dice.sample([[], ["london"], ["sydney"]], 2), ["london", "sydney"]]:
+        fresh = f"db{dice.getrandbits(32)}"
+        prefixes = {it: dice.choice([fresh, c.prefixes.get(it, fresh)]) for it in regions}
+        await mirrors.set_places(c, prefixes, wait=dice.uniform(0.1, 3) ** 3)
+        await mirrors.set_places(c, prefixes)
+        await sleep(3)
+
+
+@mix(queries=True, expire=True, sessions=60, deletes=0.08)
+async def queries(run, c, dice):
+    """Queries, while the replicas that have the index fail, and return on any disk."""
+
+    async def replica():
+        await sleep(dice.uniform(1, 5))
+        node = dice.choice([n for n in c.replicas if rows.INDEX_FLAG in n.command])
+        await hold(any_fault(c, dice, node), dice.choice([0.3, 2, 9]))
+
+    async def gatherer():
+        await sleep(dice.uniform(8, 16))
+        await hold(stopped(c, dice, await c.gatherer()), 3)
+
+    await in_turn(25, replica, gatherer)
+
+
+@mix(old=True, apps=True, sessions=60, ballast=300, settings=(DEFAULT, SHORT | {"remember": 3600}))
+async def upgrade(run, c, dice):
+    """The old program's processes are killed, stopped or frozen under load, and the database is
+    upgraded. The frozen ones wake up beside the new ones. Clients keep their tokens and keys."""
+    await sleep(15)
+    if c.binary == run.binary:
+        return
+    fleet = c.compactors + c.replicas
+    sleepers = dice.sample(fleet, dice.choice([0, 3, 7]))
+    async with together(map(c.outdated, sleepers)), together(map(c.frozen, sleepers)):
+        others = [node for node in fleet if node not in sleepers]
+        async with together(c.down(n, dice.choice(["kill"] * 9 + ["term"])) for n in others):
+            c.binary, t0 = run.binary, c.record.now()
+            for node in fleet:
+                node.command[0] = run.binary
+            for wait in (dice.uniform(0.3, 3), 60):
+                status, said = await c.cli("upgrade", who="us-east.admin", wait=wait)
+            c.record.add("upgrade", t0=t0, t1=c.record.now(), status=status, said=said)
+        await sleep(dice.choice([0, 2, 10]))
+    await sleep(15)
 
 
 @mix(settings=(SHORT,), latencies=("standard",), expire=True, sessions=40)

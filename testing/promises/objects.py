@@ -29,13 +29,16 @@ def content(path):
     return path.removesuffix("-twin")
 
 
-async def listed(store, folder):
+async def listed(store, folder, root=ROOT):
     """The path and size of each object."""
+    _, bucket, prefix = root.split("/", 2)
     found, more = {}, ""
     while True:
-        text = (await store.call("GET", f"/b?list-type=2&prefix=db/{folder}/{more}")).body.decode()
+        text = (
+            await store.call("GET", f"/{bucket}?list-type=2&prefix={prefix}{folder}/{more}")
+        ).body.decode()
         for item in re.findall("<Contents>(.*?)</Contents>", text):
-            found["/b/" + re.search("<Key>(.*?)</Key>", item)[1]] = int(
+            found[f"/{bucket}/" + re.search("<Key>(.*?)</Key>", item)[1]] = int(
                 re.search(r"<Size>(\d+)", item)[1]
             )
         token = re.search("<NextContinuationToken>(.*?)<", text)

@@ -6,6 +6,7 @@ Exits with 0 if every promise held, 1 if one broke, and 2 if the run could not b
 import argparse
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import json
 import os
@@ -21,6 +22,7 @@ import urllib.parse
 
 import contract
 import judge
+import mirrors
 import rows
 from cluster import REGIONS, Cluster, Record
 from judge_deadlines import most_objects
@@ -31,13 +33,12 @@ MENDED = 70  # the compactor looks for lost files once a minute
 
 
 class Run:
-    def __init__(self, binary, name, seed, seconds, folder):
-        self.name, self.mix, self.seed, self.seconds, self.folder = (
-            name,
-            MIXES[name],
-            seed,
-            seconds,
-            folder,
+    def __init__(self, args, folder):
+        binary, name, seed, seconds = args.binary, args.mix, args.seed, args.seconds
+        self.name, self.seed, self.seconds, self.folder = name, seed, seconds, folder
+        mix = MIXES[name]
+        self.mix = dataclasses.replace(
+            mix, places=max(mix.places, args.places), queries=mix.queries or args.queries
         )
         self.dice, self.record = random.Random(f"{seed}/{name}"), Record(folder + "/record.jsonl")
         self.cluster, self.groups = Cluster(binary, folder, self.record, seed), 4000 + 30 * seconds
@@ -46,7 +47,9 @@ class Run:
             (seed - 1) // len(self.mix.settings) % len(self.mix.latencies)
         ]
         self.load = Load(self.cluster, self.mix, seed, self.groups, self.settings["remember"])
-        self.loaded, self.dumps = 0, 0
+        self.loaded, self.dumps, self.binary = 0, 0, binary
+        if mix.old:
+            self.cluster.binary = os.environ["TIDEMARK_OLD_BIN"]
 
     async def set_up(self):
         c, mix = self.cluster, self.mix
@@ -59,10 +62,12 @@ class Run:
             settings=self.settings,
             latency=self.latency,
             expire=mix.expire,
+            places=mix.places,
             gives_up=mix.gives_up,
             sizes={f"r{n}": size for n, size in enumerate(mix.sizes)},
         )
-        c.store.command += ["--latency", self.latency]
+        c.latency = ["--latency", self.latency]
+        c.store.command += c.latency
         c.fake_clocks = mix.clocks
         c.start(c.store)
         assert await c.until_ok(c.store, "/_store/healthz", 10), "the store did not start"
@@ -74,6 +79,9 @@ class Run:
         ):
             status, said = await c.cli(*command)
             assert status == 0, said
+        if mix.places == 3:
+            await asyncio.gather(*(mirrors.create(c, region) for region in REGIONS[1:]))
+            assert await mirrors.set_places(c, dict.fromkeys(c.mirrors, "db")), "places set failed"
         if mix.partition:
             await c.stop(c.store)
             c.store.command += ["--partition", mix.partition]
@@ -90,6 +98,8 @@ class Run:
             c.add(f"r{n}", "replica", REGIONS[n % 3], *SIZES[size])
             for n, size in enumerate(mix.sizes)
         ]
+        for node, size in zip(c.replicas, mix.sizes, strict=True):
+            node.command += [rows.INDEX_FLAG] * (mix.queries and size == "all")
         for node in c.compactors + c.replicas:
             c.start(node)
         self.load.spawn(c.supervise())
@@ -201,6 +211,8 @@ class Run:
             if objects <= most_objects(self.settings) or self.record.now() - began > 45:
                 break
             await asyncio.sleep(1)
+        if c.mirrors and self.settings["keep"] <= 5:
+            await mirrors.until_filled(c)
         while c.lost and not await self.verify() and self.record.now() - began < MENDED:
             await asyncio.sleep(5)
         await asyncio.gather(
@@ -281,7 +293,7 @@ def one(args):
     else:
         gc.freeze()
         gc.set_threshold(50000, 50, 1000)  # collections would stall the recorder
-        asyncio.run(Run(args.binary, args.mix, args.seed, args.seconds, folder).main())
+        asyncio.run(Run(args, folder).main())
         broken = judge.report(folder)
     if not broken and not args.out:
         shutil.rmtree(folder)
@@ -295,7 +307,7 @@ def one(args):
 
 def every(args):
     worst = 0
-    for name in [n for n in MIXES if n not in ("ten-minutes", "sampler")] + ["contract"]:
+    for name in [n for n in MIXES if n not in ("ten-minutes", "sampler", "upgrade")] + ["contract"]:
         out = ["--out", f"{args.out}/{name}-{args.seed}"] if args.out else []
         worst = max(
             worst,
@@ -311,6 +323,8 @@ def every(args):
                     str(args.seed),
                     "--seconds",
                     str(args.seconds),
+                    f"--places={args.places}",
+                    *["--queries"] * args.queries,
                     *out,
                 ]
             ),
@@ -346,6 +360,8 @@ if __name__ == "__main__":
     parser.add_argument(
         "--out", help="keep the record and the logs here (otherwise only if a promise breaks)"
     )
+    parser.add_argument("--places", type=int, default=1, choices=[1, 3], help="how many buckets")
+    parser.add_argument("--queries", action="store_true", help="adds an index, and queries of it")
     args = parser.parse_args()
     try:
         sys.exit(every(args) if args.mix == "all" else one(args))

@@ -1,0 +1,128 @@
+"""The buckets of the far regions, their faults, and `places set`. Like `load.py`, it only records.
+A mirror's fault is no excuse: it stops the clock of no deadline, and no replica counts as troubled
+by it."""
+
+import asyncio
+import contextlib
+
+import objects
+
+FILLED = 70  # seconds; the compactor looks for missing files once a minute
+
+
+async def create(c, region):
+    """An empty store in that region. It must exist before the processes that will use it start."""
+    node = c.add(f"mirror-{region}", "store", region, "--store-region", region, *c.latency)
+    c.mirrors[region] = node
+    c.start(node)
+    assert await c.until_ok(node, "/_store/healthz", 10), f"{node.name} did not start"
+
+
+async def set_places(c, prefixes, wait=120):
+    """Makes those prefixes, by region, the mirrors. The command is killed after `wait`."""
+    t0, urls = c.record.now(), [f"{region}=s3://{region}/{it}" for region, it in prefixes.items()]
+    status, said = await c.cli(
+        "places", "set", f"us-east={c.bucket}", *urls, who="us-east.admin", wait=wait
+    )
+    c.record.add("places", t0=t0, t1=c.record.now(), wait=wait, status=status, said=said[-1000:])
+    if status == 0:
+        c.prefixes = prefixes
+    return status == 0
+
+
+async def tell(node, method, path, body=b""):
+    answer = await node.call(method, f"/_store/{path}", body)
+    assert 200 <= answer.status < 300, answer
+
+
+def fault(c, region, what, begin, end=lambda: asyncio.sleep(0)):
+    node = c.mirrors[region]
+    return c.fault("mirror", node.name, [node], "link_fault", begin, end, what=what)
+
+
+def faulty(c, region, clients="all", **faults):
+    node, path = c.mirrors[region], f"faults/{clients}"
+    return fault(
+        c,
+        region,
+        faults,
+        lambda: tell(node, "PUT", path, faults),
+        lambda: tell(node, "DELETE", path),
+    )
+
+
+def throttled(c, region):
+    node = c.mirrors[region]
+    return fault(
+        c,
+        region,
+        "throttled",
+        lambda: tell(node, "PUT", "partition", b"2,3"),
+        lambda: tell(node, "DELETE", "partition"),
+    )
+
+
+def down(c, region):
+    node = c.mirrors[region]
+
+    async def end():
+        c.start(node, "kept")
+        await c.until_ok(node, "/_store/healthz")
+
+    return fault(c, region, "down", lambda: c.stop(node), end)
+
+
+def emptied(c, region):
+    return fault(c, region, "emptied", lambda: tell(c.mirrors[region], "DELETE", "objects"))
+
+
+def rolled_back(c, region):
+    """At the end it goes back to what it was at the beginning."""
+    node = c.mirrors[region]
+    return fault(
+        c,
+        region,
+        "rolled back",
+        lambda: tell(node, "POST", "backup"),
+        lambda: tell(node, "POST", "rollback"),
+    )
+
+
+@contextlib.asynccontextmanager
+async def cut_from_home(c, region):
+    """The link between the two regions fails. Each still reaches its own bucket."""
+    async with contextlib.AsyncExitStack() as stack:
+        await stack.enter_async_context(faulty(c, region, "region:us-east", cut="drop"))
+        for node in c.replicas:
+            if node.region == region:
+                await stack.enter_async_context(c.cut(node))
+        yield
+
+
+def any_fault(c, dice, region):
+    bad = [{"cut": "drop"}, {"cut": "reset"}, {"delay_ms": 3000}, {"unavailable": 0.5}]
+    bad += [{"denied": 1.0}, {"land_late": 0.5, "late_ms": 9000}, {"cut": "drop", "only": "writes"}]
+    if dice.random() < 0.4:
+        return faulty(c, region, **dice.choice(bad))
+    return dice.choice([throttled, down, emptied, rolled_back, cut_from_home])(c, region)
+
+
+async def files(store, root):
+    listed = await objects.listed(store, "snapshots", root)
+    return {(path.removeprefix(root), size) for path, size in listed.items() if "-twin" not in path}
+
+
+async def until_filled(c):
+    """With a short `keep`, a file that stays for 8 s is in use, or else was never swept."""
+    places = [(c.store, objects.ROOT)]
+    places += [(c.mirrors[region], f"/{region}/{it}/") for region, it in c.prefixes.items()]
+    began, after = c.record.now(), [await files(*place) for place in places]
+    while True:
+        await asyncio.sleep(8)
+        before, after = after, [await files(*place) for place in places]
+        looks = list(zip(before, after, strict=True))[1:]
+        missing = [file for a, b in looks for file in (before[0] & after[0]) - (a | b)]
+        left = [file for a, b in looks for file in (a & b) - (before[0] | after[0])]
+        c.record.add("mirrors", t0=began, t1=c.record.now(), missing=missing, left=left)
+        if not (missing or left) or c.record.now() - began > FILLED:
+            return
