@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_bucket::format::{File, Manifest, TideHeader, may_be_seal};
-use tidemark_bucket::sst::Source;
+use tidemark_bucket::sst::{Source, SstStore};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
 use tidemark_log::check_reachable;
 use tidemark_lsm::Tree;
@@ -257,6 +257,10 @@ impl LocalSnapshot {
         let shared = self.shared.clone();
         let manifest =
             Manifest { header: tree.header().clone(), runs: tree.runs().to_vec(), ..base.clone() };
+        // After a restart, an index can go on only from rows that are no newer than it is.
+        if let Some(indexes) = &shared.indexes {
+            indexes.save_through(manifest.header.tide).await;
+        }
         self.disk.put(ObjectKey::Manifest, manifest.encode()).await?;
 
         let previous = shared.lock().layers().snapshot().clone();
@@ -339,7 +343,7 @@ async fn fetch(shared: &Shared, file: &File) -> Result<Option<bytes::Bytes>> {
     let permit = timeout(DOWNLOAD_ROUND_DURATION, shared.caches.limiter.background_permit(true));
     let Ok(_permit) = permit.await else { return Ok(None) };
     let check = |bytes| file.check(&bytes).map(|()| bytes);
-    file.sst().fetch(&shared.bucket, 0..file.size(), check).await.map(Some)
+    shared.places.fetch_range(&file.sst(), 0..file.size(), check).await.map(Some)
 }
 
 async fn file_sizes(disk: &Bucket) -> Result<BTreeMap<ObjectKey, u64>> {
