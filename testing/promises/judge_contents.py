@@ -58,7 +58,7 @@ def shapes(j, h):
 def ledgers(j, h):
     """Rows that are never deleted show each write once if the version includes it, and otherwise
     not at all."""
-    first_shown = {}
+    j.first_shown = first_shown = {}  # for each write of unknown outcome, the oldest view with it
     for view in h.views:
         included = {}
         for (table, key), row in view.rows.items():
@@ -129,18 +129,21 @@ def ledgers(j, h):
                     )
 
 
-def writes_included(h, view, group, ledger=None):
+def writes_included(j, h, view, group, ledger=None):
     """The writes to the group's contested row that the view includes, if that is certain."""
     writes = [w for w in h.groups.get(group, []) if w.action]
     if ledger is not None:
         return frozenset(w for w in writes if w.id in ledger)
-    in_doubt = (w for w in writes if w.fate != "saved" and w.sent < view.t1)
-    if view.version and not any(w.landed or not h.final for w in in_doubt):
-        return frozenset(w for w in writes if h.has(view.front, w))
+    unplaced = [
+        w for w in writes if w.fate != "saved" and w.sent < view.t1 and (w.landed or not h.final)
+    ]
+    witnesses = map(j.first_shown.get, unplaced)
+    if view.version and all(it and covers(view.version, it.version) for it in witnesses):
+        return frozenset(w for w in writes if h.has(view.front, w) or w in unplaced)
 
 
 def note_state(j, h, view, group, row, ledger):
-    included = writes_included(h, view, group, ledger)
+    included = writes_included(j, h, view, group, ledger)
     if included is None:
         return
     j.judged["B7"] += 1

@@ -23,7 +23,7 @@ def selected(j, h, r):
     """The positions of the rows that are known to match, and how many rows are not known."""
     known, unknown = [], 0
     for group in h.groups:
-        included = writes_included(h, r, group)
+        included = writes_included(j, h, r, group)
         if (group, included) in j.states:
             known += filter(None, [position(j.states[group, included][0], r.target)])
         else:

@@ -1,5 +1,4 @@
-"""All that the check knows of the objects in the bucket. Only the mixes that lose objects use
-it."""
+"""All that the check knows of the objects in the bucket. Only losses and mirrors need it."""
 
 import re
 import urllib.parse
