@@ -63,6 +63,7 @@ pub(crate) fn get_extension<T: DeserializeOwned + Default>(
 #[repr(u8)]
 pub(crate) enum Kind {
     Manifest = b'M',
+    Mirror = b'R',
     Join = b'J',
     Segment = b'S',
     Seal = b'X',
@@ -76,7 +77,7 @@ impl Kind {
     /// stores it.
     fn version(self) -> u8 {
         match self {
-            Self::Manifest | Self::Segment | Self::Tide | Self::File => VERSION,
+            Self::Manifest | Self::Segment | Self::Tide | Self::File | Self::Mirror => VERSION,
             Self::Join | Self::Seal | Self::Signal => FORMAT_3,
         }
     }

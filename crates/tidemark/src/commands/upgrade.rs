@@ -25,7 +25,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let bucket = self.bucket.connect_for_command(Env::system(1))?;
+            let bucket = self.bucket.connect_for_command(Env::system(1)).await?;
             let is_old = has_format_3(&bucket).await?;
             if is_old && self.dry_run {
                 say!(
