@@ -1005,7 +1005,7 @@ The author of these changes wrote none of the product's code. The table covers `
 
 | Test | Looser | Stricter |
 |---|---|---|
-| The oracle, on timestamps | One may follow a store that is ahead, and need not be above those that its write has seen. Reads must still show that it beats them. | A lead must end with the store's, and only the writer's own machine excuses one. A wrong machine's timestamp may be only 5 s behind. |
+| The oracle, on timestamps | One may follow a store that is ahead. Once a clock has been wrong, it need not be above those that its write has seen. Reads must still show that it beats them. | A lead must end with the store's, and only the writer's own machine excuses one. A wrong machine's timestamp may be only 5 s behind. |
 | The oracle, on expiry | The time of expiry may fall, so any earlier tide's time excuses a delete. | That time may be ahead only as far as *every* clock that counts has been, where the store and any one machine were enough. No timer excuses anything. |
 | The oracle, on keys | | A home must not take the fast path with a key that it has closed. |
 | The liveness phase | If a run has keys or deadlines, the clocks that are behind are corrected before the bucket must shrink. The uptime may wait for idle and dead logs. | `clocks` checks the order of writes at once, and also after timestamps were years ahead. |

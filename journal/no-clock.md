@@ -42,6 +42,8 @@ They are T1 to T4 and K4 in [the protocol](../docs/protocol/keys-and-time.md).
 | Close keys for new logs by a clock in the header | On paper. One wrong reading would end the fast path of all future logs. That number now moves only when a key names a log that is not admitted. |
 | Wait 3 s before closing such a key | A resend in an idle fleet timed out after 5 s. No client can know such a log, so the gatherer closes at once. |
 | Count `expire` from the timestamp | With the store 14 s behind and then corrected, the row would go 14 s early although the machine was right. It counts from the later clock. |
+| Take `expire` whenever the replica and the store agree | An outside check set both back by two hours. The deadline was that much early, although another replica was right. It is now refused if the log has known a later time, and some machine still shows one. |
+| A strong write keeps the timestamp of its arrival, since it now beats what it has seen anyway | A wrong guess. With right clocks, a batch won one register and lost another in 3 of 700 episodes of an outside check: a third write ranked between it and a later one that its pull had brought. The oracle had dropped that demand, and has it again for right clocks. |
 | Believe one early `Date` until the next answer | It would give the writes of that moment a timestamp years old. The gatherer's date, which is in the header anyway, decides between the two. |
 | Stop a machine that disagrees with the store | One wrong `Date` would stop the fleet. |
 
@@ -64,4 +66,5 @@ Each is a pair of runs in which every process sees the same, as [before](clock.m
 |---|---|---|
 | One replica is behind. | It is right, and all else is ahead. | Expiry waits. |
 | A replica that is behind has died. | It is right, and is paused. | Expiry waits for `retire-after` and 20 s. Any other wait has such a pair too, so the promise names the clocks that count. |
+| One machine is ahead. | It is right, and the store and a replica have been behind since that replica started. | That replica takes `expire`, or one wrong machine would stop it everywhere. In the second run its deadline is early once the clocks are corrected. |
 | A replica is idle, and all clocks are right. | The others have run fast since its last reading. | Expiry waits for the next reading. The old choice was the other one, and rejected keys early. |

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_bucket::format::{Entry, JoinRequest, Owner, SendTiming, Tide, TideHeader};
+use tidemark_bucket::format::{Entry, JoinRequest, Owner, Reading, SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Nonce, Result};
 use tidemark_crdt::{
     Change, CommitMode, Decision, Json, LogId, Op, Position, Receipt, RowKey, Write, WriteKey,

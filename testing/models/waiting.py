@@ -270,6 +270,7 @@ class World:
         unseen = (self.counted[it] for it in token.writes - write.past.writes)
         is_deleted = any(it.timestamp >= write.timestamp and write.undoes(it) for it in unseen)
         write.is_refused, write.pull = is_deleted and self.switch != "strong_sees_delete", None
+        write.timestamp = self.now + replica.skew
         write.past = write.past.join(token)
 
     def stamp(self, replica: Replica, write: Write, is_fast: bool) -> None:

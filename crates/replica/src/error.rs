@@ -46,8 +46,8 @@ pub enum Error {
     NotReady,
     /// The write has an `expire`, and the replica cannot tell what time it is.
     #[error(
-        "`expire` needs the time, but this replica's clock and the store's are over 15 s apart; \
-         use another replica, or have the wrong clock corrected"
+        "`expire` needs the time, but this replica's clock and the store's or another machine's \
+         are over 15 s apart; use another replica, or have the wrong clock corrected"
     )]
     ClocksDisagree,
     /// The replica has not seen all that the session has.

@@ -11,6 +11,7 @@ use crate::Error;
 use crate::drain::drain;
 use crate::rows::read_view;
 use crate::shared::Shared;
+use crate::state::Times;
 
 /// Makes a strong read, and lets the write see all that it shows. Returns a row of `ops` that by the
 /// clocks was deleted after the write had arrived.
@@ -38,7 +39,8 @@ pub(super) async fn pull_before_write(
                     deleted.get_or_insert(row);
                 }
             }
-            let pulled = state.note_pull(&arrived).ok_or(Error::NotReady)?;
+            let now = Times::now(&shared.bucket, state.header());
+            let pulled = state.note_pull(&arrived, now).ok_or(Error::NotReady)?;
             (pulled, state.layers().view_of(to_fetch.iter().copied()))
         };
         // The write holds the tidemark back, so the snapshot still has the deletes that it lacks.

@@ -75,6 +75,24 @@ fn a_duration_is_refused_while_the_wall_clock_and_the_stores_are_far_apart() {
     }
 }
 
+#[test]
+fn a_duration_is_refused_after_the_replica_and_the_store_are_set_back_while_one_machine_is_not() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        sleep(secs(12)).await;
+        world.skew_store_clock(-40_000);
+        world.nodes().filter(|it| it.name() != sydney.name()).for_each(|it| it.skew_clock(-40_000));
+        for _ in 0..10 {
+            sleep(secs(12)).await;
+            let lease = Batch::of_checked([CheckedOp::expire("t", "S", 60)].into_iter()).unwrap();
+            let refusal = world.client().refusal_of(us_east, lease).await;
+            assert_eq!(refusal, Some(Error::ClocksDisagree));
+        }
+        Ok(())
+    });
+}
+
 /// A key as a client library makes it, from the hints of `home`.
 fn library_key(home: &Node, name: &str) -> WriteKey {
     let name = format!("{name}@{}", home.home().unwrap());

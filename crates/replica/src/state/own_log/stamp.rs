@@ -4,8 +4,6 @@ use tidemark_crdt::{LogId, Past, Seq, Timestamp};
 
 use crate::state::times::Times;
 
-/// Of two clocks that are this far apart, one is wrong.
-const MAX_DISAGREEMENT_MS: u64 = 15_000;
 /// The store's time may seem to fall by this much, since its bounds may be that wide.
 const MAX_JITTER_MS: u64 = 5000;
 
@@ -21,18 +19,6 @@ pub(crate) struct Stamp {
     pub times: Times,
     /// See [`Write::tie`](tidemark_crdt::Write::tie).
     pub tie: u32,
-}
-
-impl Stamp {
-    /// The time from which an `expire` counts. It is not early if either clock is right.
-    pub fn latest_ms(&self) -> u64 {
-        self.times.wall_ms.max(self.times.store_ms)
-    }
-
-    /// Whether [`Self::latest_ms`] may be far too late.
-    pub fn clocks_disagree(&self) -> bool {
-        self.times.wall_ms.abs_diff(self.times.store_ms) >= MAX_DISAGREEMENT_MS
-    }
 }
 
 /// Gives each write of one log a timestamp and a tie that no other has both of.
