@@ -1,19 +1,39 @@
-# For scripts that run several checks. A part that fails does not stop the others, so that one run
-# reports every failure.
+# For scripts that run several checks, one after another or side by side. A part that fails does not
+# stop the others, so that one run reports every failure.
 
-failed=()
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+parts=$(mktemp -d)
+trap 'rm -rf "$parts"' EXIT
 
 part() {
     local began=$SECONDS
     echo "==> $*"
-    "$@" || failed+=("$*")
+    "$@" || echo "FAILED: $*" | tee -a "$parts/failed"
     echo "==> $* took $((SECONDS - began)) s"
 }
 
+# Starts a part and goes on, unless the machine is too small for that. Its output comes in one piece
+# when it has ended. `wait` waits for all such parts.
+part_beside() {
+    if ((cores < 16)); then
+        part "$@"
+        return
+    fi
+    local output
+    output=$(mktemp "$parts/XXXXXX")
+    (
+        # The shell makes background jobs ignore Ctrl-C.
+        trap - INT
+        part "$@" >"$output" 2>&1
+        cat "$output"
+    ) &
+}
+
 report_parts() {
-    if ((${#failed[@]})); then
-        printf 'FAILED: %s\n' "${failed[@]}" >&2
+    wait
+    if [[ -e $parts/failed ]]; then
+        cat "$parts/failed" >&2
         exit 1
     fi
-    echo "All passed, in $SECONDS s."
+    echo "$0 passed, in $SECONDS s."
 }

@@ -1,0 +1,38 @@
+# The time of CI, and of the first build
+
+**Problem.** `.ci/run` took 28 minutes on 32 cores from a fresh checkout, and every change waited for it. The README's first command compiled for 6 minutes.
+
+## Where the time went
+
+Measured on 32 cores at a load of 40 to 80 from other work, with six test threads. So the CPU times are sound, and the wall times are upper bounds.
+
+| Part | CPU | Wall |
+|---|---|---|
+| Building all targets, on a quiet machine | 46 min | 195 s |
+| The simulator's 475 scenarios | 51 min | 222 s |
+| All other test programs together | 15 min | 563 s |
+| Of those: the lab's scenarios, three stores, the API | 189, 148 and 86 s | 114, 58 and 49 s |
+| Installing the other stores | 6 min | 196 s |
+| The models | 6.5 min | 202 s |
+
+The lints, the stores, the main build and the build of the race tests ran one after another, and so did all test programs. Only the first two rows can use most of the machine.
+The tests on real processes mostly wait: each program needs two or three cores.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Start everything at once | Tests on real processes, Azurite's above all, have failed at a load near 100. Compilers also compete for the disk, which `nice` does not divide. |
+| `cargo nextest` | Not tried. It runs each test in its own process, which defeats the semaphores that limit the clusters, and a new machine would have to compile it. |
+| Fewer seeds, or shorter fault rounds | Weakens the tests. |
+| **Two phases** | Chosen. |
+
+First, all that compiles or installs runs at once. Cargo locks a build folder, so the lints and the race tests have their own. Then come the tests on real processes, in four queues.
+The simulator runs beside them at the lowest priority, since virtual time has no deadline to miss. Below 16 cores, one part runs at a time.
+
+`cargo test -p` would choose other features and compile the dependencies again. So `scripts/test-crates` asks cargo for the test programs, and runs them itself. A new one is found without being listed.
+
+## The first build
+
+A release build ends with link-time optimisation of the whole program on one core, and the README's command asked for that. The options were a profile without it, or the ordinary
+development profile, which the tests already run real clusters with. The second needs no flag, so the README uses it. What is shipped and measured is unchanged.
