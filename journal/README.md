@@ -71,6 +71,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 |---|---|---|
 | [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
+| [access](access.md) | Decision | Tokens with limits, revoking them, and the audit log. |
 | [clients](clients.md) | Decision | Two wrong answers from the client libraries, and their fixes. |
 | [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
 | [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |
@@ -89,6 +90,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [thread-races](thread-races.md) | Decision | A race between threads, and testing with randomized schedules. |
 | [torture](torture.md) | Decision | Fault injection on real processes, with a checked history. |
 | [checkers](checkers.md) | Decision | One set of conflict rules for torture and the benchmark. |
+| [test-time](test-time.md) | Decision | The order of the parts of CI, and the time of the first build. |
 | [planted-bugs](planted-bugs.md) | Record | Known bugs put into the code, and which checks caught them. |
 | [rare-failures](rare-failures.md) | Record | The last random runs that failed, each with its cause. |
 | [audit](audit.md) | Record | Runs of the independent black-box checker. |

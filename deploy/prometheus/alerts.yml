@@ -181,3 +181,15 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot keep its copy of the rows on disk."
+
+      - alert: TidemarkReloadFailed
+        expr: tidemark_reload_errors > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} could not reload a file, and still uses its old contents."
+
+      - alert: TidemarkAuditLogFailing
+        expr: increase(tidemark_audit_failures_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log, and is refusing writes."

@@ -45,6 +45,7 @@ const MAX_REQUESTS_WITHOUT_TURN: isize = 16;
 pub(super) struct Connection {
     pub socket: Socket,
     pub slot: Slot,
+    opened: Instant,
     backlog: Backlog,
     pipeline: Pipeline,
     /// Whether HTTP/2 frames may have left the socket, and wait for a turn to be decoded.
@@ -76,6 +77,7 @@ impl Connection {
         Self {
             socket: Socket::new(stream),
             slot,
+            opened: Instant::now(),
             backlog,
             pipeline: Pipeline::default(),
             has_waiting_frames: AtomicBool::new(false),
@@ -242,6 +244,11 @@ impl Peer<'_> {
             Poll::Pending
         })
         .await;
+    }
+
+    /// When the connection was accepted.
+    pub fn opened(&self) -> Instant {
+        self.connection.opened
     }
 
     /// Tells the connection from the server's others.

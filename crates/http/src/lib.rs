@@ -10,7 +10,7 @@
 //!   `gated_reader`. With `pings` it waits for cancellations that are still on their way.
 //!   `stream_table` bounds what `h2` keeps for each connection.
 //! - `pauses` tells which connections may still hold requests from a pause of the process.
-//! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
+//! - `bearer` finds a request's token, and `budget` bounds the requests and bytes in flight.
 //!   `read_shares` divides the reads among clients, and `unsent` bounds the answers that clients have not read.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
@@ -18,6 +18,7 @@
 //! between: a replica should use a fraction of one core, and a dozen paths are easily matched by
 //! hand.
 
+pub mod bearer;
 mod body;
 mod budget;
 mod connection;
@@ -35,20 +36,19 @@ mod socket;
 mod stream_table;
 mod timeout_stream;
 mod tls;
-mod tokens;
 mod unsent;
 
 use std::time::Duration;
 
+pub use bearer::Role;
 pub use body::{Body, RequestBody, json, read_body, respond, with_guard};
 pub use budget::{Budget, Permit};
 pub use connection::Peer;
 pub use listener::Listener;
 pub use problem::{KeyedFields, Problem};
-pub use read_shares::ReadShares;
+pub use read_shares::{ReadShares, TokenReads};
 pub use slots::Slots;
-pub use tls::acceptor;
-pub use tokens::{Grant, Role, Tokens};
+pub use tls::Certificate;
 pub use unsent::{AnswerMemory, Unsent};
 
 /// A request whose body may still be on its way.

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
-use tokio_rustls::TlsAcceptor;
 
 use super::connection::{self, Connection};
 use super::pauses::Backlog;
 use super::provisional::{Scheduler, network_of};
 use super::socket::is_readable;
 use super::stream_table::TableRoom;
-use super::{Budget, Handler, Slots};
+use super::{Budget, Certificate, Handler, Slots};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
@@ -25,12 +24,12 @@ const MIN_TABLE_ENTRIES: usize = 64 << 10;
 pub struct Listener {
     socket: TcpListener,
     addr: SocketAddr,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Certificate>>,
 }
 
 impl Listener {
     /// Binds `addr`.
-    pub fn bind(addr: SocketAddr, tls: Option<TlsAcceptor>) -> io::Result<Self> {
+    pub fn bind(addr: SocketAddr, tls: Option<Arc<Certificate>>) -> io::Result<Self> {
         let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(addr)?;
@@ -82,7 +81,8 @@ impl Listener {
             let (backlog, streams, tables) =
                 (backlog.of_connection(), streams.clone(), tables.clone());
             let connection = Arc::new(Connection::new(stream, slot, backlog, streams, tables));
-            let (served, tls, handler) = (connection.clone(), self.tls.clone(), handler.clone());
+            let (served, handler) = (connection.clone(), handler.clone());
+            let tls = self.tls.as_deref().map(Certificate::acceptor);
             let serving = async move { connection::serve(&served, tls, &*handler).await };
             scheduler.add(connection, address, evicted, Box::pin(serving));
         }

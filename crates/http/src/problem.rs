@@ -18,7 +18,7 @@ pub struct Problem {
     /// What is wrong, for programs.
     pub code: Code,
     /// What is wrong and what to do about it, for people.
-    detail: String,
+    pub detail: String,
     /// What became of the write, if the request was one.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

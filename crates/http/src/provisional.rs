@@ -292,7 +292,7 @@ mod tests {
     use crate::pauses::Backlog;
     use crate::socket::is_readable;
     use crate::stream_table::TableRoom;
-    use crate::{Budget, Slots, Tokens};
+    use crate::{Budget, Slots, bearer};
 
     /// How many steps come before that of a connection that sends one message, when 100 newer ones from
     /// its address send `flood`. It sends `early` before they come, and `late` once all are queued.
@@ -300,8 +300,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (sender, mut events) = mpsc::unbounded_channel();
         let (scheduler, slots, mut state) = (Scheduler(sender), Slots::new(1, 0), State::default());
-        let tokens = Tokens::parse("write hands").unwrap();
-        let shows_token = |head: &[u8]| tokens.is_in_head(head);
+        let shows_token = |head: &[u8]| bearer::in_unparsed_head(head) == Some(b"hands");
         let mut clients = Vec::new();
         for bytes in [early].into_iter().chain([flood; 100]) {
             let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();

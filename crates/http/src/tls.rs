@@ -1,17 +1,44 @@
 //! TLS, from a certificate and a key in PEM files.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+/// A server's certificate, which can be renewed while the server runs.
+pub struct Certificate {
+    chain_file: PathBuf,
+    key_file: PathBuf,
+    acceptor: Mutex<TlsAcceptor>,
+}
+
+impl Certificate {
+    /// Reads a chain of certificates and its key.
+    pub fn load(chain_file: &Path, key_file: &Path) -> Result<Self> {
+        let acceptor = acceptor(chain_file, key_file)?.into();
+        Ok(Self { chain_file: chain_file.into(), key_file: key_file.into(), acceptor })
+    }
+
+    /// Reads the files again, for new connections. If they are bad, nothing changes.
+    pub fn reload(&self) -> Result<()> {
+        let renewed = acceptor(&self.chain_file, &self.key_file)?;
+        *self.acceptor.lock() = renewed;
+        Ok(())
+    }
+
+    pub(super) fn acceptor(&self) -> TlsAcceptor {
+        self.acceptor.lock().clone()
+    }
+}
+
 /// Accepts TLS 1.2 and 1.3 with this chain of certificates, the server's own first, and its key.
-pub fn acceptor(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
+fn acceptor(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
     let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read certificates from {}", chain_file.display()))?;

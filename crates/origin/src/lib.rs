@@ -11,11 +11,15 @@
 //!
 //! Other programs send neither `Origin` nor `Sec-Fetch-Site`, and `Content-Type` is not looked at.
 
+mod origin;
+
 use std::net::{IpAddr, SocketAddr};
 
 use http::header::{HOST, ORIGIN};
 use http::uri::Authority;
 use http::{HeaderMap, HeaderName, HeaderValue};
+
+pub use self::origin::Origin;
 
 const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 
@@ -24,7 +28,8 @@ const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 pub enum Refusal {
     /// The request was sent by a page of another origin.
     #[error(
-        "a web page of another origin may not call this server; call it from the page's server"
+        "a web page of another origin may not call this server; call it from the page's server, \
+         or give the replica --allow-origin"
     )]
     CrossOrigin,
     /// The request names a host that an attacker's DNS could control.
@@ -37,23 +42,41 @@ pub enum Refusal {
 pub struct OriginPolicy {
     /// The port, if only local names are accepted in `Host`.
     local_port: Option<u16>,
+    /// The other origins whose pages may call the server.
+    allowed: Vec<Origin>,
 }
 
 impl OriginPolicy {
     /// For a server that asks for tokens, or that is meant to be reached by any name.
     pub fn any_host() -> Self {
-        Self { local_port: None }
+        Self { local_port: None, allowed: Vec::new() }
     }
 
     /// For a server whose only protection is that it listens on `addr`, if that is on loopback.
     pub fn listening_on(addr: SocketAddr) -> Self {
-        Self { local_port: addr.ip().to_canonical().is_loopback().then_some(addr.port()) }
+        let local_port = addr.ip().to_canonical().is_loopback().then_some(addr.port());
+        Self { local_port, allowed: Vec::new() }
+    }
+
+    /// The same policy, which also takes calls from the pages of these origins.
+    pub fn allowing(self, allowed: Vec<Origin>) -> Self {
+        Self { allowed, ..self }
+    }
+
+    /// Whether any other origin is allowed, so that answers depend on the request's.
+    pub fn allows_others(&self) -> bool {
+        !self.allowed.is_empty()
+    }
+
+    /// The request's origin, if it is one of those allowed.
+    pub fn allowed_origin(&self, headers: &HeaderMap) -> Option<&Origin> {
+        self.allowed.iter().find(|it| Some(it.as_header()) == headers.get(ORIGIN))
     }
 
     /// Checks a request for data, or one that changes something.
     pub fn check(&self, headers: &HeaderMap) -> Result<(), Refusal> {
         self.check_host(headers)?;
-        if !is_same_origin(headers) {
+        if !is_same_origin(headers) && self.allowed_origin(headers).is_none() {
             return Err(Refusal::CrossOrigin);
         }
         Ok(())

@@ -61,11 +61,20 @@ function showAlarm({ alarm, logs = [] }) {
 function show(status) {
   const isReplica = status.role === "replica";
   main.hidden = false;
-  main.classList.remove("out-of-date");
+  main.classList.remove("out-of-date", "only-rows");
   byId("fleet").hidden = byId("browser").hidden = !isReplica;
   document.title = `Tidemark · ${status.name}`;
   showAlarm(status);
   (isReplica ? showReplica : showCompactor)(status);
+}
+
+/** A limited token may not see the status, but may browse its own rows. */
+function showOnlyRows() {
+  main.hidden = byId("browser").hidden = false;
+  main.className = "only-rows";
+  setText("viewpoint", "");
+  showHealth("Limited token", true);
+  startBrowser();
 }
 
 async function askForToken() {
@@ -95,7 +104,9 @@ for (;;) {
     await askForToken();
     continue;
   }
-  if (answer instanceof Error) {
+  if (answer.code === "forbidden") {
+    showOnlyRows();
+  } else if (answer instanceof Error) {
     main.classList.add("out-of-date");
     showHealth(answer.code === "not_ready" ? "Waiting for the bucket" : "Not answering", false);
   } else {

@@ -47,13 +47,12 @@ fn latency_histogram(endpoint: Endpoint) -> Histogram {
 
 /// Gauges are set at each scrape, so they are right even if the task that changes their values is
 /// stuck.
-pub fn set_gauges(node: Option<&Node>, limits: &Limits) {
+pub fn set_gauges(node: Option<&Node>, limits: &Limits, ready: bool) {
     gauge!("tidemark_http_connections").set(limits.connections.used() as f64);
     gauge!("tidemark_http_requests_in_flight").set(limits.requests.used() as f64);
     gauge!("tidemark_http_bytes_in_flight").set(limits.bytes.used() as f64);
     if let Some(Node::Replica(replica)) = node {
         gauge!("tidemark_answer_bytes").set(replica.answer_budget().used() as f64);
     }
-    let ready = node.is_some_and(|node| super::health::readyz(node).is_ok());
     gauge!("tidemark_ready").set(f64::from(ready));
 }

@@ -10,6 +10,7 @@ use http::request::Parts;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use tidemark_access::Grant;
 use tidemark_crdt::WriteKey;
 use tidemark_replica::{Replica, RequestKind, RequestOptions, Requester, Session};
 use tokio::time::Instant;
@@ -40,17 +41,31 @@ impl FromStr for SessionHeader {
     }
 }
 
-/// A request.
+/// A request's body, which may still be on its way.
+pub struct Payload {
+    body: RequestBody,
+    is_read: bool,
+}
+
+impl Payload {
+    pub fn new(body: RequestBody) -> Self {
+        Self { is_read: body.is_end_stream(), body }
+    }
+
+    /// Whether all of it has been read. Otherwise HTTP/1.1 cannot carry another request.
+    pub fn is_read(&self) -> bool {
+        self.is_read
+    }
+}
+
+/// A request under `/v1/`.
 pub struct Input<'a> {
     pub head: &'a Parts,
-    pub body: &'a mut RequestBody,
-    /// Set once all of the body has been read. Otherwise HTTP/1.1 cannot carry another request.
-    pub body_read: &'a mut bool,
+    pub body: &'a mut Payload,
     pub bytes: &'a Budget,
     pub peer: &'a Peer<'a>,
     pub arrived: Instant,
-    /// The index of the request's token, or 0.
-    pub token: usize,
+    pub grant: &'a Grant,
 }
 
 impl<'a> Input<'a> {
@@ -68,7 +83,7 @@ impl<'a> Input<'a> {
         kind: RequestKind,
         params: &Params<'_>,
     ) -> Result<RequestOptions, Problem> {
-        let from = Requester { token: self.token as u64, connection: self.peer.id() };
+        let from = Requester { token: self.grant.id, connection: self.peer.id() };
         replica.admit(kind, from, self.arrived + params.timeout).await?;
         self.peer.record_turn();
         let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
@@ -77,7 +92,7 @@ impl<'a> Input<'a> {
         Ok(RequestOptions { session: first, other_sessions: others, timeout, pull: params.pull })
     }
 
-    /// The write's idempotency key, if it has one.
+    /// The write's idempotency key, if it has one, as the database stores it for this token.
     pub fn write_key(&self) -> Result<Option<WriteKey>, Problem> {
         let mut values = self.head.headers.get_all(IDEMPOTENCY_KEY).into_iter();
         let Some(value) = values.next() else { return Ok(None) };
@@ -88,7 +103,7 @@ impl<'a> Input<'a> {
         let bytes = value.as_bytes().trim_ascii();
         // The header's IETF draft puts the key in quotes.
         let unquoted = bytes.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\""));
-        Ok(Some(WriteKey::from_bytes(unquoted.unwrap_or(bytes))?))
+        Ok(Some(self.grant.scope.own_key(WriteKey::from_bytes(unquoted.unwrap_or(bytes))?)))
     }
 
     /// A header's value, unless it is missing or empty. `advice` is for one that does not parse.
@@ -109,8 +124,8 @@ impl<'a> Input<'a> {
         params: &Params<'_>,
     ) -> Result<(T, Permit), Problem> {
         let deadline = self.arrived + params.timeout.min(BODY_TIMEOUT);
-        let (bytes, permit) = read_body(self.body, limit, deadline, self.bytes).await?;
-        *self.body_read = true;
+        let (bytes, permit) = read_body(&mut self.body.body, limit, deadline, self.bytes).await?;
+        self.body.is_read = true;
         match serde_json::from_slice(&bytes) {
             Ok(Object(value)) => Ok((value, permit)),
             Err(error) => Err(Problem::invalid(format!("the body is not valid: {error}"))),

@@ -231,7 +231,7 @@ pub enum Failures {
     /// `unauthenticated`
     #[response(status = 401, content_type = "application/problem+json")]
     Unauthenticated(Problem),
-    /// `forbidden`: the token's role is too low
+    /// `forbidden`: the token's role is too low, or the call goes beyond its tables or its prefix
     #[response(status = 403, content_type = "application/problem+json")]
     Forbidden(Problem),
     /// `not_found`: no such path, or a call for replicas was sent to a compactor

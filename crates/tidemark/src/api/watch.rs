@@ -7,7 +7,7 @@
 use std::io::{self, Write};
 
 use bytes::Bytes;
-use futures::stream;
+use futures::{Stream, StreamExt, stream};
 use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
@@ -16,6 +16,7 @@ use tidemark_crdt::{RowKey, RowValue};
 use tidemark_replica::{Bookmark, Event, Replica, RequestKind, Reservation, Version, Watch};
 use utoipa::ToSchema;
 
+use super::guarded::Guarded;
 use super::input::Input;
 use super::params::Vector;
 use super::read::VersionJson;
@@ -59,7 +60,7 @@ pub struct TooLarge<'a> {
 /// `id` may also come with no event, to advance that position. A `reset` event means that changes
 /// were missed: read the rows again. A stream that cannot stay current ends: resume it on another
 /// replica. For a row of more than 64 MiB, a `too_large` event with a `TooLarge` as its data comes
-/// in place of `change`.
+/// in place of `change`. A stream also ends when its token is revoked or loses a right.
 ///
 /// Each event's data has a `session`, which is also what follows the dot in an `id`. Join the latest
 /// to the client's own token with a dot, so that later calls see all that the watch has shown.
@@ -80,21 +81,23 @@ pub struct TooLarge<'a> {
     ),
 )]
 pub async fn watch(
-    replica: &Replica,
+    replica: Guarded<'_>,
     route: Route<'_>,
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
     let params = input.params()?;
     let advice = "`Last-Event-ID` must be the `id` of an earlier event, unchanged";
     let resume = input.header(LAST_EVENT_ID, advice)?;
-    let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let prefix = route.prefix(&params.prefix)?;
+    let replica = replica.for_rows([&prefix])?;
+    let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let watch = match params.rows {
         true => replica.watch(prefix, resume, &options).await?,
         false => replica.watch_keys(prefix, resume, &options).await?,
     };
 
-    let mut response = respond("text/event-stream", events(replica.clone(), watch, params.vector));
+    let events = events(replica.clone(), watch, params.vector).take_until(input.grant.withdrawn());
+    let mut response = respond("text/event-stream", Body::stream(events));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // Asks proxies such as nginx not to buffer the events.
@@ -102,13 +105,13 @@ pub async fn watch(
     Ok(response)
 }
 
-fn events(replica: Replica, watch: Watch, vector: Vector) -> Body {
-    Body::stream(stream::unfold((replica, watch), move |(replica, mut watch)| async move {
+fn events(replica: Replica, watch: Watch, vector: Vector) -> impl Stream<Item = Bytes> {
+    stream::unfold((replica, watch), move |(replica, mut watch)| async move {
         let (events, memory) = watch.next_batch().await?;
         let size = memory.size();
         let text = replica.encode_answer(size, move || encode_all(events, memory, vector)).await;
         Some((text, (replica, watch)))
-    }))
+    })
 }
 
 fn encode_all(events: Vec<Event>, mut memory: Reservation, vector: Vector) -> Bytes {

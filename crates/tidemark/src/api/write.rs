@@ -1,14 +1,19 @@
 //! `POST /v1/write`
 
 use serde::{Deserialize, Serialize};
+use tidemark_access::AuditLog;
 use tidemark_api::{Code, JsonOp, Outcome, parse_batch};
-use tidemark_crdt::{Position, limits};
-use tidemark_replica::{Error, KeyedAnswer, Replica, RequestKind, Session, WriteError};
+use tidemark_crdt::{Batch, Position, WriteKey, limits};
+use tidemark_replica::{
+    Arrival, Error, KeyedAnswer, Replica, RequestKind, RequestOptions, Session, WriteError,
+};
 use tokio::time::timeout_at;
 use utoipa::ToSchema;
 
+use super::guarded::Guarded;
 use super::input::{Input, Object};
-use super::{problem_in_session, schema};
+use super::shutdown::Shutdown;
+use super::{problem_in_session, schema, token_changed};
 use tidemark_http::{KeyedFields, Problem, Response, json};
 
 /// Operations that apply in order and become visible together.
@@ -60,43 +65,83 @@ struct WriteAnswer {
         schema::Failures,
     ),
 )]
-pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
+pub async fn write(
+    replica: Guarded<'_>,
+    input: &mut Input<'_>,
+    audit: Option<&AuditLog>,
+    shutdown: &Shutdown,
+) -> Result<Response, Problem> {
     let (arrival, params) = (replica.arrival(), input.params()?);
+    let deadline = input.arrived + params.timeout;
     let may_be_old =
         input.peer.may_predate(replica.resumed_at()) || input.peer.has_waited_in_pipeline();
     let (request, _permit) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
-    timeout_at(input.arrived + params.timeout, input.peer.flush_cancellations()).await.ok();
-    let options = input.admit(replica, RequestKind::Write, &params).await?;
     let batch = parse_batch(request.ops.into_iter().map(|Object(op)| op))?;
-    let key = input.write_key()?;
+    let (key, if_exists) = (input.write_key()?, request.if_exists);
 
-    let (if_exists, disconnected) = (request.if_exists, || input.peer.has_disconnected());
+    let record = audit.map(|log| log.record(input.grant, batch.ops()));
+    let answer = async {
+        let replica = replica.for_rows(batch.ops().iter().map(|op| &op.row))?;
+        if let Some(record) = &record {
+            Box::pin(record.log_attempt(deadline)).await?;
+        }
+        timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
+        let options = input.admit(replica, RequestKind::Write, &params).await?;
+        let write = Admitted { batch, key, if_exists, options, arrival, may_be_old };
+        save(replica, input, write, shutdown).await
+    }
+    .await;
+    match (record, &answer) {
+        (Some(record), Ok(WriteAnswer { saved, keyed, .. })) => {
+            record.saved(*saved, keyed.as_ref().is_some_and(|it| it.replayed));
+        }
+        (Some(record), Err(problem)) => record.failed(problem),
+        (None, _) => {}
+    }
+    Ok(json(&answer?))
+}
+
+/// A write that its token allows, and that has had its turn.
+struct Admitted {
+    batch: Batch,
+    key: Option<WriteKey>,
+    if_exists: bool,
+    options: RequestOptions,
+    arrival: Arrival,
+    /// Whether it may have waited for long before the server saw it.
+    may_be_old: bool,
+}
+
+async fn save(
+    replica: &Replica,
+    input: &Input<'_>,
+    Admitted { batch, key, if_exists, options, arrival, may_be_old }: Admitted,
+    shutdown: &Shutdown,
+) -> Result<WriteAnswer, Problem> {
+    let disconnected = || input.peer.has_disconnected();
+    let abandoned = || input.grant.is_withdrawn() || disconnected();
     let (result, keyed) = match &key {
         // Its client may have given up long ago, and deleted the row since.
         _ if may_be_old => {
             let failure = WriteError { outcome: Outcome::Refused, error: Error::NotReady };
-            (Err(failure), key.as_ref().map(|_| keyed_fields(replica, false)))
+            (Err(failure), key.as_ref().map(|_| keyed_fields(replica, false, shutdown)))
         }
-        None => {
-            (replica.write_unless(batch, if_exists, &options, arrival, disconnected).await, None)
-        }
+        None => (replica.write_unless(batch, if_exists, &options, arrival, abandoned).await, None),
         Some(key) => {
             // Boxed, so that a write without a key does not carry this state around.
-            let KeyedAnswer { result, replayed } = Box::pin(replica.write_keyed_unless(
-                key,
-                batch,
-                if_exists,
-                &options,
-                arrival,
-                disconnected,
-            ))
+            let KeyedAnswer { result, replayed } = Box::pin(
+                replica.write_keyed_unless(key, batch, if_exists, &options, arrival, abandoned),
+            )
             .await;
-            (result, Some(keyed_fields(replica, replayed)))
+            (result, Some(keyed_fields(replica, replayed, shutdown)))
         }
     };
     let mut problem = match result {
         Ok(saved) => {
-            return Ok(json(&WriteAnswer { saved: saved.position, session: saved.session, keyed }));
+            return Ok(WriteAnswer { saved: saved.position, session: saved.session, keyed });
+        }
+        Err(WriteError { outcome, .. }) if input.grant.is_withdrawn() => {
+            token_changed().with_outcome(outcome)
         }
         // A client that has half-closed the connection can still read the answer.
         Err(WriteError { outcome: Outcome::Refused, error: Error::Timeout }) if disconnected() => {
@@ -111,6 +156,9 @@ pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response,
     Err(problem)
 }
 
-pub(super) fn keyed_fields(replica: &Replica, replayed: bool) -> KeyedFields {
-    KeyedFields { replayed, clock: replica.clock_ms() as f64 / 1000.0, home: replica.home() }
+/// A replica that is stopping names no home. A balancer is about to send its clients elsewhere, where
+/// a key with this home would wait for seconds.
+pub(super) fn keyed_fields(replica: &Replica, replayed: bool, shutdown: &Shutdown) -> KeyedFields {
+    let home = replica.home().filter(|_| !shutdown.has_begun());
+    KeyedFields { replayed, clock: replica.clock_ms() as f64 / 1000.0, home }
 }

@@ -10,7 +10,7 @@ use tidemark_replica::{Config, Hold, Replica};
 use crate::api::Node;
 use crate::flags::{self, BucketFlag};
 use crate::process;
-use crate::server::ServerFlags;
+use crate::server::{ServerFlags, ServiceFlags};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -47,6 +47,9 @@ pub struct Args {
 
     #[command(flatten)]
     server: ServerFlags,
+
+    #[command(flatten)]
+    service: ServiceFlags,
 
     /// Use a fixed minimum time between two uploads of this replica's writes. A shorter time saves
     /// writes sooner and costs more
@@ -86,6 +89,6 @@ impl Args {
             let replica = Replica::open(url, &self.data, config).await;
             replica.map(Node::Replica).with_context(|| format!("cannot open {url}"))
         };
-        process::run(self.threads.get(), self.server.serve(open))
+        process::run(self.threads.get(), self.server.serve(self.service, open))
     }
 }

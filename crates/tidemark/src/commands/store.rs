@@ -14,6 +14,8 @@ impl Args {
     pub fn run(self) -> Result<()> {
         // The store starts threads of its own, and this one only waits for a signal.
         process::run(1, async {
+            // It has nothing to reload, but may be sent SIGHUP together with the other servers.
+            let _ignored = process::hangups()?;
             Ok(tidemark_devstore::serve(self.config, process::shutdown_signal()?).await?)
         })
     }

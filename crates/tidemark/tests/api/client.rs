@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::TEST_TIMEOUT;
+use crate::{TEST_TIMEOUT, eventually};
 
 /// Makes each call on a new connection.
 #[derive(Clone)]
@@ -31,6 +31,10 @@ impl Client {
     /// The same client, sending one more header.
     pub fn with(&self, name: &str, value: &str) -> Self {
         Self { headers: format!("{}{name}: {value}\r\n", self.headers), ..self.clone() }
+    }
+
+    pub fn with_token(&self, token: &str) -> Self {
+        self.with("Authorization", &format!("Bearer {token}"))
     }
 
     /// The same client, naming another `Host`.
@@ -75,6 +79,16 @@ impl Client {
 
     pub async fn write(&self, ops: &[Value]) -> Answer {
         self.post("/v1/write?timeout_ms=60000", json!({"ops": ops}).to_string()).await
+    }
+
+    /// Sends a POST but for its last byte, `}`, and waits until the server has accepted it.
+    pub async fn begin_post(&self, target: &str, body: Value) -> Connection {
+        let in_flight = async || self.metric("tidemark_http_requests_in_flight").await;
+        let (before, mut connection) = (in_flight().await, self.connect().await);
+        let request = self.request("POST", target, body.to_string());
+        connection.send(request.strip_suffix(b"}").unwrap()).await;
+        eventually("the request is accepted", async || in_flight().await > before).await;
+        connection
     }
 
     /// Every key of the table `t` that has been saved anywhere.

@@ -1,11 +1,13 @@
 //! The HTTP API, as a client sees it: real processes, real sockets, and bytes sent exactly as
 //! written, since a well-behaved HTTP library would normalise most of what is tested here.
 
+mod audit;
 mod client;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod clock;
 mod cut_off;
 mod dev;
+mod drain;
 mod floods;
 mod folder;
 mod hostile;
@@ -14,15 +16,19 @@ mod input;
 mod keyed;
 mod large_rows;
 mod lifecycle;
+mod limited_tokens;
 mod load;
 mod memory;
 mod pauses;
+mod reload;
 mod rows;
 mod security;
 mod watch;
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
 
@@ -56,6 +62,20 @@ async fn start(replicas: usize, flags: &[&str]) -> (Cluster, Client) {
 /// The operation that sets the register `f` of a row of the table `t`.
 fn set(key: &str, value: impl Into<Value>) -> Value {
     json!({"op": "set", "table": "t", "key": key, "field": "f", "value": value.into()})
+}
+
+/// Writes a file in `dir`, and returns its path.
+fn file(dir: &Path, name: &str, text: &str) -> String {
+    std::fs::write(dir.join(name), text).unwrap();
+    dir.join(name).display().to_string()
+}
+
+/// Sends SIGHUP, and waits until the node has handled it.
+async fn reload(cluster: &Cluster, node: Node) {
+    let reloads = || cluster.log(node).matches("reloaded, on SIGHUP").count();
+    let before = reloads();
+    cluster.signal(node, Signal::SIGHUP).unwrap();
+    eventually("it has reloaded", async || reloads() > before).await;
 }
 
 /// Waits until `condition` holds.

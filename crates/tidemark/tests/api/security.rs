@@ -1,19 +1,13 @@
 //! Tokens, TLS, the loopback rule, and clients that should not be there.
 
 use std::fs;
-use std::path::Path;
 use std::process::Command;
 
 use serde_json::json;
 use tidemark_lab::cluster::{Cluster, Extras, Node};
 
 use crate::client::Client;
-use crate::{BINARY, FIRST, config, eventually, set, start};
-
-fn file(dir: &Path, name: &str, text: &str) -> String {
-    fs::write(dir.join(name), text).unwrap();
-    dir.join(name).display().to_string()
-}
+use crate::{BINARY, FIRST, config, eventually, file, set, start};
 
 #[tokio::test]
 async fn each_role_may_do_its_own_and_no_more() {
@@ -104,6 +98,37 @@ async fn a_web_page_can_neither_write_nor_read_without_a_token() {
     let curl = local.with("Content-Type", "application/x-www-form-urlencoded");
     curl.write(&[set("curl", 1)]).await.ok();
     assert_eq!(program.keys().await, ["console", "curl"]);
+}
+
+#[tokio::test]
+async fn only_the_allowed_origins_may_call_and_read_the_answers() {
+    const ALLOW: &str = "access-control-allow-origin";
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = file(dir.path(), "tokens", "write secret");
+    let origins = ["--allow-origin=https://App.test/", "--allow-origin=http://localhost:3000"];
+    let (_cluster, program) = start(1, &["--token-file", &tokens, origins[0], origins[1]]).await;
+    let preflight = async |page: &Client| {
+        let asking = page.with("Access-Control-Request-Method", "POST");
+        asking.send(asking.request("OPTIONS", "/v1/write", "")).await
+    };
+    for origin in ["https://app.test", "http://localhost:3000"] {
+        let page = program.with("Origin", origin).with("Sec-Fetch-Site", "cross-site");
+        let asked = preflight(&page).await;
+        assert!(asked.headers["access-control-allow-headers"].contains("authorization"));
+        let refused = page.write(&[set("no token", 1)]).await;
+        let saved = page.with_token("secret").write(&[set("allowed", 1)]).await;
+        for (answer, status) in [(asked, 204), (refused, 401), (saved, 200)] {
+            assert_eq!((answer.status, &*answer.headers[ALLOW]), (status, origin));
+        }
+    }
+    for origin in ["http://app.test", "https://app.test.evil.test", "http://localhost", "null"] {
+        let page = program.with("Origin", origin).with_token("secret");
+        for answer in [preflight(&page).await, page.write(&[set("other", 1)]).await] {
+            answer.problem(403, "forbidden");
+            assert!(!answer.headers.contains_key(ALLOW) && answer.headers["vary"] == "Origin");
+        }
+    }
+    assert_eq!(program.with_token("secret").keys().await, ["allowed"]);
 }
 
 #[tokio::test]

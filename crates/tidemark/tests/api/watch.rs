@@ -9,14 +9,14 @@ use crate::client::{Client, Connection};
 use crate::{FIRST, SECOND, config, eventually, set, start};
 
 /// A client of `watch`.
-struct Listener {
+pub struct Listener {
     connection: Connection,
     blocks: VecDeque<String>,
-    last_id: String,
+    pub last_id: String,
 }
 
 impl Listener {
-    async fn start(client: &Client, query: &str) -> Self {
+    pub async fn start(client: &Client, query: &str) -> Self {
         let mut connection = client.connect().await;
         let target = format!("/v1/tables/t/watch?timeout_ms=60000&{query}");
         connection.send(client.request("GET", &target, "")).await;
@@ -26,7 +26,7 @@ impl Listener {
     }
 
     /// The name and data of the next event, or `None` if the stream has ended cleanly.
-    async fn next(&mut self) -> Option<(String, Value)> {
+    pub async fn next(&mut self) -> Option<(String, Value)> {
         loop {
             let Some(block) = self.blocks.pop_front() else {
                 let chunk = self.connection.chunk().await?;
@@ -44,7 +44,7 @@ impl Listener {
     }
 
     /// The next change that `is_wanted`. A change may be sent twice, so others are skipped.
-    async fn change(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
+    pub async fn change(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         loop {
             let (event, change) = self.next().await.unwrap();
             assert_eq!(event, "change");

@@ -9,18 +9,20 @@ from pathlib import Path
 from cluster import Cluster, send
 
 TOKENS = {"read": "only-looking", "admin": "all-hands"}
+LIMITED_TOKEN = "only-acme"
 
 
 @contextlib.contextmanager
-def running_cluster(folder, replicas=3, latency="none", tokens=False):
+def running_cluster(folder, replicas=3, latency="none", tokens=False, flags=()):
     cluster = Cluster(Path(folder))
     cluster.variables["TIDEMARK_SNAPSHOT_EVERY"] = "1s"
     if tokens:
         token_file = Path(folder, "tokens")
-        token_file.write_text("".join(f"{role} {token}\n" for role, token in TOKENS.items()))
+        lines = [f"{role} {token}" for role, token in TOKENS.items()]
+        token_file.write_text("\n".join([*lines, f"write {LIMITED_TOKEN} prefix=acme/"]))
         cluster.variables["TIDEMARK_TOKEN_FILE"] = str(token_file)
     try:
-        cluster.start(replicas, compactors=2, compactor_flags=["--expire"], latency=latency)
+        cluster.start(replicas, *flags, compactors=2, compactor_flags=["--expire"], latency=latency)
         yield cluster
     finally:
         cluster.stop()

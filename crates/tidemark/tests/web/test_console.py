@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from fixtures import TOKENS, launch_chromium, op, running_cluster, write
+from fixtures import LIMITED_TOKEN, TOKENS, launch_chromium, op, running_cluster, write
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=30_000)
@@ -181,3 +181,19 @@ def test_it_asks_for_a_token_and_tells_of_trouble(page, tmp_path):
         expect(page.locator(".replica.silent .label")).to_have_text("replica-1")
         members["replica-0"].process.kill()
         expect(page.locator("#health")).to_have_text("Not answering")
+
+
+def test_a_limited_token_sees_its_rows_and_nothing_of_the_fleet(page, tmp_path):
+    with running_cluster(tmp_path, replicas=1, tokens=True) as cluster:
+        replica = cluster.members["replica-0"]
+        write(replica, *(op("set", key, "status", value="booked") for key in ("acme/1", "other/1")))
+        page.goto(replica.url)
+        page.get_by_label("Token").fill(LIMITED_TOKEN)
+        page.keyboard.press("Enter")
+        expect(page.locator("#live")).to_contain_text("start with `acme/`")
+        page.get_by_label("Key prefix").fill("acme/")
+        page.keyboard.press("Enter")
+        expect(page.locator("#rows tr > *")).to_have_text(["acme/1", "booked"])
+        expect(page.locator("#fleet")).to_be_hidden()
+        assert "other/1" not in page.content()
+        assert "compactor-" not in page.inner_text("body")

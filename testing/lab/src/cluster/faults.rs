@@ -58,7 +58,8 @@ impl Cluster {
         self.store()?.clear_fault(&fault_target(node)).await
     }
 
-    fn signal(&self, node: Node, signal: Signal) -> Result<()> {
+    /// Sends the node a signal, and does not wait for its effect.
+    pub fn signal(&self, node: Node, signal: Signal) -> Result<()> {
         // The lock keeps the child from being reaped, and its id from being reused, meanwhile.
         let mut incarnation = self.state(node).incarnation.lock();
         let pid = incarnation.running().with_context(|| format!("{node} is not running"))?;

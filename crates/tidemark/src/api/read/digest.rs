@@ -2,10 +2,11 @@
 
 use serde::Serialize;
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Replica, RequestKind};
+use tidemark_replica::RequestKind;
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::schema;
 
@@ -31,8 +32,8 @@ struct DigestAnswer<'a> {
     params(schema::SessionHeader, schema::Freshness, schema::Timeout),
     responses((status = 200, description = "The digest", body = DigestAnswer), schema::Failures),
 )]
-pub async fn digest(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
-    let params = input.params()?;
+pub async fn digest(replica: Guarded<'_>, input: &Input<'_>) -> Result<Response, Problem> {
+    let (replica, params) = (replica.for_everything()?, input.params()?);
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let answer = replica.digest(&options).await?;
     reply(replica, answer, params.vector, |all, metadata| {

@@ -3,10 +3,11 @@
 use serde::Serialize;
 use tidemark_crdt::{ElementKey, RowValue, limits};
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Replica, RequestKind};
+use tidemark_replica::RequestKind;
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::route::Route;
 use crate::api::schema;
@@ -41,7 +42,7 @@ struct FieldsAnswer<'a> {
     responses((status = 200, description = "A page", body = FieldsAnswer), schema::Failures),
 )]
 pub async fn fields(
-    replica: &Replica,
+    replica: Guarded<'_>,
     route: Route<'_>,
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
@@ -49,6 +50,7 @@ pub async fn fields(
     let after = params.after.as_deref().map(str::parse::<ElementKey>).transpose();
     let after = after.map_err(|why| Problem::invalid(format!("`after`: {why}")))?;
     let (key, limit) = (route.row_with_key(&params.key)?, params.limit(limits::ELEMENTS)?);
+    let replica = replica.for_rows([&key])?;
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let answer = replica.read_page(&key, after.as_ref(), limit, &options).await?;
     reply(replica, answer, params.vector, |page, metadata| {

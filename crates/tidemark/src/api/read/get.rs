@@ -3,10 +3,10 @@
 use serde::Serialize;
 use tidemark_crdt::RowValue;
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::Replica;
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::route::Route;
 use crate::api::{problem_in_session, schema};
@@ -32,12 +32,13 @@ struct RowAnswer<'a> {
     responses((status = 200, description = "The row, or null", body = RowAnswer), schema::Failures),
 )]
 pub async fn get(
-    replica: &Replica,
+    replica: Guarded<'_>,
     route: Route<'_>,
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
     let params = input.params()?;
     let keys = [route.row()?];
+    let replica = replica.for_rows(&keys)?;
     let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
     let answer = replica.read(&keys, &options).await;
     let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::Replica;
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::{Input, Object};
 use crate::api::{problem_in_session, schema};
 
@@ -49,10 +49,11 @@ struct RowsAnswer<'a> {
     request_body = ReadRequest,
     responses((status = 200, description = "Each row, or null", body = RowsAnswer), schema::Failures),
 )]
-pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
+pub async fn read(replica: Guarded<'_>, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let (request, _permit) = input.json::<ReadRequest>(MAX_READ_REQUEST_SIZE, &params).await?;
     let keys = keys(request)?;
+    let replica = replica.for_rows(&keys)?;
     let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
     let answer = replica.read(&keys, &options).await;
     let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;

@@ -3,10 +3,11 @@
 use serde::Serialize;
 use tidemark_crdt::{RowValue, Text, limits};
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Replica, RequestKind, Scan};
+use tidemark_replica::{RequestKind, Scan};
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::route::Route;
 use crate::api::schema;
@@ -42,7 +43,7 @@ struct PageAnswer<'a> {
     responses((status = 200, description = "A page", body = PageAnswer), schema::Failures),
 )]
 pub async fn scan(
-    replica: &Replica,
+    replica: Guarded<'_>,
     route: Route<'_>,
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
@@ -52,6 +53,7 @@ pub async fn scan(
         after: params.after.as_deref().map(|key| route.prefix(key)).transpose()?,
         limit: params.limit(limits::ROWS)?,
     };
+    let replica = replica.for_rows([&scan.prefix].into_iter().chain(&scan.after))?;
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let answer = replica.scan(&scan, &options).await?;
     reply(replica, answer, params.vector, |page, metadata| {

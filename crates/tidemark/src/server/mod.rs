@@ -1,18 +1,27 @@
 //! The lifecycle of a replica or a compactor as a process: listen, open, serve, shut down.
 
+mod reload;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
-use tidemark_origin::OriginPolicy;
+use tidemark_access::{AuditLog, Tokens};
+use tidemark_origin::{Origin, OriginPolicy};
 
-use crate::api::{Api, Limits, Node};
+use self::reload::Reloadable;
+use crate::api::{Access, Api, Limits, Node};
 use crate::telemetry::Telemetry;
 use crate::{flags, process};
-use tidemark_http::{Budget, Listener, Slots, Tokens, Unsent};
+use tidemark_http::{Budget, Certificate, Listener, Slots, Unsent};
+
+/// Enough for a balancer that checks every second, and needs two failures.
+const EXPOSED_DRAIN: Duration = Duration::from_secs(5);
+const AUDIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A server's address, authentication and limits.
 #[derive(Debug, clap::Args)]
@@ -25,7 +34,8 @@ pub struct ServerFlags {
     #[arg(long, env = "TIDEMARK_DOLLARS_PER_GB", value_name = "PRICE", default_value_t = 0.0)]
     dollars_per_gb: f64,
 
-    /// Ask for a token under /v1/. Each line of the file is `read|write|admin TOKEN`
+    /// Ask for a token under /v1/. Each line of the file is
+    /// `read|write|admin TOKEN [name=NAME] [table=T,U] [prefix=P]`. SIGHUP reads it again
     // Tokens keep strangers out, and let a reader be given no right to write. Off because the
     // operator must make the file, and loopback needs none. Set it for any address beyond loopback.
     // Its cost was not measured. See journal/hostile-clients.md.
@@ -41,7 +51,7 @@ pub struct ServerFlags {
     #[arg(value_parser = BoolishValueParser::new())]
     insecure: bool,
 
-    /// Serve HTTPS with this chain of certificates, in PEM
+    /// Serve HTTPS with this chain of certificates, in PEM. SIGHUP reads it again
     // TLS hides tokens and rows from the network. Off because it needs a certificate, and a replica
     // usually serves its own machine. Set it, with `tls_key`, when requests cross a network. Its
     // cost was not measured. See journal/hostile-clients.md.
@@ -70,19 +80,57 @@ pub struct ServerFlags {
     pub max_bytes: u64,
 }
 
+/// The flags of a server that has applications as its clients, which a compactor does not.
+#[derive(Debug, clap::Args)]
+pub struct ServiceFlags {
+    /// After SIGTERM, fail /readyz but go on serving for this long, so that a load balancer can turn
+    /// away first [default: 5s, or 0s on loopback]
+    #[arg(long, env = "TIDEMARK_DRAIN", value_name = "DURATION", value_parser = flags::duration)]
+    drain: Option<Duration>,
+
+    /// Let the web pages of this origin, such as https://app.example.com, call the API. Repeatable
+    #[arg(long, env = "TIDEMARK_ALLOW_ORIGIN", value_name = "URL", help_heading = "Security")]
+    #[arg(value_delimiter = ',')]
+    allow_origin: Vec<Origin>,
+
+    /// Append to this file which token wrote which rows. A write that cannot be logged is refused
+    // This says who changed a row. Off because it takes about 400 bytes of disk for each write, and
+    // a full disk then stops writes. Turn it on, with rotation, where several parties hold tokens.
+    // See journal/access.md.
+    #[arg(long, env = "TIDEMARK_AUDIT_LOG", value_name = "FILE", help_heading = "Security")]
+    audit_log: Option<PathBuf>,
+}
+
+impl ServiceFlags {
+    pub const NONE: Self =
+        Self { drain: Some(Duration::ZERO), allow_origin: Vec::new(), audit_log: None };
+}
+
 impl ServerFlags {
     /// Serves the node that `open` brings up, until the process gets a shutdown signal.
     ///
     /// The port opens first. While `open` waits for the bucket, the process is alive and not ready.
-    pub async fn serve(&self, open: impl Future<Output = Result<Node>>) -> Result<()> {
-        let mut stop = pin!(process::shutdown_signal()?);
-        let tokens = self.tokens()?;
-        let listener = self.listener()?;
+    pub async fn serve(
+        &self,
+        service: ServiceFlags,
+        open: impl Future<Output = Result<Node>>,
+    ) -> Result<()> {
+        let (mut stop, hangups) = (pin!(process::shutdown_signal()?), process::hangups()?);
+        let access = Arc::new(Access {
+            origins: self.origins().allowing(service.allow_origin),
+            tokens: self.tokens()?,
+            audit: service.audit_log.as_deref().map(AuditLog::open).transpose()?,
+        });
+        let certificate = self.certificate()?.map(Arc::new);
+        let listener = Listener::bind(self.listen, certificate.clone()).with_context(|| {
+            format!("cannot listen on {}; choose another --listen", self.listen)
+        })?;
         let limits = self.limits();
         let connections = limits.connections.clone();
-        tracing::info!(url = %listener.url(), tokens = tokens.is_some(), "listening");
+        tracing::info!(url = %listener.url(), tokens = access.tokens.is_some(), "listening");
         let telemetry = Telemetry::install(self.dollars_per_gb)?;
-        let api = Arc::new(Api::new(self.origins(), tokens, limits, telemetry));
+        let api = Arc::new(Api::new(access.clone(), limits, telemetry));
+        tokio::spawn(Reloadable { access: access.clone(), certificate }.run_reloads(hangups));
         // Room for as many watches as HTTP/1.1 allows, beside the requests that are being answered.
         let streams = Budget::new(self.max_connections.saturating_add(self.max_requests));
         let accepting = tokio::spawn(listener.serve(api.clone(), connections, streams));
@@ -98,17 +146,34 @@ impl ServerFlags {
             () = stop => {}
         }
 
-        tracing::info!("shutting down");
-        accepting.abort();
+        let drain = service.drain.unwrap_or(self.default_drain());
+        tracing::info!(?drain, "shutting down");
+        let shut_down = async {
+            api.drain(drain).await;
+            accepting.abort();
+            api.close().await;
+            if let Some(audit) = &access.audit {
+                tokio::time::timeout(AUDIT_FLUSH_TIMEOUT, audit.flush()).await.ok();
+            }
+        };
         tokio::select! {
-            () = api.close() => tracing::info!("stopped"),
+            () = shut_down => tracing::info!("stopped"),
             () = process::shutdown_signal()? => tracing::warn!("stopped at once, on a second signal"),
         }
         Ok(())
     }
 
+    fn is_exposed(&self) -> bool {
+        !self.listen.ip().to_canonical().is_loopback()
+    }
+
+    /// A server on loopback is seldom behind a load balancer.
+    fn default_drain(&self) -> Duration {
+        if self.is_exposed() { EXPOSED_DRAIN } else { Duration::ZERO }
+    }
+
     fn tokens(&self) -> Result<Option<Tokens>> {
-        let exposed = !self.listen.ip().to_canonical().is_loopback();
+        let exposed = self.is_exposed();
         ensure!(
             !exposed || self.token_file.is_some() || self.insecure,
             "{} can be reached from other machines, and the data would be unprotected; \
@@ -128,11 +193,9 @@ impl ServerFlags {
         OriginPolicy::listening_on(self.listen)
     }
 
-    fn listener(&self) -> Result<Listener> {
+    fn certificate(&self) -> Result<Option<Certificate>> {
         let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
-        let tls = files.map(|(chain, key)| tidemark_http::acceptor(chain, key)).transpose()?;
-        Listener::bind(self.listen, tls)
-            .with_context(|| format!("cannot listen on {}; choose another --listen", self.listen))
+        files.map(|(chain, key)| Certificate::load(chain, key)).transpose()
     }
 
     fn limits(&self) -> Limits {

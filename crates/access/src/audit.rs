@@ -1,0 +1,211 @@
+//! The audit log: which token wrote which rows, as JSON Lines.
+//!
+//! It is a write-ahead log. A write goes on only once its `attempt` line is in the file, so killing
+//! the process cannot hide a write. A second line has the outcome.
+//!
+//! A thread of its own writes the file, so that a slow disk stops neither reads nor tides.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+use tidemark_api::{Code, Outcome};
+use tidemark_crdt::{Change, Op, Position};
+use tidemark_http::{Budget, Permit, Problem};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use crate::tokens::Grant;
+
+/// The most bytes of lines that may wait for the disk.
+const MAX_QUEUED_SIZE: usize = 32 << 20;
+
+/// A file of audit records.
+pub struct AuditLog {
+    path: PathBuf,
+    jobs: mpsc::Sender<Job>,
+    queued: Budget,
+}
+
+enum Job {
+    /// The sender is told once the line is in the file.
+    Append(Vec<u8>, Permit, oneshot::Sender<()>),
+    Switch(File),
+}
+
+/// A write whose outcome is logged when this is dropped. That is `unknown` unless it was set, since
+/// a write goes on when its client disconnects.
+pub struct AuditedWrite<'a> {
+    log: &'a AuditLog,
+    id: String,
+    token: &'a str,
+    rows: Box<RawValue>,
+    outcome: Event,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Event {
+    Attempt,
+    Saved { saved: Position, replayed: bool },
+    Refused { code: Code },
+    Unknown,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: String,
+    id: &'a str,
+    token: &'a str,
+    #[serde(flatten)]
+    event: Event,
+    rows: &'a RawValue,
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    table: &'a str,
+    key: &'a str,
+    ops: Vec<String>,
+}
+
+impl AuditLog {
+    /// Appends to the file at `path`, which is created if need be.
+    pub fn open(path: &Path) -> Result<Self> {
+        let (file, (jobs, queue)) = (open_file(path)?, mpsc::channel());
+        std::thread::Builder::new().name("audit".into()).spawn(|| run_jobs(file, queue))?;
+        Ok(Self { path: path.into(), jobs, queued: Budget::new(MAX_QUEUED_SIZE) })
+    }
+
+    /// Opens the path again, after the file has been rotated. If that fails, the old file stays.
+    pub fn reopen(&self) -> Result<()> {
+        self.send(Job::Switch(open_file(&self.path)?));
+        Ok(())
+    }
+
+    /// Waits until all lines so far have been written, or have failed.
+    pub async fn flush(&self) {
+        self.append(Vec::new()).await.ok();
+    }
+
+    /// Starts the record of a write of `ops`. It names rows and fields, but no values.
+    pub fn record<'a>(&'a self, grant: &'a Grant, ops: &[Op]) -> AuditedWrite<'a> {
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for op in ops {
+            rows.entry(&op.row).or_default().push(describe(&op.change));
+        }
+        let rows =
+            rows.into_iter().map(|(row, ops)| Row { table: row.table(), key: row.key(), ops });
+        AuditedWrite {
+            log: self,
+            id: format!("{:016x}", rand::random::<u64>()),
+            token: &grant.name,
+            rows: to_raw_value(&Vec::from_iter(rows)).expect("these are strings"),
+            outcome: Event::Unknown,
+        }
+    }
+
+    fn append(&self, line: Vec<u8>) -> oneshot::Receiver<()> {
+        let (sender, written) = oneshot::channel();
+        match self.queued.take(line.len()) {
+            Some(permit) => self.send(Job::Append(line, permit, sender)),
+            None => count_failure(),
+        }
+        written
+    }
+
+    fn send(&self, job: Job) {
+        self.jobs.send(job).expect("the thread runs for as long as there is a sender");
+    }
+}
+
+impl AuditedWrite<'_> {
+    /// Logs that the write is about to be tried. If this fails, it must not be.
+    pub async fn log_attempt(&self, deadline: Instant) -> Result<(), Problem> {
+        let written = timeout_at(deadline, self.log(Event::Attempt)).await;
+        written.ok().and_then(Result::ok).ok_or_else(|| {
+            let detail = "this replica cannot write its audit log; use another";
+            Problem::new(Code::NotReady, detail)
+        })
+    }
+
+    /// Sets the outcome: the write was saved, by an earlier attempt if it is `replayed`.
+    pub fn saved(mut self, saved: Position, replayed: bool) {
+        self.outcome = Event::Saved { saved, replayed };
+    }
+
+    /// Sets the outcome: the write got this `problem`.
+    pub fn failed(mut self, problem: &Problem) {
+        if problem.outcome != Some(Outcome::Unknown) {
+            self.outcome = Event::Refused { code: problem.code };
+        }
+    }
+
+    fn log(&self, event: Event) -> oneshot::Receiver<()> {
+        let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+        let line = Line { time, id: &self.id, token: self.token, event, rows: &self.rows };
+        let mut line = serde_json::to_vec(&line).expect("these are strings and numbers");
+        line.push(b'\n');
+        self.log.append(line)
+    }
+}
+
+impl Drop for AuditedWrite<'_> {
+    fn drop(&mut self) {
+        self.log(self.outcome);
+    }
+}
+
+fn describe(change: &Change) -> String {
+    match change {
+        Change::Set { field, .. } => format!("set {field}"),
+        Change::Unset { field } => format!("unset {field}"),
+        Change::Incr { field, .. } => format!("incr {field}"),
+        Change::Add { field, .. } => format!("add {field}"),
+        Change::Remove { field, .. } => format!("remove {field}"),
+        Change::Delete => "delete".into(),
+    }
+}
+
+fn open_file(path: &Path) -> Result<File> {
+    let file = File::options().append(true).create(true).mode(0o600).open(path);
+    file.with_context(|| format!("cannot open the audit log {}", path.display()))
+}
+
+fn run_jobs(mut file: File, jobs: mpsc::Receiver<Job>) {
+    let mut is_failing = false;
+    for job in jobs {
+        match job {
+            Job::Switch(next) => file = next,
+            Job::Append(line, _permit, written) => {
+                let result = append_whole(&mut file, &line);
+                match &result {
+                    Ok(()) => written.send(()).unwrap_or_default(),
+                    Err(_) if is_failing => count_failure(),
+                    Err(error) => {
+                        tracing::error!(%error, "cannot write the audit log, so writes are refused");
+                        count_failure();
+                    }
+                }
+                is_failing = result.is_err();
+            }
+        }
+    }
+}
+
+/// A full disk may take part of a line, to which the next line would be joined. That is undone.
+fn append_whole(file: &mut File, line: &[u8]) -> std::io::Result<()> {
+    let length = file.metadata()?.len();
+    file.write_all(line).inspect_err(|_| drop(file.set_len(length)))
+}
+
+fn count_failure() {
+    metrics::counter!("tidemark_audit_failures_total").increment(1);
+}

@@ -1,0 +1,17 @@
+//! Access control by bearer tokens, each with a role and a scope. `docs/access.md` is its manual.
+//!
+//! - `scope` is the part of the database that a token may name.
+//! - `file` parses the token file.
+//! - `tokens` finds a request's [`Grant`], and withdraws grants when the file changes.
+//! - `audit` records which token wrote which rows.
+//!
+//! The engine knows nothing of this. The API checks a call's rows before it reaches the replica.
+
+mod audit;
+mod file;
+mod scope;
+mod tokens;
+
+pub use audit::{AuditLog, AuditedWrite};
+pub use scope::Scope;
+pub use tokens::{Grant, Tokens};

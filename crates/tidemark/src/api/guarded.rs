@@ -1,0 +1,64 @@
+//! The only way from a handler to the replica.
+//!
+//! A handler is given no [`Replica`]. It gets one by saying which rows its call names, and those are
+//! checked against its token's [`Scope`]. So a new call cannot be written without deciding that.
+
+use tidemark_access::Scope;
+use tidemark_api::Code;
+use tidemark_crdt::RowKey;
+use tidemark_http::Problem;
+use tidemark_replica::{Arrival, Replica};
+use tokio::time::Instant;
+
+/// A replica or another source of data, behind the scope of a request's token.
+pub struct Guarded<'a, T = Replica> {
+    inner: &'a T,
+    scope: &'a Scope,
+}
+
+impl<'a, T> Guarded<'a, T> {
+    pub fn new(inner: &'a T, scope: &'a Scope) -> Self {
+        Self { inner, scope }
+    }
+
+    /// For a call that concerns only the rows and prefixes that are `named`.
+    pub fn for_rows<'k>(
+        &self,
+        named: impl IntoIterator<Item = &'k RowKey>,
+    ) -> Result<&'a T, Problem> {
+        named.into_iter().try_for_each(|key| self.scope.check(key))?;
+        Ok(self.inner)
+    }
+
+    /// For a call whose answer describes the whole database or the fleet.
+    pub fn for_everything(&self) -> Result<&'a T, Problem> {
+        if self.scope.is_limited() {
+            let detail = "this call needs a token that is limited to no tables and no prefix";
+            return Err(Problem::new(Code::Forbidden, detail));
+        }
+        Ok(self.inner)
+    }
+}
+
+/// What a write must note before its body, and so its rows, have arrived.
+impl Guarded<'_> {
+    pub fn arrival(&self) -> Arrival {
+        self.inner.arrival()
+    }
+
+    pub fn resumed_at(&self) -> Option<Instant> {
+        self.inner.resumed_at()
+    }
+}
+
+/// Removes from `problem` what only operators may know: the store's address and its own words, the
+/// names and contents of damaged objects, and which indexes there are.
+pub fn redact(problem: &mut Problem) {
+    problem.detail = match problem.code {
+        Code::Corrupt => "the answer depends on a damaged object; tell an operator".into(),
+        Code::Unavailable => {
+            "this replica lacks the rows or the index for this call; use another, or retry".into()
+        }
+        _ => return,
+    };
+}

@@ -1,0 +1,180 @@
+//! Tokens that are limited to some tables or to a prefix.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tidemark_lab::cluster::{Cluster, Extras, Node};
+
+use crate::client::{Answer, Client};
+use crate::watch::Listener;
+use crate::{FIRST, SECOND, config, file, set};
+
+const TOKENS: &str = "
+    admin root
+    admin acme       table=t,u prefix=acme/ name=acme-app
+    write acme-again prefix=acme/ table=u,t # the same limits
+    write acme-in-t  table=t prefix=acme/
+    write only-t     table=t
+    write only-acme  prefix=acme/
+";
+
+/// A cluster in which all that lies outside the limits of the token `acme` is called `globex`.
+async fn start_with_two_customers() -> (Cluster, Client) {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = ["--token-file", &file(dir.path(), "tokens", TOKENS)];
+    let mut config = config(2, &flags);
+    config.compactor = Extras::args(flags);
+    let cluster = Cluster::start(config).await.unwrap();
+    let nobody = Client::of(&cluster, FIRST);
+    let rows = ["a-globex", "acme-globex", "acme/1", "acme/2", "acme0globex", "globex/1"];
+    let mut ops = rows.map(|key| set(key, key)).to_vec();
+    ops.extend([set_in("globex", "acme/1"), set_in("u", "globex/1")]);
+    nobody.with_token("root").write(&ops).await.ok();
+    (cluster, nobody)
+}
+
+fn set_in(table: &str, key: &str) -> Value {
+    json!({"op": "set", "table": table, "key": key, "field": "f", "value": 1})
+}
+
+async fn call(client: &Client, target: &str, body: &Value) -> Answer {
+    match body {
+        Value::Null => client.get(target).await,
+        body => client.post(target, body.to_string()).await,
+    }
+}
+
+/// Requests to each documented call, and whether the token `acme` may make them.
+fn requests() -> Vec<(&'static str, String, Value, bool)> {
+    let mut all = Vec::new();
+    let mut add =
+        |call, target: &str, body, may| all.push((call, format!("/v1/{target}"), body, may));
+    for (table, key, may) in [
+        ("t", "acme/1", true),
+        ("t", "globex/1", false),
+        ("t", "globex/absent", false),
+        ("t", "acme", false),
+        ("globex", "acme/1", false),
+    ] {
+        let rows = json!([{"table": "t", "key": "acme/2"}, {"table": table, "key": key}]);
+        add("read", "read", json!({"rows": rows}), may);
+        let count = json!({"op": "incr", "table": "t", "key": "acme/2", "field": "n", "by": 1});
+        for if_exists in [false, true] {
+            let ops = [count.clone(), set_in(table, key)];
+            add("write", "write", json!({"ops": ops, "if_exists": if_exists}), may);
+        }
+        for (call, rest) in [
+            ("get", "rows/"),
+            ("fields", "fields?key="),
+            ("scan", "rows?prefix="),
+            ("scan", "rows?prefix=acme/&limit=1&after="),
+            ("watch", "watch?prefix="),
+            ("watch", "watch?rows=false&prefix="),
+        ] {
+            add(call, &format!("tables/{table}/{rest}{key}"), Value::Null, may);
+        }
+    }
+    let delete = json!({"op": "delete", "table": "t", "key": "globex/1"});
+    add("write", "write", json!({"ops": [delete]}), false);
+    for (call, target, may) in [
+        ("get", "tables/%74/rows/acme%2F1", true),
+        ("get", "tables/t/rows/acme/../globex/1", true),
+        ("scan", "tables/t/rows?prefix=acme/&limit=2", true),
+        ("scan", "tables/t/rows", false),
+        ("watch", "tables/t/watch", false),
+        ("digest", "digest", false),
+        ("status", "status", false),
+    ] {
+        add(call, target, Value::Null, may);
+    }
+    all
+}
+
+#[tokio::test]
+async fn no_call_shows_or_changes_anything_beyond_the_limits() {
+    let (cluster, nobody) = start_with_two_customers().await;
+    let (acme, root) = (nobody.with_token("acme"), nobody.with_token("root"));
+    for (_, target, body, may) in requests() {
+        let answer = call(&acme, &target, &body).await;
+        assert_eq!(answer.status, if may { 200 } else { 403 }, "{target} {body}: {}", answer.body);
+        match may {
+            true => assert!(!answer.body.contains("globex"), "{target}: {}", answer.body),
+            false if target == "/v1/write" => answer.refused(403, "forbidden"),
+            false => drop(answer.problem(403, "forbidden")),
+        }
+    }
+    let row = async |key| root.get(&format!("/v1/tables/t/rows/{key}")).await.ok()["row"].take();
+    assert_eq!(row("acme/2").await["counters"]["n"], 2, "only the allowed writes count");
+    assert_eq!(row("globex/1").await["registers"]["f"], "globex/1");
+
+    for node in [FIRST, Node::Compactor(0)] {
+        let client = Client::of(&cluster, node);
+        for token in ["only-t", "only-acme"] {
+            client.with_token(token).get("/v1/status").await.problem(403, "forbidden");
+        }
+        let metrics = client.get("/metrics").await.body;
+        assert!(!metrics.contains("globex") && !metrics.contains("acme"));
+    }
+
+    let document = nobody.get("/openapi.json").await.ok();
+    let paths = document["paths"].as_object().unwrap();
+    let calls = paths.iter().filter(|(path, _)| path.starts_with("/v1/"));
+    let calls = calls.flat_map(|(_, methods)| methods.as_object().unwrap().values());
+    assert_eq!(
+        BTreeSet::from_iter(calls.map(|call| call["operationId"].as_str().unwrap())),
+        BTreeSet::from_iter(requests().iter().map(|request| request.0)),
+        "every call needs requests in this test"
+    );
+}
+
+#[tokio::test]
+async fn a_limit_that_is_left_out_limits_nothing() {
+    let (_cluster, nobody) = start_with_two_customers().await;
+    let (by_table, by_prefix) = (nobody.with_token("only-t"), nobody.with_token("only-acme"));
+    assert_eq!(by_table.keys().await.len(), 6);
+    by_table.get("/v1/tables/u/rows").await.problem(403, "forbidden");
+    by_prefix.write(&[set_in("new", "acme/1")]).await.ok();
+    by_prefix.write(&[set_in("new", "other")]).await.refused(403, "forbidden");
+}
+
+#[tokio::test]
+async fn a_watch_that_resumes_from_a_wider_one_shows_only_its_own_rows() {
+    let (_cluster, nobody) = start_with_two_customers().await;
+    let root = nobody.with_token("root");
+    let mut wide = Listener::start(&root, "").await;
+    root.write(&[set("globex/2", 1)]).await.ok();
+    wide.change(|change| change["key"] == "globex/2").await;
+    root.write(&[set("a-globex", 1), set("acme/3", 1), set("globex/3", 1)]).await.ok();
+
+    let resuming = nobody.with_token("acme").with("Last-Event-ID", &wide.last_id);
+    let mut own = Listener::start(&resuming, "prefix=acme/").await;
+    for key in ["acme/3", "acme/4"] {
+        own.change(|change| {
+            assert!(!change.to_string().contains("globex"), "{change}");
+            change["key"] == key
+        })
+        .await;
+        root.write(&[set("acme/4", 1)]).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn tokens_share_idempotency_keys_exactly_when_their_limits_are_equal() {
+    let (cluster, first) = start_with_two_customers().await;
+    let second = Client::of(&cluster, SECOND);
+    let hints = first.get("/readyz").await.ok();
+    let dated = format!("tidemark:{}.order-17", hints["clock"].as_f64().unwrap() as u64);
+    for key in ["order-17", &format!("{dated}@{}", hints["home"]), &dated, &"x".repeat(255)] {
+        let send = async |replica: &Client, token, by: u32| {
+            let op = json!({"op": "incr", "table": "t", "key": "acme/1", "field": "n", "by": by});
+            replica.with_token(token).with("Idempotency-Key", key).write(&[op]).await
+        };
+        for token in ["acme", "root", "acme-in-t", "only-t", "only-acme"] {
+            assert_eq!(send(&first, token, 1).await.ok()["replayed"], Value::Null, "{token}");
+        }
+        assert_eq!(send(&second, "acme-again", 1).await.ok()["replayed"], true);
+        send(&second, "acme-again", 2).await.refused(422, "key_reused");
+    }
+    let target = "/v1/tables/t/rows/acme/1?pull=strong&timeout_ms=60000";
+    assert_eq!(first.with_token("acme").get(target).await.ok()["row"]["counters"]["n"], 20);
+}
