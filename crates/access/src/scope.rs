@@ -42,14 +42,21 @@ impl Scope {
         if !self.is_limited() {
             return Ok(());
         }
-        let detail = if !self.has_table(named.table()) {
-            format!("this token may not use the table `{}`", named.table())
-        } else if !named.key().starts_with(&self.prefix) {
-            format!("this token may only name keys and prefixes that start with `{}`", self.prefix)
-        } else {
-            return Ok(());
-        };
-        Err(Problem::new(Code::Forbidden, detail))
+        if !self.has_table(named.table()) {
+            let detail = format!("this token may not use the table `{}`", named.table());
+            return Err(Problem::new(Code::Forbidden, detail));
+        }
+        self.check_key(named.key())
+    }
+
+    /// As [`Self::check`], whatever the table.
+    pub fn check_key(&self, key: &str) -> Result<(), Problem> {
+        let prefix = &self.prefix;
+        if !key.starts_with(prefix) {
+            let detail = format!("this token may only name keys that start with `{prefix}`");
+            return Err(Problem::new(Code::Forbidden, detail));
+        }
+        Ok(())
     }
 
     /// Whether every row of `other` is in this scope too.

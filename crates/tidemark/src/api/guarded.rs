@@ -30,6 +30,19 @@ impl<'a, T> Guarded<'a, T> {
         Ok(self.inner)
     }
 
+    /// For a call that looks at the keys with `prefix` in every table. It must leave out of its
+    /// answer the tables that fail the returned test.
+    pub fn across_tables(&self, prefix: &str) -> Result<(&'a T, impl Fn(&str) -> bool), Problem> {
+        self.scope.check_key(prefix)?;
+        Ok((self.inner, |table: &str| self.scope.has_table(table)))
+    }
+
+    /// For a search, which finds what its token may see: the token's prefix if that lies within
+    /// `prefix`, and otherwise `prefix`. The result must still be checked.
+    pub fn narrow(&self, prefix: &'a str) -> &'a str {
+        Some(self.scope.prefix()).filter(|own| own.starts_with(prefix)).unwrap_or(prefix)
+    }
+
     /// For a call whose answer describes the whole database or the fleet.
     pub fn for_everything(&self) -> Result<&'a T, Problem> {
         if self.scope.is_limited() {

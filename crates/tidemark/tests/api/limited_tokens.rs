@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use tidemark_lab::cluster::{Cluster, Extras, Node};
 
 use crate::client::{Answer, Client};
+use crate::queries::{query, until_ready};
 use crate::watch::Listener;
 use crate::{FIRST, SECOND, config, file, set};
 
@@ -22,7 +23,8 @@ const TOKENS: &str = "
 async fn start_with_two_customers() -> (Cluster, Client) {
     let dir = tempfile::tempdir().unwrap();
     let flags = ["--token-file", &file(dir.path(), "tokens", TOKENS)];
-    let mut config = config(2, &flags);
+    let mut config =
+        config(2, &[flags, ["--hold=all", "--index=t.f=f"], ["--index", "globex.f=f"]].concat());
     config.compactor = Extras::args(flags);
     let cluster = Cluster::start(config).await.unwrap();
     let nobody = Client::of(&cluster, FIRST);
@@ -30,6 +32,7 @@ async fn start_with_two_customers() -> (Cluster, Client) {
     let mut ops = rows.map(|key| set(key, key)).to_vec();
     ops.extend([set_in("globex", "acme/1"), set_in("u", "globex/1")]);
     nobody.with_token("root").write(&ops).await.ok();
+    until_ready(&nobody.with_token("root")).await;
     (cluster, nobody)
 }
 
@@ -58,6 +61,12 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
     ] {
         let rows = json!([{"table": "t", "key": "acme/2"}, {"table": table, "key": key}]);
         add("read", "read", json!({"rows": rows}), may);
+        add(
+            "query",
+            "query",
+            json!({"table": table, "index": "f", "prefix": format!("{key}1")}),
+            may,
+        );
         let count = json!({"op": "incr", "table": "t", "key": "acme/2", "field": "n", "by": 1});
         for if_exists in [false, true] {
             let ops = [count.clone(), set_in(table, key)];
@@ -68,6 +77,7 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
             ("fields", "fields?key="),
             ("scan", "rows?prefix="),
             ("scan", "rows?prefix=acme/&limit=1&after="),
+            ("scan", "rows?prefix=acme/&reverse=true&before="),
             ("watch", "watch?prefix="),
             ("watch", "watch?rows=false&prefix="),
         ] {
@@ -82,6 +92,9 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
         ("scan", "tables/t/rows?prefix=acme/&limit=2", true),
         ("scan", "tables/t/rows", false),
         ("watch", "tables/t/watch", false),
+        ("scan", "tables/t/rows?prefix=acme/&limit=2&reverse=true", true),
+        ("tables", "tables", true),
+        ("tables", "tables?prefix=globex/", false),
         ("digest", "digest", false),
         ("status", "status", false),
     ] {
@@ -125,6 +138,48 @@ async fn no_call_shows_or_changes_anything_beyond_the_limits() {
         BTreeSet::from_iter(requests().iter().map(|request| request.0)),
         "every call needs requests in this test"
     );
+}
+
+#[tokio::test]
+async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
+    let (_cluster, nobody) = start_with_two_customers().await;
+    let (acme, root) = (nobody.with_token("acme"), nobody.with_token("root"));
+    root.write(&["a-globex", "acme/1", "globex/1"].map(|key| set(key, 1))).await.ok();
+    let foreign_cursor = query(&root, json!({"index": "f", "limit": 1})).await.ok()["next"].take();
+    for (mut asked, own) in [
+        (json!({}), &["acme/1", "acme/2"][..]),
+        (json!({"prefix": "a"}), &["acme/1", "acme/2"]),
+        (json!({"prefix": "acme/2"}), &["acme/2"]),
+        (json!({"equals": [1]}), &["acme/1"]),
+        (json!({"equals": ["acme-globex"]}), &[]),
+    ] {
+        asked["index"] = "f".into();
+        let mut count = asked.clone();
+        count["count"] = true.into();
+        assert_eq!(query(&acme, count).await.ok()["count"], own.len(), "{asked}");
+        for start in [Value::Null, foreign_cursor.clone()] {
+            let mut found = Vec::new();
+            (asked["limit"], asked["after"]) = (1.into(), start);
+            loop {
+                let page = query(&acme, asked.clone()).await;
+                found.extend(page.ok_keys());
+                asked["after"] = page.ok()["next"].take();
+                if asked["after"].is_null() {
+                    break;
+                }
+                // A cursor that stood at another customer's row would skip that row.
+                let rest = query(&root, json!({"index": "f", "after": asked["after"]})).await;
+                assert_eq!(rest.ok_keys()[0], "globex/1");
+            }
+            assert_eq!(found, own, "{asked}");
+        }
+    }
+    let missing = query(&acme, json!({"index": "other"})).await;
+    assert!(!missing.problem(503, "unavailable").to_string().contains("--index"));
+
+    for (token, tables) in [("acme", json!(["t"])), ("only-acme", json!(["globex", "t"]))] {
+        assert_eq!(nobody.with_token(token).get("/v1/tables").await.ok()["tables"], tables);
+    }
 }
 
 #[tokio::test]

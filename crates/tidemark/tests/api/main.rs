@@ -20,6 +20,7 @@ mod limited_tokens;
 mod load;
 mod memory;
 mod pauses;
+mod queries;
 mod reload;
 mod rows;
 mod security;
