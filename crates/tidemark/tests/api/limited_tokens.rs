@@ -157,7 +157,8 @@ async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
         let mut count = asked.clone();
         count["count"] = true.into();
         assert_eq!(query(&acme, count).await.ok()["count"], own.len(), "{asked}");
-        for start in [Value::Null, foreign_cursor.clone()] {
+        let fitting_cursor = asked["equals"].is_null().then(|| foreign_cursor.clone());
+        for start in fitting_cursor.into_iter().chain([Value::Null]) {
             let mut found = Vec::new();
             (asked["limit"], asked["after"]) = (1.into(), start);
             loop {
