@@ -980,3 +980,8 @@ The author of these changes wrote none of the product's code. The table covers `
 ## The price of bytes from Sydney
 
 `requests_and_bytes_are_counted_for_each_client` expects a higher bill, since the five bytes that leave Sydney now cost their list price of $0.098 a GB, and not $0.02.
+
+## A write in flight at a shutdown
+
+`a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
+and at a load of 175 the write was refused. The test now also waits until the metrics count the write as in flight. Its assertions are the same.

@@ -19,6 +19,7 @@ pub struct Reloadable {
 impl Reloadable {
     /// Reloads at each of the `hangups`.
     pub async fn run_reloads(self, mut hangups: Signal) {
+        metrics::gauge!("tidemark_reload_errors").set(0);
         while hangups.recv().await.is_some() {
             let files = self.clone();
             tokio::task::spawn_blocking(move || files.reload()).await.ok();

@@ -75,9 +75,8 @@ async fn a_bucket_without_a_database_is_refused() {
 async fn a_write_in_flight_is_saved_and_answered_before_a_shutdown() {
     let (cluster, client) = start(2, &["--push-gap", "2s", "--log-format", "json"]).await;
     client.write(&[set("first", 1)]).await.ok();
-    let mut connection = client.connect().await;
-    let body = json!({"ops": [set("in hand", 1)]}).to_string();
-    connection.send(client.request("POST", "/v1/write", body)).await;
+    let mut connection = client.begin_post("/v1/write", json!({"ops": [set("in hand", 1)]})).await;
+    connection.send("}").await;
     // The replica has one thread, so an answer to a later request shows that it has the write.
     client.get("/healthz").await;
 
