@@ -16,7 +16,9 @@ use crate::walk::Walk;
 use crate::{Error, Result};
 
 /// Each attempt can lose the swap to the compactor's next manifest.
-const MAX_ATTEMPTS: usize = 20;
+pub(super) const MAX_ATTEMPTS: usize = 20;
+pub(super) const TOO_SLOW: Error =
+    Error::TooSlow("the manifest changes faster than it can be swapped; run this near the bucket");
 
 /// The features of a database, and what was done about them.
 #[derive(Clone, Debug)]
@@ -102,9 +104,7 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
             return Ok(Upgrade { applied: true, ..upgrade });
         }
     }
-    Err(Error::TooSlow(
-        "the manifest changes faster than it can be swapped; run this near the bucket",
-    ))
+    Err(TOO_SLOW)
 }
 
 /// The replicas and the gatherer, each with its name and the features that it understands.
