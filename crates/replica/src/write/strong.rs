@@ -25,7 +25,9 @@ pub(super) async fn pull_before_write(
     Box::pin(drain(shared, request.stamp_by)).await?;
     let arrived = shared.lock().with_sessions(held, request.options);
     let has_later_delete = |tombstone: Tombstone| {
-        tombstone.unseen_by(&arrived.past).any(|delete| delete.timestamp >= arrived.times.store_ms)
+        tombstone
+            .unseen_by(&arrived.past)
+            .any(|delete| delete.timestamp >= arrived.rank.times.store_ms)
     };
     loop {
         let (mut deleted, mut to_fetch) = (None, Vec::new());
