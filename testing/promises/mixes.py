@@ -731,6 +731,20 @@ async def wrong_clocks(run, c, dice):
         await sleep(3)
 
 
+@mix(clocks=True, expire=True, apps=True, settings=(SHORT | {"remember": 600},), sessions=40)
+async def one_wrong_clock(run, c, dice):
+    """The store's clock, the gatherer's or a replica's is behind or ahead, under the real clients.
+    No other clock is wrong at the same time."""
+    await sleep(16)
+    nodes = [c.store, c.store, await c.gatherer(), dice.choice(c.replicas[:4])]
+    for node, sign in zip(nodes, dice.sample([1, -1], 2) + dice.sample([1, -1], 2), strict=True):
+        async with c.wrong_clock(node, sign * dice.choice([8, 40, 7200, 31_000_000])):
+            await sleep(8)
+            await hold(c.down(dice.choice(c.replicas[:4] + c.compactors)), 1)
+            await sleep(6)
+        await sleep(6)
+
+
 COLD_READERS = ("all", "least", "least", "auto", "tiny", "tiny", "small", "all", "all")
 
 
