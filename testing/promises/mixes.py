@@ -313,6 +313,21 @@ async def keyed_takeover(run, c, dice):
     await sleep(3)
 
 
+@mix(keyed=0.7, strong=0.6, deletes=0.15, active_groups=12, settings=(SHORT | {"keep": 0}, DEFAULT))
+async def waiting(run, c, dice):
+    """Writes to few rows wait for seconds, since replicas get no tides or nobody gathers."""
+
+    async def replica():
+        await hold(c.cut(dice.choice(c.replicas), "reads", "reset"), dice.uniform(0.5, 2.5))
+        await sleep(dice.uniform(0, 1))
+
+    async def gatherer():
+        await sleep(dice.uniform(2, 5))
+        await hold(c.frozen(await c.gatherer()), dice.uniform(0.3, 2))
+
+    await in_turn(25, replica, replica, gatherer)
+
+
 @mix(watchers=5, sessions=80, settings=(DEFAULT, SHORT))
 async def watches(run, c, dice):
     """Twenty watches, some on quiet prefixes, move between replicas of which a few fail."""
