@@ -18,7 +18,9 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 |---|---|---|
 | [sealed-log](sealed-log.md) | Decision | How a paused writer is fenced without a lease. |
 | [gathering](gathering.md) | Decision | One sequencer, measured against every replica reading every log. |
-| [causal-context](causal-context.md) | Decision | One tide number as a write's causal context, and how a delete wins. |
+| [causal-context](causal-context.md) | Decision, partly superseded by [pasts](pasts.md) | One tide number as a write's causal context, and how a delete wins. |
+| [pasts](pasts.md) | Decision | A write's past is a session token, so that waiting changes nothing. |
+| [format-4](format-4.md) | Decision | An upgrade that rewrites only the manifest. |
 | [takeover](takeover.md) | Decision | Replacing a dead gatherer quickly, and letting a slow one finish. |
 | [strong-reads](strong-reads.md) | Decision | The drain, a read barrier over all logs. |
 | [sweeping](sweeping.md) | Decision | Garbage collection that is safe when a DELETE takes effect late. |
@@ -72,6 +74,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 |---|---|---|
 | [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
+| [access](access.md) | Decision | Tokens with limits, revoking them, and the audit log. |
 | [clients](clients.md) | Decision | Two wrong answers from the client libraries, and their fixes. |
 | [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
 | [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |
@@ -90,6 +93,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [thread-races](thread-races.md) | Decision | A race between threads, and testing with randomized schedules. |
 | [torture](torture.md) | Decision | Fault injection on real processes, with a checked history. |
 | [checkers](checkers.md) | Decision | One set of conflict rules for torture and the benchmark. |
+| [test-time](test-time.md) | Decision | The order of the parts of CI, and the time of the first build. |
 | [planted-bugs](planted-bugs.md) | Record | Known bugs put into the code, and which checks caught them. |
 | [rare-failures](rare-failures.md) | Record | The last random runs that failed, each with its cause. |
 | [audit](audit.md) | Record | Runs of the independent black-box checker. |

@@ -2,12 +2,14 @@
 
 use serde::Serialize;
 use tidemark_api::Query;
+use tidemark_crdt::RowKey;
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Replica, RequestKind};
+use tidemark_replica::RequestKind;
 use utoipa::ToSchema;
 
 use super::scan::PageAnswer;
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::schema;
 
@@ -62,6 +64,7 @@ enum QueryAnswer<'a> {
 ///
 /// Rows come in the order of the index's fields, and then of their keys. Each page is at a version
 /// of its own. A replica that lacks the index, or is still building it, answers `unavailable`.
+/// A limited token finds and counts only its own rows.
 #[utoipa::path(
     post,
     path = "/v1/query",
@@ -70,9 +73,11 @@ enum QueryAnswer<'a> {
     request_body = QueryRequest,
     responses((status = 200, description = "A page or a count", body = QueryAnswer), schema::Failures),
 )]
-pub async fn query(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
+pub async fn query(replica: Guarded<'_>, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
-    let (query, _permit) = input.json::<Query>(MAX_QUERY_SIZE, &params).await?;
+    let (mut query, _permit) = input.json::<Query>(MAX_QUERY_SIZE, &params).await?;
+    query.prefix = replica.narrow(&query.prefix).into();
+    let replica = replica.for_rows([&RowKey::prefix(&query.table, &query.prefix)?])?;
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     if query.count {
         let answer = replica.count(&query, &options).await?;
