@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`,
-`clients`, `repair-gap` or `rollback`.
-Each forgery for that mix changes the record in one way, and the judge must then report its
-promise more often than before. Exits with 1 if one goes unnoticed."""
+"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`, `clients`,
+`repair-gap` or `rollback`.
+Each forgery for that mix changes the record in one way, and the judge must then report its promise
+more often than before. Exits with 1 if one goes unnoticed."""
 
 import itertools
 import pickle
@@ -25,8 +25,8 @@ def forges(promise, mix="sampler"):
 
 
 def batches(h):
-    """Answers with a group's ledger, contested row and mirror. They share their dictionaries
-    with the record."""
+    """Answers with a group's ledger, contested row and mirror. They share their dictionaries with
+    the record."""
     for r in h.reads:
         if r.kind == "batch":
             ledger, contested, mirror = r.answer["rows"]

@@ -28,8 +28,8 @@ def at_the_end(h, row):
 
 
 def app_outcomes(j, h):
-    """Saved is once, refused is never, and unknown is at most once, also if another client sends
-    it again."""
+    """Saved is once, refused is never, and unknown is at most once, also if another client sends it
+    again."""
     if not h.final:
         return
     most = collections.Counter()

@@ -170,8 +170,8 @@ def same_version(j, h):
 
 
 def deletes(j, h):
-    """A change shows exactly if it saw every delete. Where the record leaves that open, all
-    views must at least agree on it."""
+    """A change shows exactly if it saw every delete. Where the record leaves that open, all views
+    must at least agree on it."""
     j.saw = collections.defaultdict(set)
     for (group, included), (row, view) in j.states.items():
         shown, gone = marks(row), [w for w in included if w.action == "delete"]

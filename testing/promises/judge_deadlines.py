@@ -110,8 +110,8 @@ def held_up(j, h):
 
 
 def convergence(j, h):
-    """The clock starts when the last write is sent or saved, or with the end of the last fault
-    of a replica or the store. No compactor's fault moves it."""
+    """The clock starts when the last write is sent or saved, or with the end of the last fault of a
+    replica or the store. No compactor's fault moves it."""
     for quiet in h.all["quiet"]:
         troubles = [
             f for f in h.all["fault"] if f.target[0] != "c" and f.kind not in STILL_REACHABLE
@@ -186,8 +186,8 @@ def visibility(j, h):
 
 
 def saving(j, h):
-    """No replica goes 10 s without saving a plain write while it runs, can reach the bucket, and
-    is sent them."""
+    """No replica goes 10 s without saving a plain write while it runs, can reach the bucket, and is
+    sent them."""
     for node, period in itertools.product(h.replicas, h.all["writing"]):
         probes = [
             c for c in h.copies if c.node == node and c.write.probe and period.t0 < c.t0 < period.t1
@@ -229,8 +229,8 @@ def resent_to_a_stranger(call):
 
 
 def needless_errors(j, h):
-    """A replica that nothing was done to may make a call wait for a takeover, or shed load. It
-    may not claim a trouble that it does not have."""
+    """A replica that nothing was done to may make a call wait for a takeover, or shed load. It may
+    not claim a trouble that it does not have."""
     for call in h.all["read"] + h.copies:
         j.judged["L6"] += 1
         if call.status == 429 and (

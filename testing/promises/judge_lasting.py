@@ -67,8 +67,8 @@ def named_losses(h, verify):
 
 
 def losses(j, h):
-    """Each lost object is put back, or is no longer needed. That nothing skipped it is shown by
-    the other checks."""
+    """Each lost object is put back, or is no longer needed. That nothing skipped it is shown by the
+    other checks."""
     j.judged["O5"] += len(h.all["loss"])
     for last in h.all["verify"][-1:]:
         for loss in named_losses(h, last) if last.status != 0 else []:

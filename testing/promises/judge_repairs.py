@@ -78,10 +78,10 @@ def upgrades(j, h):
 
 
 def what_is_left(j, h):
-    """After a repair that gives writes up, the database works again, and lacks only the writes
-    of which the operator was told.
-    After a rollback it may also lack those that were sent before the rollback, and saved after
-    the backup."""
+    """After a repair that gives writes up, the database works again, and lacks only the writes of
+    which the operator was told.
+    After a rollback it may also lack those that were sent before the rollback, and saved after the
+    backup."""
     if not h.run.gives_up:
         return
     promise = "O9" if h.all["rollback"] else "O4"

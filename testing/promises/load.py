@@ -236,8 +236,8 @@ class Load:
         return status
 
     async def send_again(self, w, decided, dice):
-        """Much later and from elsewhere: the same write spelt differently, or another write
-        under its key."""
+        """Much later and from elsewhere: the same write spelt differently, or another write under
+        its key."""
         last_moment = w["good_until"] - 0.5 - self.record.now() if "good_until" in w else math.inf
         await asyncio.sleep(min(dice.uniform(0, 7) ** 2, last_moment))
         if not self.writing or self.too_late(w):
@@ -347,8 +347,8 @@ class Load:
                 s.node = dice.choice(indexed)
 
     async def tenant(self, s):
-        """Takes a lease, extends it at the last moment a few times, and then cancels the
-        deadline or lets it pass."""
+        """Takes a lease, extends it at the last moment a few times, and then cancels the deadline
+        or lets it pass."""
         dice = s.dice
         while True:
             await asyncio.sleep(0.2)

@@ -150,8 +150,8 @@ async def storm(run, c, dice):
 
 @mix(settings=(SHORT,))
 async def long_pause(run, c, dice):
-    """Replicas and the gatherer freeze for longer than retire-after and keep. The successor is
-    then killed, or races on."""
+    """Replicas and the gatherer freeze for longer than retire-after and keep. The successor is then
+    killed, or races on."""
     await sleep(3)
     async with together(
         [c.frozen(node) for node in dice.sample(c.replicas, 3)] + [c.frozen(await c.gatherer())]
@@ -179,8 +179,8 @@ async def ten_minutes(run, c, dice):
 
 @mix()
 async def cuts(run, c, dice):
-    """A region and some others lose all of the bucket, its reads or its writes, on a fleet that
-    has settled."""
+    """A region and some others lose all of the bucket, its reads or its writes, on a fleet that has
+    settled."""
     await sleep(16)
     region = dice.choice(c.replicas).region
     victims = [n for n in c.replicas if n.region == region] + [dice.choice(c.compactors)]
@@ -299,8 +299,8 @@ async def sydney_start(run, c, dice):
 
 @mix(keyed=0.9, deletes=0.25, active_groups=15)
 async def keyed_takeover(run, c, dice):
-    """Keyed writes, deletes and if_exists on few rows, sent again while the gatherer is killed
-    or frozen."""
+    """Keyed writes, deletes and if_exists on few rows, sent again while the gatherer is killed or
+    frozen."""
 
     async def gatherer():
         await sleep(dice.uniform(2, 5))
@@ -401,8 +401,8 @@ async def regain(run, c, dice):
 
 @mix(settings=(SHORT,), sessions=60)
 async def regain_crash_loop(run, c, dice):
-    """Retired replicas regain the bucket while both compactors keep starting, and dying a second
-    or two later."""
+    """Retired replicas regain the bucket while both compactors keep starting, and dying a second or
+    two later."""
 
     def crash_loop(node):
         async def once():
@@ -420,8 +420,8 @@ async def regain_crash_loop(run, c, dice):
 
 @mix(sessions=60)
 async def flapping(run, c, dice):
-    """The gatherer is frozen just long enough to be replaced, again and again. Then the
-    compactors die as the writes stop."""
+    """The gatherer is frozen just long enough to be replaced, again and again. Then the compactors
+    die as the writes stop."""
     for _ in range(7):
         await sleep(dice.uniform(0.3, 1.5))
         slow, only = await c.gatherer(), dice.choice([None, "reads", "writes"])
@@ -475,8 +475,8 @@ async def long_absence(run, c, dice):
 
 @mix(partition="105,165", latencies=("standard", "cloud"), sessions=60)
 async def throttled_takeover(run, c, dice):
-    """On a store that throttles throughout, the gatherer or the store fails for a while; then
-    both compactors fail, as the writes stop."""
+    """On a store that throttles throughout, the gatherer or the store fails for a while; then both
+    compactors fail, as the writes stop."""
     await sleep(12)
     await (
         hold(c.blip(), 6) if run.seed % 3 == 2 else hold(stopped(c, dice, await c.gatherer()), 12)
@@ -489,8 +489,8 @@ async def throttled_takeover(run, c, dice):
 
 @mix(sessions=60, latencies=("standard", "harsh"))
 async def slow_links(run, c, dice):
-    """Both compactors' requests are slow or fail in part, so that they take over from each
-    other. Then they die as the writes stop."""
+    """Both compactors' requests are slow or fail in part, so that they take over from each other.
+    Then they die as the writes stop."""
 
     def bad(node):
         return dice.choice(
@@ -539,8 +539,8 @@ async def limping_gatherer(run, c, dice):
 
 @mix(sessions=30)
 async def idle(run, c, dice):
-    """The fleet has been idle since the last round. Its gatherers die, or the store freezes;
-    then come two seconds of writes."""
+    """The fleet has been idle since the last round. Its gatherers die, or the store freezes; then
+    come two seconds of writes."""
     async with together(stopped(c, dice, node) for node in c.compactors):
         if dice.random() < 0.3:
             await hold(c.store_frozen(), dice.choice([3, 20]))
@@ -620,8 +620,8 @@ async def lost_objects(run, c, dice):
 
 @mix(front=True, settings=(SHORT,), sessions=60)
 async def lost_log_ends(run, c, dice):
-    """The store loses the last segment of a replica that dies, or (with an even seed) the seal
-    of a paused one's log."""
+    """The store loses the last segment of a replica that dies, or (with an even seed) the seal of a
+    paused one's log."""
     await sleep(5)
     victim = dice.choice(c.replicas)
     if run.seed % 2:
@@ -649,8 +649,8 @@ async def needless_repairs(run, c, dice):
 
 @mix(front=True, gives_up=True, sessions=60)
 async def repair_gap(run, c, dice):
-    """The store loses several segments in a row, and their replica dies. `repair` then runs
-    under load."""
+    """The store loses several segments in a row, and their replica dies. `repair` then runs under
+    load."""
     await sleep(6)
     gatherer = await c.gatherer()
     victim = dice.choice([node for node in c.replicas if node is not gatherer])
@@ -666,8 +666,8 @@ async def repair_gap(run, c, dice):
 
 @mix(gives_up=True, sessions=60)
 async def rollback(run, c, dice):
-    """The bucket goes back by some seconds under running processes. Once they have stopped, it
-    is repaired as the runbook says."""
+    """The bucket goes back by some seconds under running processes. Once they have stopped, it is
+    repaired as the runbook says."""
     await sleep(8)
     backup = await repairs.back_up(c)
     await sleep(dice.choice([2, 6, 20]))
@@ -679,8 +679,8 @@ async def rollback(run, c, dice):
 
 @mix(apps=True, sessions=30, settings=(DEFAULT, SHORT | {"remember": 3600}))
 async def clients(run, c, dice):
-    """The real clients write, read and watch while their replicas fail: first the same two, one
-    or both at a time, and then all four."""
+    """The real clients write, read and watch while their replicas fail: first the same two, one or
+    both at a time, and then all four."""
 
     async def replica():
         await sleep(dice.uniform(0, 2))
@@ -707,8 +707,8 @@ async def clients(run, c, dice):
     keyed=0.8,
 )
 async def wrong_clocks(run, c, dice):
-    """Wall clocks jump, by seconds or a year, amid kills and pauses: those of any machines, or
-    the store's and those of all but two replicas."""
+    """Wall clocks jump, by seconds or a year, amid kills and pauses: those of any machines, or the
+    store's and those of all but two replicas."""
 
     def offset():
         return dice.choice([3, 11, 40, 3600, 31_000_000])

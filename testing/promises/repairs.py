@@ -8,8 +8,8 @@ import objects
 
 
 async def repair(c, accept):
-    """Records what it printed, how many PUTs and DELETEs it sent, and the losses that are
-    described in the bucket."""
+    """Records what it printed, how many PUTs and DELETEs it sent, and the losses that are described
+    in the bucket."""
     who = "us-east.repair" if accept else "us-east.plan"
 
     async def changes():
