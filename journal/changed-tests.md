@@ -968,6 +968,7 @@ It imports a row without fields instead. That stores nothing either, and the dem
 ## The outside checkers and the changed rules for keys, waiting writes and clocks
 
 The author of these changes wrote none of the product's code. The table covers `testing/promises` and `testing/audit`.
+A second reader found them as strict as the new rules allow. The bound on an arrival assumes that no request overtakes another by 0.1 s, so check that first if it fails on a busy machine.
 
 | Rule | Looser | Stricter |
 |---|---|---|
@@ -984,10 +985,12 @@ The author of these changes wrote none of the product's code. The table covers `
 ## A write in flight at a shutdown
 
 `a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
-and at a load of 175 the write was refused. The test now also waits until the metrics count the write as in flight. Its assertions are the same.
+and at a load of 175 the write was refused. The test now also waits until the metrics count the write as in flight. Its assertions are the same. A second reader found it as strict.
+
 ## A write's past is a session token
 
 [The rules changed](pasts.md), and so did these tests. The author of the outside checkers read the changes to the oracle, the scenarios and the lab.
+Those are as strict as the new rules allow, after one correction: the oracle had trusted the stored `checked`, and now demands that it covers the write's past.
 
 | Test | Change | Why |
 |---|---|---|

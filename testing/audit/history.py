@@ -41,10 +41,6 @@ class Attempt:
         return any(other.is_in(version) for version in self.seen_at_least)
 
     def surely_missed(self, other):
-        # A write sees its replica's whole log so far, with proposals that no version shows yet.
-        here = (c for c in other.originals if c.entry["replica"] == self.entry["replica"])
-        if other.log == 0 and any(attempt.start < self.end for attempt in here):
-            return False
         bounded = self.saved and self.seen_at_most
         return bool(bounded) and other.saved and not other.is_in(self.seen_at_most)
 
