@@ -216,3 +216,28 @@ async fn a_limit_on_cores_holds_for_every_thread_until_it_is_lifted() {
     cluster.limit_cores(&[node], None).unwrap();
     assert_eq!(cores_of_threads(), before);
 }
+
+#[test]
+fn three_places_serve_their_own_regions_and_take_every_kind_of_fault() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--places 3 --replicas 6 --writers 3 --rows 200000 --rate 100 --seconds 12 \
+        --hold hot --snapshot-every 1s --allow-failures \
+        --fault wipe:bucket:sydney@0s+1s --fault rollback:bucket:london@0s+2s \
+        --fault cut:link:london-sydney@3s+1s --fault throttle=5:bucket:london@3s+1s \
+        --fault slow=500:bucket:sydney@3s+1s --fault kill:site:london@6s+1s";
+    let report = bench(dir.path(), flags, true);
+
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.iter().all(|fault| fault["trouble"].is_null()), "{faults:?}");
+    assert_eq!(
+        faults[5]["nodes"],
+        json!(["store-london", "replica-1", "replica-4", "compactor-1"])
+    );
+    let mut dollars = 0.0;
+    for region in ["us-east", "london", "sydney"] {
+        assert!(number(&report, &format!("places/{region}/gets_per_s/snapshots/hits")) > 0.0);
+        assert!(number(&report, &format!("cross_region_bytes_per_s_from/{region}")) > 0.0);
+        dollars += number(&report, &format!("places/{region}/dollars_per_day"));
+    }
+    assert!((dollars / number(&report, "dollars_per_day") - 1.0).abs() < 0.01);
+}

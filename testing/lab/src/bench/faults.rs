@@ -5,13 +5,13 @@ use std::num::NonZeroU32;
 use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
 use super::clock::{Micros, SECOND, micros};
-use crate::cluster::{Node, Region, Share};
+use crate::cluster::{Node, Places, Region, Share};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FaultKind {
@@ -19,6 +19,14 @@ pub enum FaultKind {
     Wipe,
     Pause,
     Cut,
+    /// Every request to a bucket takes this many milliseconds more.
+    Slow(u32),
+    /// This percentage of the requests to a bucket get a 503.
+    Flaky(u8),
+    /// A bucket takes only this many writes a second, and as many reads.
+    Throttle(NonZeroU32),
+    /// When the fault ends, a bucket holds what it held when the fault began.
+    Rollback,
     /// A fault that is injected from outside. The benchmark only counts the target as unhealthy.
     Declare,
     /// The target's processes share a few cores.
@@ -43,11 +51,16 @@ pub enum Target {
     Compactor(usize),
     /// Whichever compactor is gathering when the fault starts.
     ActiveCompactor,
-    /// The region's replicas, and in us-east the compactors too.
+    /// The region's replicas and compactors.
     Region(Region),
     /// The replicas and compactors of one machine, in a run that has several.
     Share(Share),
-    Bucket,
+    /// The region's replicas, compactors and bucket.
+    Site(Region),
+    AllBuckets,
+    Bucket(Region),
+    /// The network from each of two regions to the other's bucket.
+    Link(Region, Region),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +84,15 @@ impl FaultKind {
 }
 
 impl Target {
+    /// The regions of the buckets that the target includes.
+    pub fn buckets(&self, places: Places) -> Vec<Region> {
+        let is_included = |region: &Region| match self {
+            Target::Bucket(only) | Target::Site(only) => only == region,
+            other => *other == Target::AllBuckets,
+        };
+        places.regions().iter().copied().filter(is_included).collect()
+    }
+
     /// The replicas that the target includes, in a fleet whose replicas are in these regions.
     pub fn replicas(&self, regions: &[Region]) -> Result<Vec<usize>> {
         let all = 0..regions.len();
@@ -78,10 +100,44 @@ impl Target {
             Target::Replicas(range) if all.contains(range.end()) => range.clone().collect(),
             Target::Replicas(_) => bail!("this cluster has no {self}"),
             Target::AllReplicas => all.collect(),
-            Target::Region(region) => all.filter(|&index| regions[index] == *region).collect(),
+            Target::Region(region) | Target::Site(region) => {
+                all.filter(|&index| regions[index] == *region).collect()
+            }
             Target::Share(share) => all.filter(|&it| share.hosts(Node::Replica(it))).collect(),
-            Target::Compactor(_) | Target::ActiveCompactor | Target::Bucket => Vec::new(),
+            Target::Compactor(_)
+            | Target::ActiveCompactor
+            | Target::AllBuckets
+            | Target::Bucket(_)
+            | Target::Link(..) => Vec::new(),
         })
+    }
+}
+
+impl Fault {
+    /// Fails if the fault makes no sense in a cluster with these `places`.
+    pub fn check(&self, places: Places) -> Result<()> {
+        use FaultKind::*;
+        let Fault { kind, target, .. } = self;
+        let buckets = target.buckets(places);
+        match target {
+            Target::Bucket(_) => ensure!(!buckets.is_empty(), "{target} needs --places 3"),
+            Target::Link(a, b) => {
+                let is_used = places.regions().iter().any(|it| it == a || it == b);
+                ensure!(is_used, "{target} needs --places 3");
+                let is_of_network = matches!(kind, Cut | Slow(_) | Flaky(_) | Declare);
+                ensure!(is_of_network, "a link can only be cut, slow or flaky");
+            }
+            _ => {}
+        }
+        if let Throttle(_) | Rollback = kind {
+            let is_bucket = matches!(target, Target::Bucket(_) | Target::AllBuckets);
+            ensure!(is_bucket, "{kind} is a fault of a bucket, and not of {target}");
+        }
+        ensure!(
+            !matches!(kind, Wipe | Rollback) || !buckets.contains(&Region::UsEast),
+            "the bucket in us-east cannot be wiped or rolled back: it has the only copy of the data"
+        );
+        Ok(())
     }
 }
 
@@ -94,6 +150,13 @@ impl FromStr for FaultKind {
             ("wipe", "") => FaultKind::Wipe,
             ("pause", "") => FaultKind::Pause,
             ("cut", "") => FaultKind::Cut,
+            ("slow", ms) => FaultKind::Slow(ms.parse()?),
+            ("flaky", share) => {
+                let percent = share.strip_suffix('%').and_then(|it| it.parse().ok());
+                FaultKind::Flaky(percent.filter(|&it| it <= 100).context("give a share like 50%")?)
+            }
+            ("throttle", rate) => FaultKind::Throttle(rate.parse()?),
+            ("rollback", "") => FaultKind::Rollback,
             ("declare", "") => FaultKind::Declare,
             ("cpu", limit) => FaultKind::Cpu(match limit.strip_suffix('%') {
                 Some(percent) => CpuLimit::Percent(percent.parse()?),
@@ -102,7 +165,8 @@ impl FromStr for FaultKind {
             ("reads", rate) => FaultKind::Reads(rate.parse()?),
             ("writes", rate) => FaultKind::Writes(rate.parse()?),
             _ => bail!(
-                "{text:?} is none of kill, wipe, pause, cut, declare, cpu=, reads= and writes="
+                "{text:?} is none of kill, wipe, pause, cut, slow=, flaky=, throttle=, rollback, \
+                 declare, cpu=, reads= and writes="
             ),
         })
     }
@@ -115,6 +179,10 @@ impl fmt::Display for FaultKind {
             FaultKind::Wipe => write!(formatter, "wipe"),
             FaultKind::Pause => write!(formatter, "pause"),
             FaultKind::Cut => write!(formatter, "cut"),
+            FaultKind::Slow(ms) => write!(formatter, "slow={ms}"),
+            FaultKind::Flaky(percent) => write!(formatter, "flaky={percent}%"),
+            FaultKind::Throttle(rate) => write!(formatter, "throttle={rate}"),
+            FaultKind::Rollback => write!(formatter, "rollback"),
             FaultKind::Declare => write!(formatter, "declare"),
             FaultKind::Cpu(CpuLimit::Cores(cores)) => write!(formatter, "cpu={cores}"),
             FaultKind::Cpu(CpuLimit::Percent(percent)) => write!(formatter, "cpu={percent}%"),
@@ -138,9 +206,21 @@ impl FromStr for Target {
             ("compactor", index) => Target::Compactor(index.parse()?),
             ("region", name) => Target::Region(name.parse()?),
             ("share", share) => Target::Share(share.parse()?),
-            ("bucket", "") => Target::Bucket,
+            ("site", name) => Target::Site(name.parse()?),
+            ("bucket", "") => Target::AllBuckets,
+            ("bucket", name) => Target::Bucket(name.parse()?),
+            ("link", ends) => {
+                // A region's name may have a hyphen too.
+                let mut pairs = Region::ALL.into_iter().flat_map(|a| Region::ALL.map(|b| (a, b)));
+                let pair = pairs.find(|(a, b)| a != b && format!("{a}-{b}") == ends);
+                let (a, b) = pair.context("a link joins two regions, as in link:us-east-sydney")?;
+                Target::Link(a, b)
+            }
             _ => {
-                bail!("{text:?} is none of replica:I, compactor:I, region:R, share:I/N and bucket")
+                bail!(
+                    "{text:?} is none of replica:I, compactor:I, region:R, site:R, bucket, \
+                 bucket:R, link:R-R and share:I/N"
+                )
             }
         })
     }
@@ -158,7 +238,10 @@ impl fmt::Display for Target {
             Target::ActiveCompactor => write!(formatter, "compactor:active"),
             Target::Region(region) => write!(formatter, "region:{region}"),
             Target::Share(share) => write!(formatter, "share:{share}"),
-            Target::Bucket => write!(formatter, "bucket"),
+            Target::Site(region) => write!(formatter, "site:{region}"),
+            Target::AllBuckets => write!(formatter, "bucket"),
+            Target::Bucket(region) => write!(formatter, "bucket:{region}"),
+            Target::Link(a, b) => write!(formatter, "link:{a}-{b}"),
         }
     }
 }
@@ -213,12 +296,43 @@ mod tests {
         let expected = Fault { kind, target, during: 10 * SECOND..610 * SECOND };
         assert_eq!("pause:replica:2-4@10s+10m".parse::<Fault>().unwrap(), expected);
         assert!("pause:replica:2".parse::<Fault>().is_err());
-        for kind in ["cpu=60%", "cpu=4", "reads=2000", "writes=1"] {
+        for kind in [
+            "slow=300",
+            "flaky=50%",
+            "throttle=9",
+            "rollback",
+            "cpu=60%",
+            "cpu=4",
+            "reads=2000",
+            "writes=1",
+        ] {
             let fault: Fault = format!("{kind}:replica:all@1s+1s").parse().unwrap();
             assert_eq!(
                 (fault.kind.to_string().as_str(), fault.target),
                 (kind, Target::AllReplicas)
             );
+        }
+    }
+
+    #[test]
+    fn faults_of_buckets_links_and_sites_must_fit_the_cluster() {
+        for (text, with_one, with_three) in [
+            ("cut:link:us-east-sydney", true, true),
+            ("slow=5:link:sydney-london", false, true),
+            ("kill:link:london-us-east", false, false),
+            ("wipe:bucket:sydney", false, true),
+            ("wipe:site:us-east", false, false),
+            ("rollback:bucket", false, false),
+            ("kill:site:london", true, true),
+            ("throttle=5:replica:1", false, false),
+        ] {
+            let fault: Fault = format!("{text}@1s+1s").parse().unwrap();
+            assert_eq!(format!("{}:{}", fault.kind, fault.target), text);
+            let fits = [Places::One, Places::Three].map(|places| fault.check(places).is_ok());
+            assert_eq!(fits, [with_one, with_three], "{text}");
+        }
+        for target in ["link:london-london", "link:us-east", "bucket:paris", "site"] {
+            assert!(target.parse::<Target>().is_err(), "{target}");
         }
     }
 

@@ -1,5 +1,6 @@
 //! The replicas under test: where they are, when they were healthy, and which tides they showed.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::path::Path;
@@ -25,7 +26,8 @@ pub struct Fleet {
     /// The part of the replicas that this machine loads and observes.
     pub share: Share,
     pub compactor_urls: Vec<String>,
-    pub store: Option<StoreControl>,
+    /// The stores that give statistics, by their region.
+    pub stores: BTreeMap<Region, StoreControl>,
     /// The client for all requests except those of the load.
     pub http: reqwest::Client,
 }
@@ -34,14 +36,14 @@ impl Fleet {
     /// A fleet of these replicas, with no compactors and no store.
     pub fn of(replicas: Vec<Replica>) -> Result<Fleet> {
         let (share, http) = (Share::default(), http_client()?);
-        Ok(Fleet { replicas, share, compactor_urls: Vec::new(), store: None, http })
+        Ok(Fleet { replicas, share, compactor_urls: Vec::new(), stores: BTreeMap::new(), http })
     }
 
     pub fn local(cluster: &Cluster) -> Result<Fleet> {
         let replica = |node| Replica::new(cluster.address(node), node.region());
         Ok(Fleet {
             compactor_urls: cluster.compactors().map(|node| cluster.url(node)).collect(),
-            store: cluster.store().ok().cloned(),
+            stores: cluster.store_controls().clone(),
             ..Fleet::of(cluster.replicas().map(replica).collect())?
         })
     }
@@ -66,7 +68,8 @@ impl Fleet {
         }
         ensure!(!replicas.is_empty(), "{} names no replica", file.display());
         let store = store_url.map(StoreControl::new).transpose()?;
-        Ok(Fleet { compactor_urls, store, ..Fleet::of(replicas)? })
+        let stores = store.map(|store| (Region::UsEast, store)).into_iter().collect();
+        Ok(Fleet { compactor_urls, stores, ..Fleet::of(replicas)? })
     }
 
     /// The replicas of this machine's share.

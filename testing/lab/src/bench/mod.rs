@@ -24,7 +24,8 @@
 //! | `measure` | histograms, throughput, visibility | `check`, `fleet`, `workload` |
 //! | `load` | the HTTP clients | `check`, `fleet`, `workload`, `measure` |
 //! | `nemesis` | fault injection | `faults`, `measure`, `load` |
-//! | `monitor` | resource usage, once a second | `fleet`, `load` |
+//! | `bill` | each store's totals, and their price | |
+//! | `monitor` | resource usage, once a second | `fleet`, `load`, `bill` |
 //! | `options` | the command line | `faults`, `workload`, `load` |
 //! | `preload` | filling the database | `thread`, `workload`, `measure`, `options` |
 //! | `drive` | the timed part of a run | all of the above except `preload` |
@@ -32,6 +33,7 @@
 //! | `report` | JSON, page and summary | the results of all of the above |
 //! | [`shares`] | the same run on several machines | all of the above except `thread` |
 
+mod bill;
 mod check;
 mod clock;
 mod drive;
@@ -65,6 +67,7 @@ use crate::cluster::Cluster;
 /// Runs the benchmark, writes its report and prints a summary. Fails if the cluster misbehaved.
 pub async fn run(options: &Options) -> Result<()> {
     let trace = options.trace.as_deref().map(Trace::survey).transpose()?;
+    options.fault.iter().try_for_each(|fault| fault.check(options.cluster.places))?;
     let mut cluster = None;
     if options.cluster.fleet.is_none() {
         cluster = Some(Cluster::new(options.config(trace.as_ref()))?);
@@ -88,7 +91,7 @@ async fn run_on(options: &Options, trace: Option<&Trace>, cluster: Option<&Clust
     let mut run = drive::drive(options, trace, Arc::new(fleet), cluster, &SingleMachine).await?;
     if let (Some(cluster), Some(_)) = (cluster, &options.cluster.partition) {
         // The measurement is over, and the checker's own reads should not be throttled.
-        cluster.store()?.lift_partition().await?;
+        cluster.lift_partitions().await?;
     }
     let checked = verify::judge(options, &mut run, cluster).await?;
     Report::new(Label::new(options), startup, run, checked).publish(&options.json)
@@ -97,6 +100,7 @@ async fn run_on(options: &Options, trace: Option<&Trace>, cluster: Option<&Clust
 async fn start(cluster: &Cluster, rows: &Preload, options: &Options) -> Result<(Fleet, Startup)> {
     let fleet = Fleet::local(cluster)?;
     let mut preloaded = rows.create_database(cluster, &options.cluster).await?;
+    cluster.add_mirrors().await?;
     eprintln!("starting {} replicas in {}", fleet.replicas.len(), cluster.dir().display());
     cluster.start_all(cluster.compactors()).await?;
     let ready_after = cluster.start_all(cluster.replicas()).await?;

@@ -1,6 +1,6 @@
 //! Once a second: what the processes, the bucket and the machine have used.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,34 +9,16 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::bill::{Bucket, MonotonicCounter};
 use super::clock::{Micros, SECOND};
 use super::fleet::Fleet;
 use super::load::Load;
-use crate::cluster::{ClientStats, Cluster, Node, StoreStats, Usage};
+use crate::cluster::{Cluster, Region, StoreControl, Usage};
 
 /// A paused process must not delay the next sample.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(800);
 const SAMPLES_PER_PROGRESS_LINE: usize = 5;
 const TAKEOVERS: &str = "tidemark_takeovers_total";
-
-// S3's list prices. The lab has its own copy, so that no build can change the bill it is judged by.
-const DOLLARS_PER_PUT_OR_LIST: f64 = 0.005 / 1e3;
-const DOLLARS_PER_GET: f64 = 0.0004 / 1e3;
-const DOLLARS_PER_CROSS_REGION_BYTE: f64 = 0.02 / 1e9;
-
-/// A total that keeps rising when its source restarts and counts from zero.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct MonotonicCounter {
-    pub total: u64,
-    last: u64,
-}
-
-impl MonotonicCounter {
-    fn read(&mut self, now: u64) {
-        self.total += now.checked_sub(self.last).unwrap_or(now);
-        self.last = now;
-    }
-}
 
 /// What a compactor says that it has done.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -56,59 +38,6 @@ struct CompactorStatus {
     bytes_written: u64,
 }
 
-/// The store's totals, and the bucket's size.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Bucket {
-    /// When the totals were read. A store that is slow to answer leaves them older than their
-    /// sample.
-    pub at: Micros,
-    pub put: MonotonicCounter,
-    pub get: MonotonicCounter,
-    pub list: MonotonicCounter,
-    pub delete: MonotonicCounter,
-    pub cross_region_bytes: MonotonicCounter,
-    pub connections: MonotonicCounter,
-    pub throttled: MonotonicCounter,
-    /// The hits and the 404s in each folder.
-    pub gets: BTreeMap<String, [MonotonicCounter; 2]>,
-    pub downloads: Vec<MonotonicCounter>,
-    pub objects: u64,
-    pub bytes: u64,
-}
-
-impl Bucket {
-    pub fn read(&mut self, at: Micros, stats: &StoreStats, replicas: usize) {
-        self.at = at;
-        self.put.read(stats.requests.put);
-        self.get.read(stats.requests.get);
-        self.list.read(stats.requests.list);
-        self.delete.read(stats.requests.delete);
-        self.cross_region_bytes.read(stats.cross_region_bytes);
-        let sum = |count: &dyn Fn(&ClientStats) -> u64| stats.clients.values().map(count).sum();
-        self.connections.read(sum(&|client| client.connections));
-        self.throttled.read(sum(&|client| client.throttled));
-        let folders: BTreeSet<_> = stats.clients.values().flat_map(|it| it.gets.keys()).collect();
-        for folder in folders {
-            let [hits, not_found] = self.gets.entry(folder.clone()).or_default();
-            hits.read(sum(&|client| client.gets_in(folder).hits));
-            not_found.read(sum(&|client| client.gets_in(folder).not_found));
-        }
-        self.downloads.resize(replicas, MonotonicCounter::default());
-        for (index, downloads) in self.downloads.iter_mut().enumerate() {
-            let client = stats.clients.get(&Node::Replica(index).to_string());
-            downloads.read(client.map_or(0, |client| client.bytes_down));
-        }
-        (self.objects, self.bytes) = (stats.objects, stats.bytes);
-    }
-
-    /// What all requests and traffic so far would have cost on S3.
-    pub fn dollars(&self) -> f64 {
-        (self.put.total + self.list.total) as f64 * DOLLARS_PER_PUT_OR_LIST
-            + self.get.total as f64 * DOLLARS_PER_GET
-            + self.cross_region_bytes.total as f64 * DOLLARS_PER_CROSS_REGION_BYTE
-    }
-}
-
 /// Running totals and levels at one moment. Processes on other machines have no usage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
@@ -116,9 +45,9 @@ pub struct Sample {
     pub saved: u64,
     pub read: u64,
     pub failed: u64,
-    pub bucket: Bucket,
+    pub buckets: BTreeMap<Region, Bucket>,
     pub compaction: Vec<Compaction>,
-    pub store: Usage,
+    pub stores: Vec<Usage>,
     pub compactors: Vec<Usage>,
     pub replicas: Vec<Usage>,
     pub lab: Usage,
@@ -129,6 +58,16 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// The size of all buckets together.
+    pub fn bucket_bytes(&self) -> u64 {
+        self.buckets.values().map(|bucket| bucket.bytes).sum()
+    }
+
+    /// The objects in all buckets together.
+    pub fn bucket_objects(&self) -> u64 {
+        self.buckets.values().map(|bucket| bucket.objects).sum()
+    }
+
     /// Adds what another share's clients, processes and machine had done by about the same time.
     pub fn add_share(&mut self, other: &Sample) {
         self.saved += other.saved;
@@ -181,12 +120,14 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
         ..previous
     };
     if let Some(cluster) = cluster {
-        sample.store = cluster.usage(Node::Store);
+        sample.stores = cluster.stores().map(|node| cluster.usage(node)).collect();
         sample.compactors = cluster.compactors().map(|node| cluster.usage(node)).collect();
         sample.replicas = cluster.replicas().map(|node| cluster.usage(node)).collect();
     }
 
-    let stats = async { timeout(SAMPLE_TIMEOUT, fleet.store.as_ref()?.stats()).await.ok()?.ok() };
+    let stats =
+        async |store: &StoreControl| timeout(SAMPLE_TIMEOUT, store.stats()).await.ok()?.ok();
+    let stats = join_all(fleet.stores.values().map(stats));
     let status = async |url| {
         let answer =
             fleet.http.get(format!("{url}/v1/status")).timeout(SAMPLE_TIMEOUT).send().await.ok()?;
@@ -195,8 +136,14 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
     let statuses = join_all(fleet.compactor_urls.iter().map(status));
     let metrics = join_all(fleet.compactor_urls.iter().map(|url| metrics(fleet, url)));
     let (stats, statuses, metrics) = tokio::join!(stats, statuses, metrics);
-    if let Some(stats) = stats {
-        sample.bucket.read(sample.at, &stats, fleet.replicas.len());
+    for (&region, stats) in fleet.stores.keys().zip(stats) {
+        let Some(stats) = stats else { continue };
+        sample.buckets.entry(region).or_default().read(
+            sample.at,
+            region,
+            &stats,
+            fleet.replicas.len(),
+        );
     }
     sample.compaction.resize(statuses.len(), Compaction::default());
     for (totals, status) in sample.compaction.iter_mut().zip(statuses) {
@@ -248,8 +195,8 @@ fn print_progress(load: &Load, recent: &[Sample]) {
         last.failed,
         tides().min().unwrap_or(0),
         tides().max().unwrap_or(0),
-        bytesize::ByteSize(last.bucket.bytes),
-        last.bucket.objects,
+        bytesize::ByteSize(last.bucket_bytes()),
+        last.bucket_objects(),
         (last.machine_cpu_seconds - first.machine_cpu_seconds) / seconds,
         if first.at < load.measured.start { " (warm-up)" } else { "" },
     );

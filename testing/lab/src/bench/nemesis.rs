@@ -6,13 +6,14 @@ use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::clock::{Micros, SECOND, seconds};
 use super::faults::{CpuLimit, Fault, FaultKind, Target};
 use super::load::Load;
 use super::measure::rounded;
-use crate::cluster::{ClientStats, Cluster, Node, StoreStats};
+use crate::cluster::{ClientStats, Cluster, Node, Places, Region, Route, StoreControl, StoreStats};
 
 /// How long before a CPU limit the nodes' demand is measured.
 const DEMAND_PERIOD: Micros = 5 * SECOND;
@@ -71,14 +72,12 @@ async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<
         cluster.is_some() || kind == FaultKind::Declare || kind.is_load(),
         "faults on other machines can only be declared"
     );
-    ensure!(
-        (kind, &target) != (FaultKind::Wipe, &Target::Bucket),
-        "the bucket cannot be wiped: it has the only copy of the data"
-    );
+    let places = cluster.map_or(Places::One, |it| it.config().places);
+    fault.check(places)?;
     let has_own_store = cluster.is_some_and(|it| it.config().external.is_none());
     ensure!(
         has_own_store
-            || target != Target::Bucket
+            || target.buckets(places).is_empty()
             || matches!(kind, FaultKind::Cut | FaultKind::Declare),
         "a store that runs elsewhere can only be cut off, or have its fault declared"
     );
@@ -86,7 +85,8 @@ async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<
     load.clock.sleep_until(during.start.saturating_sub(lead)).await;
     let mut nodes = nodes_of(&target, load, cluster).await?;
     for (index, replica) in load.fleet.replicas.iter().enumerate() {
-        let is_hit = nodes.contains(&Node::Replica(index)) || nodes.contains(&Node::Store);
+        let is_hit =
+            nodes.contains(&Node::Replica(index)) || strands(&target, places, replica.region);
         if is_hit && kind.makes_unhealthy() {
             replica.note_fault(&during);
         }
@@ -114,11 +114,22 @@ async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<
     Ok(injected)
 }
 
+/// Whether a fault of `target` leaves the replicas of `region` without a bucket to save to: it hits
+/// every bucket, or their link to the home.
+fn strands(target: &Target, places: Places, region: Region) -> bool {
+    match *target {
+        Target::Link(Region::UsEast, far) | Target::Link(far, Region::UsEast) => far == region,
+        _ => target.buckets(places) == places.regions(),
+    }
+}
+
 async fn nodes_of(target: &Target, load: &Load, cluster: Option<&Cluster>) -> Result<Vec<Node>> {
     let compactors = load.fleet.compactor_urls.len();
     let replicas = target.replicas(&load.fleet.regions())?.into_iter().map(Node::Replica);
+    let config = cluster.map(Cluster::config).cloned().unwrap_or_default();
+    let stores = target.buckets(config.places).into_iter().map(Node::store_in);
     Ok(match target {
-        Target::Bucket => vec![Node::Store],
+        Target::AllBuckets | Target::Bucket(_) | Target::Link(..) => stores.collect(),
         Target::Replicas(_) | Target::AllReplicas => replicas.collect(),
         Target::Compactor(index) if *index < compactors => vec![Node::Compactor(*index)],
         Target::ActiveCompactor
@@ -132,9 +143,10 @@ async fn nodes_of(target: &Target, load: &Load, cluster: Option<&Cluster>) -> Re
             }
             Vec::from_iter(active.or(is_none_elsewhere.then_some(Node::Compactor(0))))
         }
-        Target::Region(region) => {
+        Target::Region(region) | Target::Site(region) => {
             let compactors = (0..compactors).map(Node::Compactor);
-            replicas.chain(compactors.filter(|it| it.region() == *region)).collect()
+            let compactors = compactors.filter(|&it| config.region_of(it) == *region);
+            stores.chain(replicas).chain(compactors).collect()
         }
         Target::Share(share) => {
             let compactors = (0..compactors).map(Node::Compactor);
@@ -160,32 +172,27 @@ impl Injected {
     }
 
     async fn inject_and_undo(&mut self, load: &Load, cluster: &Cluster) -> Result<()> {
-        let Fault { kind, during, .. } = &self.fault;
-        let apply = async |&node: &Node| match kind {
-            FaultKind::Kill => cluster.kill(node).await,
-            FaultKind::Wipe => cluster.wipe(node).await,
-            FaultKind::Pause => cluster.pause(node),
-            FaultKind::Cut => cluster.cut(node).await,
-            _ => Ok(()),
+        let Fault { kind, ref target, ref during } = self.fault;
+        let routes: Vec<_> = match *target {
+            Target::Link(a, b) => vec![Route::Between(a, b)],
+            _ => self.nodes.iter().copied().map(Route::Of).collect(),
         };
-        try_join_all(self.nodes.iter().map(apply)).await?;
+        try_join_all(routes.iter().map(|&route| begin(cluster, kind, route))).await?;
         load.clock.sleep_until(during.end).await;
+
+        // A process that starts may give up if it finds no bucket, so the stores come back first.
+        let (stores, others): (Vec<_>, Vec<_>) =
+            routes.into_iter().partition(|it| matches!(it, Route::Of(node) if node.is_store()));
+        try_join_all(stores.into_iter().map(|route| undo(cluster, kind, route))).await?;
 
         let restarts_replicas = matches!(kind, FaultKind::Kill | FaultKind::Wipe)
             && self.nodes.iter().any(|node| matches!(node, Node::Replica(_)));
-        // Another fault may have stopped the store. The start's cost is then unknown.
-        let stats = async || cluster.store().ok().filter(|_| restarts_replicas)?.stats().await.ok();
+        let stores =
+            Some(cluster.store_controls()).filter(|it| restarts_replicas && !it.is_empty());
+        // Another fault may have stopped a store. The start's cost is then unknown.
+        let stats = async || try_join_all(stores?.values().map(StoreControl::stats)).await.ok();
         let before = stats().await;
-        let undo = async |&node: &Node| {
-            match kind {
-                FaultKind::Kill | FaultKind::Wipe => cluster.restart(node).await?,
-                FaultKind::Pause => cluster.resume(node)?,
-                FaultKind::Cut => cluster.heal(node).await?,
-                _ => {}
-            }
-            cluster.wait_ready(node).await
-        };
-        try_join_all(self.nodes.iter().map(undo)).await?;
+        try_join_all(others.into_iter().map(|route| undo(cluster, kind, route))).await?;
         self.ready_after = Some(load.clock.now().saturating_sub(during.end));
 
         if let Some(before) = before {
@@ -220,14 +227,57 @@ impl Injected {
     }
 }
 
+async fn begin(cluster: &Cluster, kind: FaultKind, route: Route) -> Result<()> {
+    match (kind, route) {
+        (FaultKind::Kill, Route::Of(node)) => cluster.kill(node).await,
+        (FaultKind::Wipe, Route::Of(node)) => cluster.wipe(node).await,
+        (FaultKind::Pause, Route::Of(node)) => cluster.pause(node),
+        (FaultKind::Cut, _) => cluster.impair(route, &json!({"cut": "drop"})).await,
+        (FaultKind::Slow(ms), _) => cluster.impair(route, &json!({"delay_ms": ms})).await,
+        (FaultKind::Flaky(percent), _) => {
+            cluster.impair(route, &json!({"unavailable": f64::from(percent) / 100.0})).await
+        }
+        (FaultKind::Throttle(rate), Route::Of(store)) => {
+            cluster.store_in(store.region())?.set_partition(Some(&format!("{rate},{rate}"))).await
+        }
+        (FaultKind::Rollback, Route::Of(store)) => {
+            cluster.store_in(store.region())?.back_up().await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Ends a fault, and waits until its node is ready.
+async fn undo(cluster: &Cluster, kind: FaultKind, route: Route) -> Result<()> {
+    match (kind, route) {
+        (FaultKind::Kill | FaultKind::Wipe, Route::Of(node)) => cluster.restart(node).await?,
+        (FaultKind::Pause, Route::Of(node)) => cluster.resume(node)?,
+        (FaultKind::Cut | FaultKind::Slow(_) | FaultKind::Flaky(_), _) => {
+            cluster.reconnect(route).await?;
+        }
+        (FaultKind::Throttle(_), Route::Of(store)) => {
+            let usual = cluster.config().partition.as_deref();
+            cluster.store_in(store.region())?.set_partition(usual).await?;
+        }
+        (FaultKind::Rollback, Route::Of(store)) => {
+            cluster.store_in(store.region())?.roll_back().await?;
+        }
+        _ => {}
+    }
+    match route {
+        Route::Of(node) => cluster.wait_ready(node).await,
+        Route::Between(..) => Ok(()),
+    }
+}
+
 impl StartCost {
     /// The highest of each figure among the replicas.
-    fn highest(nodes: &[Node], before: &StoreStats, after: &StoreStats) -> StartCost {
+    fn highest(nodes: &[Node], before: &[StoreStats], after: &[StoreStats]) -> StartCost {
         let mut highest = StartCost::default();
         for node in nodes.iter().filter(|node| matches!(node, Node::Replica(_))) {
             let added = |count: fn(&ClientStats) -> u64| {
-                let total =
-                    |stats: &StoreStats| stats.clients.get(&node.to_string()).map_or(0, count);
+                let of_node = |it: &StoreStats| it.clients.get(&node.to_string()).map_or(0, count);
+                let total = |stores: &[StoreStats]| stores.iter().map(of_node).sum::<u64>();
                 total(after).saturating_sub(total(before))
             };
             let tides = added(|it| it.gets_in("tides").hits - it.gets_in("tides").repeats);

@@ -10,7 +10,7 @@ use super::faults::Fault;
 use super::workload::shipments::Shipments;
 use super::workload::trace::Trace;
 use super::workload::traffic::Traffic;
-use crate::cluster::{Cluster, ClusterConfig, Extras};
+use crate::cluster::{Cluster, ClusterConfig, Extras, Places};
 
 /// What to run, and for how long.
 #[derive(Clone, Debug, Args)]
@@ -37,12 +37,16 @@ pub struct Options {
     pub(super) faults: bool,
     /// One more fault, timed from the end of the warm-up, such as pause:replica:2@10s+10m.
     ///
-    /// Kinds: kill, wipe, pause, cut, and declare for one that you inject yourself. Three more
-    /// leave their target counted as healthy: cpu=N confines it to N cores, or as cpu=N% to that
+    /// Kinds: kill, wipe, pause, cut, and declare for one that you inject yourself. slow=MS delays
+    /// every request to a bucket, and flaky=N% refuses that share. For a bucket, throttle=N allows N
+    /// writes and N reads a second, and rollback undoes at its end all that changed during it. Three
+    /// more leave their target counted as healthy: cpu=N confines it to N cores, or as cpu=N% to that
     /// share of what it used before; reads=N and writes=N send it N more a second, of any rows, and
-    /// may come after the measured time. Targets: replica:I, replica:I-J, replica:all, compactor:I,
-    /// compactor:active, region:R, share:I/N, bucket. The report says how the fleet did during and
-    /// after it.
+    /// may come after the measured time.
+    ///
+    /// Targets: replica:I, replica:I-J, replica:all, compactor:I, compactor:active, region:R for its
+    /// replicas and compactors, site:R for those and its bucket, bucket:R, bucket for all of them,
+    /// link:R-R, share:I/N. The report says how the fleet did during and after the fault.
     #[arg(long, value_name = "KIND:TARGET@AT+FOR")]
     pub(super) fault: Vec<Fault>,
     /// Watch the shipments on this replica, and report how far the stream lags behind the writes.
@@ -85,10 +89,13 @@ pub struct ClusterOptions {
     /// How many compactors to start.
     #[arg(long, default_value_t = 2)]
     pub compactors: usize,
-    /// Passed to the store.
+    /// How many regions have a bucket. With three, every second compactor is in london.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "fleet")]
+    pub places: Places,
+    /// Passed to the stores.
     #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "harsh", "none"])]
     pub latency: String,
-    /// Passed to the store.
+    /// Passed to the stores.
     #[arg(long, value_name = "WRITES,READS")]
     pub partition: Option<String>,
     /// Passed to the replicas.
@@ -211,6 +218,7 @@ impl ClusterOptions {
             work: self.work.clone(),
             replicas,
             compactors: self.compactors,
+            places: self.places,
             latency: self.latency.clone(),
             partition: self.partition.clone(),
             init: Extras::args(self.init_args()),

@@ -1,5 +1,6 @@
 //! What a cluster is made of.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,15 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Share;
 
-/// The three regions, nearest to the bucket first.
+/// The three regions, nearest to US-East first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Region {
-    /// Where the bucket and the compactors are.
+    /// Where the database's home bucket is.
     UsEast,
-    /// 150 ms from the bucket.
+    /// 150 ms from US-East.
     London,
-    /// 300 ms from the bucket.
+    /// 300 ms from either.
     Sydney,
 }
 
@@ -51,11 +52,14 @@ impl std::str::FromStr for Region {
     }
 }
 
-/// One process of a cluster. It prints as its name: `store`, `compactor-0`, `replica-7`.
+/// One process of a cluster. It prints as its name: `store`, `store-london`, `compactor-0`,
+/// `replica-7`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
-    /// The local S3 server.
+    /// The local S3 server of the home bucket.
     Store,
+    /// The local S3 server of another region's bucket.
+    Mirror(Region),
     /// A compactor, counted from 0.
     Compactor(usize),
     /// A replica, counted from 0.
@@ -63,10 +67,21 @@ pub enum Node {
 }
 
 impl Node {
-    /// Replicas take the regions in turn; everything else runs beside the bucket.
+    /// The store of the bucket in `region`.
+    pub fn store_in(region: Region) -> Node {
+        if region == Region::UsEast { Node::Store } else { Node::Mirror(region) }
+    }
+
+    /// Whether the node serves a bucket.
+    pub fn is_store(self) -> bool {
+        matches!(self, Node::Store | Node::Mirror(_))
+    }
+
+    /// Replicas take the regions in turn. For a compactor, see [`ClusterConfig::region_of`].
     pub fn region(self) -> Region {
         match self {
             Node::Replica(index) => Region::ALL[index % Region::ALL.len()],
+            Node::Mirror(region) => region,
             Node::Store | Node::Compactor(_) => Region::UsEast,
         }
     }
@@ -76,9 +91,37 @@ impl fmt::Display for Node {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Node::Store => formatter.write_str("store"),
+            Node::Mirror(region) => write!(formatter, "store-{region}"),
             Node::Compactor(index) => write!(formatter, "compactor-{index}"),
             Node::Replica(index) => write!(formatter, "replica-{index}"),
         }
+    }
+}
+
+/// Which regions have a bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Places {
+    /// One bucket, in us-east.
+    #[default]
+    #[value(name = "1")]
+    One,
+    /// That bucket, and a mirror in each other region.
+    #[value(name = "3")]
+    Three,
+}
+
+impl Places {
+    /// The regions that have a bucket, the home first.
+    pub fn regions(self) -> &'static [Region] {
+        match self {
+            Places::One => &[Region::UsEast],
+            Places::Three => &Region::ALL,
+        }
+    }
+
+    /// The regions that have a mirror.
+    pub fn mirrors(self) -> &'static [Region] {
+        &self.regions()[1..]
     }
 }
 
@@ -122,12 +165,16 @@ pub struct ClusterConfig {
     pub replicas: usize,
     /// How many compactors there are.
     pub compactors: usize,
+    /// Which regions have a bucket.
+    pub places: Places,
     /// The local store's latency: `standard`, `tail`, `cloud`, `harsh` or `none`.
     pub latency: String,
     /// The local store's limit on writes and reads a second, such as `3500,5500`.
     pub partition: Option<String>,
     /// A bucket to use in place of the local store.
     pub external: Option<ExternalBucket>,
+    /// The mirrors of an external bucket, if there are three places.
+    pub external_mirrors: BTreeMap<Region, ExternalBucket>,
     /// The URL of the `tidemark store` that serves the external bucket, if one does.
     pub external_store: Option<String>,
     /// The part of the replicas and compactors that runs on this machine.
@@ -138,7 +185,7 @@ pub struct ClusterConfig {
     pub import: Option<PathBuf>,
     /// For `tidemark init`, such as `--retire-after 5s`.
     pub init: Extras,
-    /// For the local store.
+    /// For every local store.
     pub store: Extras,
     /// For every compactor.
     pub compactor: Extras,
@@ -158,9 +205,11 @@ impl Default for ClusterConfig {
             work: None,
             replicas: 3,
             compactors: 2,
+            places: Places::One,
             latency: "standard".into(),
             partition: None,
             external: None,
+            external_mirrors: BTreeMap::new(),
             external_store: None,
             share: Share::default(),
             is_exposed: false,
@@ -171,6 +220,16 @@ impl Default for ClusterConfig {
             replica: Extras::default(),
             replica_niceness: 0,
             start_stop_timeout: Duration::from_secs(90),
+        }
+    }
+}
+
+impl ClusterConfig {
+    /// Where a node is. With three places, every second compactor is in London.
+    pub fn region_of(&self, node: Node) -> Region {
+        match node {
+            Node::Compactor(index) if self.places == Places::Three => Region::ALL[index % 2],
+            _ => node.region(),
         }
     }
 }

@@ -6,9 +6,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::{Cluster, Node};
+use super::{Cluster, Node, Region};
+
+/// The requests that a fault of the network applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// All that a replica or compactor sends, or that a store gets.
+    Of(Node),
+    /// Those from each of two regions to the other's bucket.
+    Between(Region, Region),
+}
 
 impl Cluster {
     /// Ends the node with SIGKILL, if it runs, and waits until it is gone.
@@ -48,14 +57,46 @@ impl Cluster {
         self.signal(node, Signal::SIGCONT)
     }
 
-    /// Makes the store drop the node's requests. Cutting the store cuts everyone.
+    /// Makes the stores drop the node's requests. Cutting a store cuts everyone off from it.
     pub async fn cut(&self, node: Node) -> Result<()> {
-        self.store()?.set_fault(&fault_target(node), &json!({"cut": "drop"})).await
+        self.impair(Route::Of(node), &json!({"cut": "drop"})).await
     }
 
-    /// Undoes [`Cluster::cut`], or any other fault that the store holds for this node.
+    /// Undoes [`Cluster::cut`], or any other fault that the stores hold for this node.
     pub async fn heal(&self, node: Node) -> Result<()> {
-        self.store()?.clear_fault(&fault_target(node)).await
+        self.reconnect(Route::Of(node)).await
+    }
+
+    /// Gives the requests on `route` one of the store's faults, such as `{"delay_ms":500}`.
+    pub async fn impair(&self, route: Route, fault: &Value) -> Result<()> {
+        for (region, target) in self.fault_targets(route) {
+            self.store_in(region)?.set_fault(&target, fault).await?;
+        }
+        Ok(())
+    }
+
+    /// Undoes [`Cluster::impair`].
+    pub async fn reconnect(&self, route: Route) -> Result<()> {
+        for (region, target) in self.fault_targets(route) {
+            self.store_in(region)?.clear_fault(&target).await?;
+        }
+        Ok(())
+    }
+
+    /// Each store that `route` leads to, and what that store calls the clients on it.
+    fn fault_targets(&self, route: Route) -> Vec<(Region, String)> {
+        let target = |store: Region| match route {
+            Route::Of(node) if node.is_store() => (node.region() == store).then(|| "all".into()),
+            Route::Of(node) => Some(node.to_string()),
+            Route::Between(near, far) | Route::Between(far, near) if near == store => {
+                Some(format!("region:{far}"))
+            }
+            Route::Between(..) => None,
+        };
+        // A mirror that is down answers nobody, and has no faults when it starts again.
+        let is_up = |&it: &Region| it == Region::UsEast || self.pid(Node::Mirror(it)).is_some();
+        let stores = self.config.places.regions().iter().copied().filter(is_up);
+        stores.filter_map(|store| Some((store, target(store)?))).collect()
     }
 
     fn signal(&self, node: Node, signal: Signal) -> Result<()> {
@@ -82,12 +123,5 @@ impl Cluster {
             ensure!(Instant::now() < deadline, "{node} ignores {signal}\n{}", self.log_tail(node));
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-    }
-}
-
-fn fault_target(node: Node) -> String {
-    match node {
-        Node::Store => "all".into(),
-        node => node.to_string(),
     }
 }

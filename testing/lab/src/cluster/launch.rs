@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use object_store::ObjectStore;
 
-use super::{Cluster, ClusterConfig, Node};
+use super::process::succeed;
+use super::{Cluster, ClusterConfig, Node, Places};
 
 impl Cluster {
     /// A new cluster, with every node ready.
@@ -27,14 +27,16 @@ impl Cluster {
         if let Some(rows) = &self.config.import {
             self.import(rows).await?;
         }
+        self.add_mirrors().await?;
         self.start_all(self.compactors()).await?;
         self.start_all(self.replicas()).await?;
         Ok(())
     }
 
-    /// Starts the local store and waits for it. With an external bucket there is nothing to do.
+    /// Starts the local stores that are not running, and waits for them.
     pub async fn start_store(&self) -> Result<()> {
-        self.start_all(self.config.external.is_none().then_some(Node::Store)).await.map(drop)
+        let is_due = |&store: &Node| self.config.external.is_none() && self.pid(store).is_none();
+        self.start_all(self.stores().filter(is_due).collect::<Vec<_>>()).await.map(drop)
     }
 
     /// Creates the database.
@@ -92,23 +94,8 @@ impl Cluster {
     /// `tidemark SUBCOMMAND --bucket URL`, set up to reach the bucket without added latency.
     pub fn tool(&self, subcommand: &str) -> Command {
         let mut command = self.command(subcommand);
-        self.point_at_bucket(&mut command, &format!("local.{subcommand}"));
+        self.point_at_buckets(&mut command, &format!("local.{subcommand}"));
         command
-    }
-
-    /// The bucket and the database's prefix in it, reached with the variables that a tool gets.
-    pub fn open_bucket(&self) -> Result<(Box<dyn ObjectStore>, object_store::path::Path)> {
-        let command = self.tool("status");
-        let given = command.get_envs().filter_map(|(name, it)| Some((name.into(), it?.into())));
-        let options = std::env::vars_os().chain(given).filter_map(|(name, value)| {
-            let name = name.to_str()?.to_lowercase();
-            let is_for_a_cloud =
-                ["aws_", "azure_", "google_"].iter().any(|it| name.starts_with(it));
-            is_for_a_cloud.then_some((name, value.into_string().ok()?))
-        });
-        // The default of 30 s is too short for what the shares of a long run exchange.
-        let options = options.chain([("timeout".into(), "5m".into())]);
-        Ok(object_store::parse_url_opts(&self.bucket_url().parse()?, options)?)
     }
 
     /// Runs [`Cluster::tool`] to its end and returns what it printed, or fails with its error
@@ -125,7 +112,7 @@ impl Cluster {
     }
 
     fn binary_of(&self, node: Node) -> &Path {
-        if node == Node::Store { &self.store_binary } else { &self.binary }
+        if node.is_store() { &self.store_binary } else { &self.binary }
     }
 
     fn nice_command(&self, binary: &Path, subcommand: &str, niceness: u8) -> Command {
@@ -141,7 +128,7 @@ impl Cluster {
 
     fn node_command(&self, node: Node) -> Command {
         let (subcommand, extras) = match node {
-            Node::Store => ("store", &self.config.store),
+            Node::Store | Node::Mirror(_) => ("store", &self.config.store),
             Node::Compactor(_) => ("compactor", &self.config.compactor),
             Node::Replica(_) => ("replica", &self.config.replica),
         };
@@ -154,47 +141,27 @@ impl Cluster {
         }
         command.arg("--listen").arg(address.to_string());
         command.arg("--data").arg(self.data_dir(node));
-        if node == Node::Store {
+        let region = self.config.region_of(node);
+        if node.is_store() {
             command.args(["--latency", &self.config.latency]);
             command.args(self.config.partition.iter().flat_map(|limits| ["--partition", limits]));
         } else {
-            self.point_at_bucket(&mut command, &format!("{}.{node}", node.region()));
+            self.point_at_buckets(&mut command, &format!("{region}.{node}"));
         }
-        if let Node::Replica(_) = node {
-            command.args(["--name", &node.to_string(), "--region", node.region().name()]);
-        }
+        match (node, self.config.places) {
+            (Node::Replica(_), _) => {
+                command.args(["--name", &node.to_string(), "--region", region.name()])
+            }
+            // `--binary` may name a build that knows only one bucket.
+            (_, Places::One) => &mut command,
+            (Node::Compactor(_), _) => command.args(["--region", region.name()]),
+            (Node::Store | Node::Mirror(_), _) => command
+                .args(["--store-region", region.name(), "--share-files"])
+                .arg(self.dir().join("shared-files")),
+        };
         command.args(&extras.args).envs(extras.env.iter().cloned());
         let own = self.state(node).extras.lock();
         command.args(&own.args).envs(own.env.iter().cloned());
         command
     }
-
-    /// The local store tells its clients and their regions apart by access key.
-    fn point_at_bucket(&self, command: &mut Command, access_key: &str) {
-        command.args(["--bucket", self.bucket_url()]);
-        match &self.config.external {
-            Some(bucket) if self.store.is_none() => command.envs(bucket.env.iter().cloned()),
-            _ => command
-                .env("AWS_ENDPOINT_URL", self.url(Node::Store))
-                .env("AWS_ACCESS_KEY_ID", access_key)
-                .env("AWS_SECRET_ACCESS_KEY", "unchecked")
-                .env("AWS_REGION", "us-east-1")
-                .env("AWS_ALLOW_HTTP", "true")
-                .env("NO_PROXY", "*"),
-        };
-    }
-}
-
-async fn succeed(command: Command) -> Result<String> {
-    let subcommand = command.get_args().next().unwrap_or_default().display().to_string();
-    let output = tokio::process::Command::from(command).kill_on_drop(true).output().await;
-    let output = output.with_context(|| format!("cannot run `tidemark {subcommand}`"))?;
-    let printed = String::from_utf8_lossy(&output.stdout);
-    ensure!(
-        output.status.success(),
-        "`tidemark {subcommand}` ended with {}\n{printed}{}",
-        output.status,
-        String::from_utf8_lossy(&output.stderr)
-    );
-    Ok(printed.into_owned())
 }

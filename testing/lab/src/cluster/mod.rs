@@ -1,6 +1,6 @@
 //! A whole cluster on one machine, as real processes.
 //!
-//! [`Cluster::start`] brings up a store, a database, compactors and replicas. Each [`Node`] keeps
+//! [`Cluster::start`] brings up stores, a database, compactors and replicas. Each [`Node`] keeps
 //! its port, its data directory and its log file for the cluster's whole life, however often it is
 //! killed, wiped, paused or cut off. Every method takes `&self`, so one task can offer load while
 //! another breaks things, and any number of clusters can run side by side.
@@ -19,6 +19,7 @@
 //! ```
 
 mod affinity;
+mod buckets;
 mod config;
 mod faults;
 mod launch;
@@ -33,31 +34,31 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub use config::{ClusterConfig, ExternalBucket, Extras, Node, Region, find_binary};
+pub use config::{ClusterConfig, ExternalBucket, Extras, Node, Places, Region, find_binary};
+pub use faults::Route;
 pub use ports::Port;
 pub use process::Usage;
 use process::{Incarnation, Watchdog};
 pub use share::Share;
 pub use store::{ClientStats, Gets, Requests, StoreControl, StoreStats};
 
-const LOCAL_BUCKET: &str = "s3://lab/db";
 const LOG_TAIL_LINES: usize = 30;
 
-/// A store, compactors and replicas, each a process of its own.
+/// Stores, compactors and replicas, each a process of its own.
 #[derive(Debug)]
 pub struct Cluster {
     config: ClusterConfig,
     binary: PathBuf,
     store_binary: PathBuf,
     states: BTreeMap<Node, NodeState>,
-    store: Option<StoreControl>,
+    store_controls: BTreeMap<Region, StoreControl>,
     http: reqwest::Client,
     watchdog: Watchdog,
     dir: TempDir,
@@ -75,6 +76,10 @@ impl Cluster {
     /// Reserves the ports and the directory, and starts nothing. [`Cluster::bring_up`] shows the
     /// steps that follow, for a caller that wants to do something between them.
     pub fn new(config: ClusterConfig) -> Result<Cluster> {
+        ensure!(
+            config.external.is_none() || config.external_mirrors.keys().eq(config.places.mirrors()),
+            "three places need the lab's own stores, so they do not go with --bucket"
+        );
         raise_open_file_limit();
         let binary = config.binary.clone().map_or_else(find_binary, Ok)?;
         let store_binary = config.store_binary.clone().or_else(|| find_binary().ok());
@@ -87,26 +92,32 @@ impl Cluster {
         let compactors = (0..config.compactors).map(Node::Compactor);
         let replicas = (0..config.replicas).map(Node::Replica);
         let hosted = compactors.chain(replicas).filter(|&node| config.share.hosts(node));
+        let regions = config.places.regions();
         let mut states = BTreeMap::new();
-        for node in [Node::Store].into_iter().chain(hosted) {
+        for node in regions.iter().copied().map(Node::store_in).chain(hosted) {
             let port = Port::reserve()?;
             states.insert(
                 node,
                 NodeState { port, extras: Mutex::default(), incarnation: Mutex::default() },
             );
         }
-        let store_url = match config.external {
-            Some(_) => config.external_store.clone(),
-            None => Some(format!("http://{}", states[&Node::Store].port.address())),
+        let local_url =
+            |&it| (it, format!("http://{}", states[&Node::store_in(it)].port.address()));
+        let store_urls: Vec<_> = match config.external {
+            Some(_) => {
+                config.external_store.iter().map(|it| (Region::UsEast, it.clone())).collect()
+            }
+            None => regions.iter().map(local_url).collect(),
         };
-        let store = store_url.as_deref().map(StoreControl::new).transpose()?;
+        let control = |(region, url): (_, String)| Ok((region, StoreControl::new(&url)?));
+        let store_controls = store_urls.into_iter().map(control).collect::<Result<_>>()?;
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
         Ok(Cluster {
             config,
             binary,
             store_binary,
             states,
-            store,
+            store_controls,
             http,
             watchdog: Watchdog::start()?,
             dir,
@@ -130,9 +141,9 @@ impl Cluster {
         (0..self.config.compactors).map(Node::Compactor).filter(move |&node| share.hosts(node))
     }
 
-    /// The store, the compactors and the replicas.
+    /// The stores, the compactors and the replicas.
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        [Node::Store].into_iter().chain(self.compactors()).chain(self.replicas())
+        self.stores().chain(self.compactors()).chain(self.replicas())
     }
 
     /// Where the node listens.
@@ -146,16 +157,6 @@ impl Cluster {
             (Node::Store, Some(url)) => url.trim_end_matches('/').into(),
             _ => format!("http://{}", self.address(node)),
         }
-    }
-
-    /// The database's URL, as `--bucket` takes it.
-    pub fn bucket_url(&self) -> &str {
-        self.config.external.as_ref().map_or(LOCAL_BUCKET, |bucket| &bucket.url)
-    }
-
-    /// The local store's statistics and faults.
-    pub fn store(&self) -> Result<&StoreControl> {
-        self.store.as_ref().context("an external bucket has no statistics or injected faults")
     }
 
     /// The directory that holds all of the cluster's data and logs.
@@ -241,7 +242,7 @@ impl Cluster {
     /// Whether a replica takes writes, or another node serves, right now.
     pub async fn is_ready(&self, node: Node) -> bool {
         let path = match node {
-            Node::Store => "/_store/healthz",
+            Node::Store | Node::Mirror(_) => "/_store/healthz",
             Node::Compactor(_) => "/healthz",
             Node::Replica(_) => "/readyz",
         };

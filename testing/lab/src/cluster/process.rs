@@ -3,7 +3,7 @@
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,21 @@ impl Usage {
             rss_bytes: field(24)? * page_size as u64,
         })
     }
+}
+
+/// Runs a `tidemark` command to its end, and returns what it printed.
+pub(super) async fn succeed(command: Command) -> Result<String> {
+    let subcommand = command.get_args().next().unwrap_or_default().display().to_string();
+    let output = tokio::process::Command::from(command).kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("cannot run `tidemark {subcommand}`"))?;
+    let printed = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        output.status.success(),
+        "`tidemark {subcommand}` ended with {}\n{printed}{}",
+        output.status,
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(printed.into_owned())
 }
 
 #[cfg(test)]

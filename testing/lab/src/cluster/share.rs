@@ -39,7 +39,7 @@ impl Share {
     /// are in one region.
     pub fn hosts(self, node: Node) -> bool {
         match node {
-            Node::Store => self.is_first(),
+            Node::Store | Node::Mirror(_) => self.is_first(),
             Node::Compactor(index) => self.has(index * Region::ALL.len()),
             Node::Replica(index) => self.has(index),
         }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
+use super::Region;
+
 /// Requests by kind.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default)]
@@ -38,6 +40,10 @@ pub struct Gets {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct ClientStats {
+    /// Where the client says that it is.
+    pub region: Option<Region>,
+    /// What the client sent to the store.
+    pub bytes_up: u64,
     /// What the store sent to the client.
     pub bytes_down: u64,
     /// The client's requests.
@@ -99,9 +105,21 @@ impl StoreControl {
         send(self.http.put(format!("{}/faults/{target}", self.url)).json(fault)).await.map(drop)
     }
 
-    /// Lifts the limits that the store was given with `--partition`.
-    pub async fn lift_partition(&self) -> Result<()> {
-        send(self.http.delete(format!("{}/partition", self.url))).await.map(drop)
+    /// Limits the store's writes and reads a second, such as to `3500,5500`, or lifts its limits.
+    pub async fn set_partition(&self, limits: Option<&str>) -> Result<()> {
+        let url = format!("{}/partition", self.url);
+        let set = |limits: &str| self.http.put(&url).body(limits.to_owned());
+        send(limits.map_or_else(|| self.http.delete(&url), set)).await.map(drop)
+    }
+
+    /// Makes the store remember its objects as they are.
+    pub async fn back_up(&self) -> Result<()> {
+        send(self.http.post(format!("{}/backup", self.url))).await.map(drop)
+    }
+
+    /// Makes the objects what they were at [`StoreControl::back_up`].
+    pub async fn roll_back(&self) -> Result<()> {
+        send(self.http.post(format!("{}/rollback", self.url))).await.map(drop)
     }
 
     /// Clears the fault on one target.

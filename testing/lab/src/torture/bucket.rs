@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Region};
 
 /// Objects by their name under the database's prefix, each with its size.
 pub type Listing = BTreeMap<String, u64>;
@@ -20,7 +20,12 @@ pub struct Bucket(PrefixStore<Box<dyn ObjectStore>>);
 impl Bucket {
     /// Reaches the bucket with the variables that the cluster gives to its own commands.
     pub fn of(cluster: &Cluster) -> Result<Self> {
-        let (store, prefix) = cluster.open_bucket()?;
+        Self::in_region(cluster, Region::UsEast)
+    }
+
+    /// The same for the cluster's bucket in `region`.
+    pub fn in_region(cluster: &Cluster, region: Region) -> Result<Self> {
+        let (store, prefix) = cluster.open_bucket_in(region)?;
         Ok(Self(PrefixStore::new(store, prefix)))
     }
 
@@ -40,6 +45,12 @@ impl Bucket {
     /// An object's contents.
     pub async fn get(&self, name: &str) -> Result<Vec<u8>> {
         Ok(self.0.get(&Path::parse(name)?).await?.bytes().await?.into())
+    }
+
+    /// Deletes every object.
+    pub async fn empty(&self) -> Result<()> {
+        let names = self.0.list(None).map_ok(|object| object.location).boxed();
+        Ok(self.0.delete_stream(names).map_ok(drop).try_collect().await?)
     }
 
     /// Overwrites an object, unconditionally.

@@ -8,7 +8,7 @@
 //!
 //! - [`api`], `session`, `watch` and `recorder` speak HTTP and write the history.
 //! - [`workload`] and `load` decide what is sent, and when.
-//! - `plan` draws faults, and `nemesis` injects them.
+//! - `plan` draws faults, and `nemesis` injects them. `mirrors` does both for the mirrors.
 //! - `liveness` checks what has a deadline: recovery, convergence and a bucket that shrinks.
 //!
 //! A seed fixes the faults and each client's choices. It cannot fix how real processes interleave,
@@ -22,6 +22,7 @@ pub mod history;
 mod liveness;
 mod load;
 pub mod mark;
+mod mirrors;
 mod nemesis;
 mod plan;
 mod promise;
@@ -51,7 +52,7 @@ pub use self::session::Session;
 pub use self::test_run::{TestRun, within};
 pub use self::verdict::Verdict;
 pub use self::watch::{WatchCounts, Watcher};
-use crate::cluster::{Cluster, ClusterConfig, ExternalBucket, Extras};
+use crate::cluster::{Cluster, ClusterConfig, ExternalBucket, Extras, Places};
 
 /// How long a keyed torture remembers keys. Some attempts come later than that.
 const REMEMBER: Duration = Duration::from_secs(20);
@@ -80,6 +81,9 @@ pub struct Options {
     /// How many rows to load before the faults begin.
     #[arg(long, default_value_t = 5000, env = "TIDEMARK_ROWS")]
     pub rows: usize,
+    /// How many regions have a bucket. Mirrors have faults nearly all the time.
+    #[arg(long, value_enum, default_value_t, env = "TIDEMARK_PLACES")]
+    pub places: Places,
     /// The store's latency: standard, tail, cloud or none.
     #[arg(long, default_value = "standard", env = "TIDEMARK_LATENCY")]
     pub latency: String,
@@ -88,7 +92,7 @@ pub struct Options {
     pub partition: Option<String>,
     /// Create the database here, such as s3://name/prefix, and start no store. It is reached with
     /// the usual variables of its cloud. Only replicas and compactors then get faults.
-    #[arg(long, value_name = "URL", conflicts_with_all = ["latency", "partition"])]
+    #[arg(long, value_name = "URL", conflicts_with_all = ["latency", "partition", "places"])]
     pub bucket: Option<String>,
     /// The `tidemark` program to run, if not the one beside this one.
     #[arg(long, env = "TIDEMARK_BINARY")]
@@ -102,6 +106,7 @@ pub struct Options {
 pub async fn run(options: &Options) -> Result<Verdict> {
     let mut config = ClusterConfig {
         replicas: options.replicas.get(),
+        places: options.places,
         latency: options.latency.clone(),
         partition: options.partition.clone(),
         external: options.bucket.clone().map(|url| ExternalBucket { url, env: Vec::new() }),
@@ -137,9 +142,13 @@ async fn torture(test: &TestRun<'_>, options: &Options) -> Result<()> {
     for node in cluster.compactors().chain(cluster.replicas()) {
         test.back_up_disk(node).await?;
     }
-    for round in rounds {
-        test.inject_round(round).await?;
-    }
+    let inject = async {
+        for round in rounds {
+            test.inject_round(round).await?;
+        }
+        Ok(())
+    };
+    test.with_failing_mirrors(inject).await?;
 
     test.verify().await;
     if ends_without_compactors {
@@ -161,7 +170,9 @@ async fn torture(test: &TestRun<'_>, options: &Options) -> Result<()> {
     test.wait_for_compactors().await?;
     // The bucket must keep the receipts until their keys have expired.
     keys_expired.await;
+    test.mirrors_match_the_home().await?;
     test.empty_the_database(70 + 10 * replicas + 2 * faults).await?;
+    test.mirrors_match_the_home().await?;
     test.verify().await;
     check_no_corruption(test);
     Ok(())

@@ -12,7 +12,7 @@ use super::history::{Cut, Event};
 use super::plan::{Disk, Fault, FaultRound, NetworkPartition, TimedFault};
 use super::promise::Promise;
 use super::test_run::TestRun;
-use crate::cluster::Node;
+use crate::cluster::{Node, Route};
 
 impl TestRun<'_> {
     /// Injects every fault and ends it again, then waits for the cluster to recover.
@@ -86,7 +86,7 @@ impl TestRun<'_> {
                     "lose_answer": lose_answer, "land_late": land_late, "late_ms": late_ms,
                     "unavailable": unavailable, "conflict": conflict,
                 });
-                self.cluster.store()?.set_fault(&node.to_string(), &fault).await?;
+                self.cluster.impair(Route::Of(node), &fault).await?;
                 sleep(lasts).await;
                 self.cluster.heal(node).await
             }
@@ -106,7 +106,7 @@ impl TestRun<'_> {
         if reads != writes {
             fault["only"] = if reads { "reads" } else { "writes" }.into();
         }
-        self.cluster.store()?.set_fault(&node.to_string(), &fault).await?;
+        self.cluster.impair(Route::Of(node), &fault).await?;
         let from = self.now();
         let result = meanwhile.await;
         if let Node::Replica(replica) = node {

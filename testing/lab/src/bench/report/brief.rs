@@ -53,6 +53,12 @@ impl Report {
                 " put_s={put:.0} get_s={get:.0} list_s={list:.1} delete_s={delete:.1}"
             );
         }
+        let cold = self.cold_read_ms_by_region.values().map(|it| format!("{:.0}", it.p99));
+        let _ = write!(line, " cold_p99_by_region={}", cold.collect::<Vec<_>>().join("/"));
+        if let Some(bytes) = used.cross_region_bytes_per_s {
+            let _ =
+                write!(line, " places={} cross_region_mb_s={:.2}", used.places.len(), bytes / 1e6);
+        }
         if used.expired_rows > 0 {
             let _ = write!(line, " expired_rows={}", used.expired_rows);
         }

@@ -18,6 +18,7 @@ impl Display for Report {
         self.traffic(out)?;
         self.latency(out)?;
         self.store(out)?;
+        self.places(out)?;
         self.processes(out)?;
         self.shares(out)?;
         self.faults(out)?;
@@ -133,6 +134,17 @@ impl Report {
             or_dash(used.write_amplification),
             used.compactor_rss_mib
         )
+    }
+
+    fn places(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let places = &self.resources.places;
+        if places.len() < 2 {
+            return Ok(());
+        }
+        let each = places.iter().map(|(region, place)| {
+            format!("{region} {:.1}/{:.0}", place.requests_per_s.put, place.requests_per_s.get)
+        });
+        writeln!(out, "places   PUT/GET a second: {}", each.collect::<Vec<_>>().join(", "))
     }
 
     fn processes(&self, out: &mut Formatter<'_>) -> fmt::Result {

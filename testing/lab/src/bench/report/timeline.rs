@@ -31,7 +31,7 @@ pub struct Second {
 
 pub fn seconds_of(run: &Run) -> Vec<Second> {
     let second = |[before, after]: &[Sample; 2]| {
-        let (interval, at_s) = (Interval { from: before, to: after }, before.at / SECOND);
+        let (interval, at_s) = (Interval::new(before, after), before.at / SECOND);
         let latency = |measure| {
             Some(run.tally.latencies.during(measure, at_s..at_s + 1)).filter(|it| it.count > 0)
         };
@@ -47,8 +47,8 @@ pub fn seconds_of(run: &Run) -> Vec<Second> {
             reads_per_s: interval.per_second(|sample| sample.read as f64),
             failed_per_s: interval.per_second(|sample| sample.failed as f64),
             store_requests_per_s: interval.requests(),
-            bucket_bytes: after.bucket.bytes,
-            bucket_objects: after.bucket.objects,
+            bucket_bytes: after.bucket_bytes(),
+            bucket_objects: after.bucket_objects(),
             cores: interval.cores(),
             replica_rss_mib: median(after.replicas.iter().map(mib)),
             compactor_rss_mib: highest(after.compactors.iter().map(mib)),

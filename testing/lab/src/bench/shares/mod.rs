@@ -62,10 +62,8 @@ async fn run_on(
 
     let mut run = drive::drive(&options.bench, trace, fleet, Some(cluster), &peers).await?;
     let clock_error = peers.clock_error().await?;
-    if let Ok(store) = cluster.store() {
-        // The measurement is over, and the checker's own reads should not be throttled.
-        store.lift_partition().await?;
-    }
+    // The measurement is over, and the checker's own reads should not be throttled.
+    cluster.lift_partitions().await?;
     peers.exchange_evidence(&mut run).await?;
     let mut checked = verify::judge(&options.bench, &mut run, Some(cluster)).await?;
     checked.failures.extend(clock_error.failure());

@@ -94,8 +94,8 @@ impl Membership {
                 _ => compactor_urls.push(format!("http://{address}")),
             }
         }
-        let store = cluster.store().ok().filter(|_| share.is_first()).cloned();
-        Ok(Fleet { share, compactor_urls, store, ..Fleet::of(replicas)? })
+        let stores = if share.is_first() { cluster.store_controls().clone() } else { [].into() };
+        Ok(Fleet { share, compactor_urls, stores, ..Fleet::of(replicas)? })
     }
 }
 

@@ -30,6 +30,8 @@ pub struct Generator {
     sites: Vec<Site>,
     /// The sites that other machines load.
     remote_sites: Vec<Site>,
+    /// For each replica, the one that takes its writes.
+    writers: Vec<usize>,
     pick_site: WeightedIndex<f64>,
     pick_working: WeightedIndex<f64>,
     pick_hub: WeightedIndex<f64>,
@@ -55,7 +57,7 @@ impl Generator {
     ) -> Generator {
         let weight_of = |sites: &[Site]| sites.iter().map(|site| site.weight).sum::<f64>();
         let all = traffic.sites(regions);
-        let total = weight_of(&all);
+        let (total, writers) = (weight_of(&all), all.iter().map(|site| site.writer).collect());
         let (mut sites, remote_sites): (Vec<_>, _) =
             all.into_iter().partition(|site| host.has(site.replica));
         let mut share = weight_of(&sites) / total / threads as f64;
@@ -74,6 +76,7 @@ impl Generator {
             pick_hub: zipf(HUBS as usize),
             sites,
             remote_sites,
+            writers,
             share,
             random: SmallRng::seed_from_u64(shipments.hash([u64::MAX, thread as u64])),
             now: 0.0,
@@ -229,6 +232,8 @@ impl Iterator for Generator {
         let fails_over = self.random.random_bool(FAILOVER_SHARE);
         let failover = fails_over.then(|| self.failover(site)).flatten();
         let (previous, replica) = failover.unwrap_or((replica, replica));
+        let [previous, replica] =
+            [previous, replica].map(|it| if is_write { self.writers[it] } else { it });
         Some((Request { due, replica, action, kind }, previous))
     }
 }
@@ -264,6 +269,25 @@ mod tests {
     #[test]
     fn the_shares_together_offer_the_stated_mix() {
         [2, 6].into_iter().for_each(assert_stated_mix);
+    }
+
+    #[test]
+    fn few_writers_take_the_same_writes_in_the_same_regions() {
+        let regions = Region::ALL.repeat(10);
+        let requests = |flags: &[&str]| {
+            let Flags { shipments, traffic } = Flags::parse_from(flags);
+            Generator::new(&shipments, &traffic, &regions, Share::default(), (0, 1), 0..SECOND)
+        };
+        let mut writers = BTreeSet::new();
+        for ((usual, _), (few, _)) in requests(&["bench"]).zip(requests(&["bench", "--writers=6"]))
+        {
+            assert_eq!((usual.due, regions[usual.replica]), (few.due, regions[few.replica]));
+            match few.action {
+                Action::Write(_) => drop(writers.insert(few.replica)),
+                _ => assert_eq!(usual.replica, few.replica),
+            }
+        }
+        assert_eq!(writers, (0..6).collect());
     }
 
     fn assert_stated_mix(count: usize) {

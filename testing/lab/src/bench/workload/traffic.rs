@@ -1,5 +1,6 @@
 //! The flags that shape the standard workload, and each replica's share of it.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use crate::cluster::Region;
@@ -23,6 +24,10 @@ pub struct Traffic {
     /// Send 90% of the load to this region.
     #[arg(long, value_name = "REGION")]
     pub focus: Option<Region>,
+    /// Send all writes to the first N replicas, each to one in its own region if there is one. The
+    /// writers' own sessions send them. Reads go to every replica as before [default: all write].
+    #[arg(long, value_name = "N")]
+    pub writers: Option<NonZeroUsize>,
     /// Spread all writes evenly over the rows.
     // This makes nearly every write change another row, the worst case for a watch; there is no
     // gain to measure. Off because the standard workload has hot rows. Turn it on to measure a
@@ -72,9 +77,16 @@ impl Traffic {
             if replica as f64 >= (1.0 - self.idle_replicas) * regions.len() as f64 {
                 weight *= IDLE_WEIGHT;
             }
-            Site { replica, team, weight }
+            Site { replica, team, weight, writer: self.writer_for(region, team, regions) }
         };
         regions.iter().enumerate().map(site).collect()
+    }
+
+    /// The teams of a region take its writers in turn.
+    fn writer_for(&self, region: Region, team: usize, regions: &[Region]) -> usize {
+        let writers = self.writers.map_or(regions.len(), |it| it.get().min(regions.len()));
+        let near = (0..writers).filter(|&writer| regions[writer] == region);
+        near.cycle().nth(team).unwrap_or(team % writers)
     }
 }
 
@@ -85,4 +97,6 @@ pub struct Site {
     /// The n-th replicas of each region form a team, which shares a working set.
     pub team: usize,
     pub weight: f64,
+    /// The replica that takes this site's writes.
+    pub writer: usize,
 }
