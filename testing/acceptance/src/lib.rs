@@ -1,7 +1,8 @@
 //! Acceptance tests of everything around the database, on real processes.
 //!
 //! - `tests/stores` runs one conformance suite and two scenarios of faults on each object store,
-//!   shows that `init` refuses the unsafe ones, and enforces the policies in `deploy/`. It needs
+//!   shows that `init` refuses the unsafe ones, and enforces the policies in `deploy/`. It also
+//!   spreads one database over three kinds of store. It needs
 //!   `scripts/install-stores` and the feature `stores`.
 //! - `tests/operations` does what the documents tell people to do: use the shell, back up and
 //!   restore, embed a replica, and alert on metrics.

@@ -40,7 +40,7 @@ async fn dev_keeps_its_data_and_leaves_no_process_behind() {
     let mut saved = Vec::new();
     for (life, signal) in [("1", Signal::INT), ("2", Signal::KILL), ("3", Signal::TERM)] {
         let (mut dev, members) = start(&mut command(data.path(), &port)).await;
-        assert_eq!(members.len(), 4, "a replica, two compactors and the store");
+        assert_eq!(members.len(), 6, "a replica, two compactors and three stores");
         let replica = Client::at(port.address());
         saved.push(life);
         replica.write(&[set(life, 1)]).await.ok();
@@ -64,7 +64,9 @@ async fn dev_passes_a_token_file_on_to_its_replicas_and_compactors() {
     std::fs::write(&tokens, "read r-secret\nadmin a-secret\n").unwrap();
     let (_dev, members) =
         start(command(data.path(), &port).env("TIDEMARK_TOKEN_FILE", tokens.path())).await;
-    let [nodes @ .., _store] = &members[..] else { panic!("`dev` named no process") };
+    let [nodes @ .., _home, _london, _sydney] = &members[..] else {
+        panic!("`dev` named no process")
+    };
     assert_eq!(nodes.len(), 3, "a replica and two compactors");
     for node in nodes {
         node.get("/v1/status").await.problem(401, "unauthenticated");
@@ -75,4 +77,28 @@ async fn dev_passes_a_token_file_on_to_its_replicas_and_compactors() {
     reader.write(&[set("reader", 1)]).await.refused(403, "forbidden");
     admin.write(&[set("admin", 1)]).await.ok();
     assert_eq!(reader.keys().await, ["admin"]);
+}
+
+#[tokio::test]
+async fn a_directory_can_be_opened_with_one_bucket_or_three() {
+    let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
+    let mut saved = Vec::new();
+    for (life, places) in [("1", 1), ("2", 3), ("3", 1), ("4", 3)] {
+        let flag = format!("--places={places}");
+        let (mut dev, members) = start(command(data.path(), &port).arg(flag)).await;
+        assert_eq!(members.len(), 3 + places);
+        saved.push(life);
+        members[0].write(&[set(life, 1)]).await.ok();
+        assert_eq!(members[0].keys().await, saved);
+
+        let mut status = Command::new("sh");
+        status.args(["-c", r#". ./env && "$0" status"#, BINARY]).current_dir(data.path());
+        let status = status.output().await.unwrap();
+        let printed = String::from_utf8_lossy(&status.stdout);
+        assert!(status.status.success(), "{status:?}");
+        assert_eq!(printed.contains("sydney"), places == 3, "{printed}");
+
+        kill_process(Pid::from_raw(dev.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
+        assert!(dev.wait().await.unwrap().success());
+    }
 }

@@ -14,14 +14,9 @@ use tokio::net::TcpSocket;
 use tokio::process::Command;
 use tokio::time::Instant;
 
-use super::Args;
 use super::child::Child;
+use super::{Args, buckets};
 use crate::output::note;
-
-/// The database, as its processes know it.
-pub const BUCKET: &str = "s3://tidemark/dev";
-/// Where the store serves that database's manifest.
-const MANIFEST: &str = "/tidemark/dev/manifest";
 
 const COMPACTORS: usize = 2;
 /// How long a process may take to become ready.
@@ -56,7 +51,8 @@ pub struct Fleet {
     pub data: PathBuf,
     pub latency: Latency,
     partition: Option<Partition>,
-    pub store: Member,
+    /// The home's store is the first.
+    pub stores: Vec<Member>,
     pub compactors: Vec<Member>,
     pub replicas: Vec<Member>,
     children: Vec<Child>,
@@ -73,16 +69,17 @@ impl Fleet {
         fs::create_dir_all(args.data.join("logs")).with_context(unusable)?;
 
         let last = args.port.checked_add(args.replicas - 1).context("choose a lower --port")?;
-        let places = (args.port..=last).zip(Region::ALL.into_iter().cycle()).enumerate();
+        let sites = (args.port..=last).zip(Region::ALL.into_iter().cycle()).enumerate();
         let replicas =
-            places.map(|(i, (port, region))| Member::at(format!("replica-{i}"), region, port));
+            sites.map(|(i, (port, region))| Member::at(format!("replica-{i}"), region, port));
         let replicas = replicas.collect::<Result<_>>()?;
         let compactors =
             (0..COMPACTORS).map(|i| Member::at(format!("compactor-{i}"), Region::HOME, 0));
+        let store = |&region| Member::at(buckets::store_name(region), region, 0);
         Ok(Self {
             replicas,
             compactors: compactors.collect::<Result<_>>()?,
-            store: Member::at("store".into(), Region::HOME, 0)?,
+            stores: args.places.regions().iter().map(store).collect::<Result<_>>()?,
             data: args.data.clone(),
             latency: args.latency,
             partition: args.partition,
@@ -97,15 +94,17 @@ impl Fleet {
         note!("Starting a cluster in {}…", self.data.display());
         let logs = self.data.join("logs");
 
-        let mut store = self.server("store", &self.store)?;
-        store.args(["--latency", &self.latency.to_string()]);
-        store.args(self.partition.map(|limits| format!("--partition={limits}")));
-        self.children.push(Child::spawn("store", store, &logs)?);
-        self.await_ok(self.store.addr, "/_store/healthz").await?;
-        if !self.is_ok(self.store.addr, MANIFEST).await {
-            let mut init = Child::spawn("init", self.command("init", "local.init")?, &logs)?;
-            ensure!(init.wait().await?.success(), "`tidemark init` failed\n{}", init.log_tail());
+        for store in &self.stores {
+            let mut command = self.server("store", store)?;
+            command.args(["--store-region", store.region.name()]);
+            command.args(["--latency", &self.latency.to_string()]);
+            command.args(self.partition.map(|limits| format!("--partition={limits}")));
+            self.children.push(Child::spawn(&store.name, command, &logs)?);
         }
+        for addr in Vec::from_iter(self.stores.iter().map(|store| store.addr)) {
+            self.await_ok(addr, "/_store/healthz").await?;
+        }
+        self.prepare_database().await?;
         self.write_env_file()?;
 
         for compactor in &self.compactors {
@@ -122,6 +121,28 @@ impl Fleet {
         for addr in nodes {
             self.await_ok(addr, "/readyz").await?;
         }
+        Ok(())
+    }
+
+    /// Creates the database unless it exists, and gives it a place in each store.
+    async fn prepare_database(&self) -> Result<()> {
+        if !self.is_ok(self.stores[0].addr, buckets::MANIFEST).await {
+            self.run_tool("init", []).await?;
+        }
+        // An earlier run may have had mirrors that this one lacks.
+        if self.data.join(buckets::store_name(Region::London)).exists() {
+            let place = |it: &Member| format!("{}={}", it.region, buckets::url(it.region));
+            let places = self.stores.iter().map(place);
+            self.run_tool("places", ["set".into()].into_iter().chain(places)).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_tool(&self, name: &str, args: impl IntoIterator<Item = String>) -> Result<()> {
+        let mut command = self.command(name, &format!("local.{name}"))?;
+        command.args(args);
+        let mut tool = Child::spawn(name, command, &self.data.join("logs"))?;
+        ensure!(tool.wait().await?.success(), "`tidemark {name}` failed\n{}", tool.log_tail());
         Ok(())
     }
 
@@ -157,22 +178,15 @@ impl Fleet {
 
     fn write_env_file(&self) -> Result<()> {
         let url = format!("http://{}", self.replicas[0].addr);
-        let variables = self.credentials("local.shell").into_iter().chain([("TIDEMARK_URL", url)]);
+        let variables =
+            self.credentials("local.shell").into_iter().chain([("TIDEMARK_URL".into(), url)]);
         let script: String =
             variables.map(|(name, value)| format!("export {name}={value}\n")).collect();
         fs::write(self.env_file(), script).context("cannot write the cluster's `env` file")
     }
 
-    /// The local store tells its clients and their regions apart by their access keys.
-    fn credentials(&self, access_key: &str) -> [(&'static str, String); 6] {
-        [
-            ("TIDEMARK_BUCKET", BUCKET.into()),
-            ("AWS_ENDPOINT_URL", format!("http://{}", self.store.addr)),
-            ("AWS_ACCESS_KEY_ID", access_key.into()),
-            ("AWS_SECRET_ACCESS_KEY", "unchecked".into()),
-            ("AWS_REGION", "us-east-1".into()),
-            ("AWS_ALLOW_HTTP", "true".into()),
-        ]
+    fn credentials(&self, access_key: &str) -> Vec<(String, String)> {
+        buckets::variables(self.stores.iter().map(|store| (store.region, store.addr)), access_key)
     }
 
     fn command(&self, subcommand: &str, access_key: &str) -> Result<Command> {
@@ -180,7 +194,7 @@ impl Fleet {
         // Settings such as TIDEMARK_HOLD pass through. Settings for a real bucket must not.
         for (name, _) in std::env::vars_os() {
             let text = name.to_string_lossy();
-            if text.starts_with("AWS_") || text.starts_with("TIDEMARK_TLS_") {
+            if ["AWS_", "TIDEMARK_PLACE_", "TIDEMARK_TLS_"].iter().any(|it| text.starts_with(it)) {
                 command.env_remove(&name);
             }
         }

@@ -1,8 +1,9 @@
 //! `tidemark dev`: a whole cluster on this machine, made of the same processes as a real one.
 //!
-//! `fleet` knows what to start and in which order, `child` supervises one process, and `welcome`
-//! says what to try.
+//! `fleet` knows what to start and in which order, `buckets` names the places, `child` supervises one
+//! process, and `welcome` says what to try.
 
+mod buckets;
 mod child;
 mod fleet;
 mod welcome;
@@ -14,13 +15,14 @@ use anyhow::Result;
 use clap::value_parser;
 use tidemark_devstore::{Latency, Partition};
 
+use self::buckets::Places;
 pub use self::child::exit_with_parent;
 use self::fleet::Fleet;
 use crate::process;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The directory for the bucket, the caches and the logs. The data survives a restart
+    /// The directory for the buckets, the caches and the logs. The data survives a restart
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR", default_value = "tidemark-data")]
     data: PathBuf,
 
@@ -34,11 +36,15 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u16).range(1..))]
     replicas: u16,
 
-    /// The simulated latency of the bucket
+    /// How many regions have a bucket
+    #[arg(long, env = "TIDEMARK_PLACES", value_enum, default_value_t)]
+    places: Places,
+
+    /// The simulated latency of the buckets
     #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
     latency: Latency,
 
-    /// Limit the bucket to this many writes and reads a second, as a new S3 bucket is (3500,5500)
+    /// Limit each bucket to this many writes and reads a second, as a new S3 bucket is (3500,5500)
     // This shows how a fleet behaves when it is throttled; there is no gain to measure. Off because
     // it makes requests fail. Set it to test throttling. See journal/cloud-profile.md.
     #[arg(long, env = "TIDEMARK_PARTITION", value_name = "WRITES,READS")]

@@ -20,15 +20,20 @@ fn members(fleet: &Fleet) -> String {
         let line = format!("  {name:<12} {region:<8} http://{addr:<16} pid {pid:<8} {note}");
         format!("{}\n", line.trim_end())
     };
-    let distance = |replica: &Member| match fleet.latency {
-        Latency::None => String::new(),
-        latency => format!(
-            "{} ms from the bucket",
-            latency.round_trip(replica.region, fleet.store.region).as_millis()
-        ),
+    let distance = |replica: &Member| {
+        let ms =
+            |store: &Member| fleet.latency.round_trip(replica.region, store.region).as_millis();
+        let (home, mirrors) = (&fleet.stores[0], &fleet.stores[1..]);
+        match mirrors.iter().find(|mirror| mirror.region == replica.region) {
+            _ if fleet.latency == Latency::None => String::new(),
+            Some(mirror) => {
+                format!("{} ms from the bucket, {} from its mirror", ms(home), ms(mirror))
+            }
+            None => format!("{} ms from the bucket", ms(home)),
+        }
     };
     let replicas = fleet.replicas.iter().map(|replica| line(replica, distance(replica)));
-    let others = fleet.compactors.iter().chain([&fleet.store]);
+    let others = fleet.compactors.iter().chain(&fleet.stores);
     replicas.chain(others.map(|member| line(member, String::new()))).collect()
 }
 
