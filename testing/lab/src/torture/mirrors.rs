@@ -98,3 +98,17 @@ impl TestRun<'_> {
         Ok(())
     }
 }
+
+fn any_fault(rng: &mut StdRng) -> Value {
+    let mut pick = |choices: &[Value]| choices.choose(rng).cloned().unwrap_or_default();
+    let mut fault = pick(&[
+        json!({"cut": "drop"}),
+        json!({"cut": "reset"}),
+        json!({"delay_ms": 1500}),
+        json!({"unavailable": 0.5}),
+        json!({"denied": 1}),
+        json!({"lose_answer": 0.3, "land_late": 0.3}),
+    ]);
+    fault["only"] = pick(&[Value::Null, Value::Null, "reads".into(), "writes".into()]);
+    fault
+}
