@@ -1,6 +1,7 @@
 """`places promote`: moving the home while it answers, and going on without it."""
 
 from dataclasses import replace
+from itertools import count
 
 from .servers import compactor, find_home, mirrors_of, standby
 from .world import (
@@ -31,12 +32,14 @@ def promote(world: World) -> Process[None]:
 
     # An ordinary takeover ends the old home's last term, and an ordinary seal ends its log.
     end = yield from seal_log(world, final.tide.vector[0])
-    while "leave_early" not in world.switches:
+    for polls in () if "leave_early" in world.switches else count(32):
         tide = (yield from find_home(world)).tide
         if tide.terms[-1].home == NEXT_HOME and tide.vector[0] >= end:
             break
-        if world.random.random() < 0.1:
-            world.start(world.random.choice([standby, compactor])(world))
+        # As with real timeouts, each attempt gets more time than the last.
+        if polls.bit_count() == 1:
+            world.start(standby(world))
+            world.start(compactor(world))
     world.trace("the promotion is complete")
     if "old_home_forgets" in world.switches:
         world.may_forget.add(FIRST_HOME)

@@ -27,6 +27,9 @@ struct Flags {
     /// The kind of random run.
     #[arg(long, value_enum, default_value = "faults")]
     kind: Kind,
+    /// How many regions have a bucket. The kind `mirrors` always has three.
+    #[arg(long, default_value = "1", value_parser = ["1", "3"])]
+    places: String,
     /// The seeds to run: one, or A..B for those from A up to but not including B.
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
@@ -68,8 +71,9 @@ impl Totals {
         if report.violation.is_some() {
             self.failures += 1;
             let kind = flags.kind.to_possible_value().expect("it came from the command line");
-            let (kind, seed) = (kind.get_name(), report.seed);
-            println!("{report}\n  to replay it: tidemark-sim --kind {kind} --seeds {seed} --trace");
+            let (kind, places, seed) = (kind.get_name(), &flags.places, report.seed);
+            let replay = format!("--kind {kind} --places {places} --seeds {seed} --trace");
+            println!("{report}\n  to replay it: tidemark-sim {replay}");
         }
         if self.seeds.is_multiple_of(PROGRESS_INTERVAL) {
             eprintln!("{} seeds so far, {} failed", self.seeds, self.failures);
@@ -90,7 +94,8 @@ fn main() -> ExitCode {
     let (totals, began) = (Mutex::new(Totals::default()), Instant::now());
     for_each_in_parallel(flags.seeds.clone(), threads.map_or(1, NonZero::get), |seed| {
         SEED.set(seed);
-        let report = flags.kind.run(seed, flags.trace.unwrap_or(Level::ERROR));
+        let report =
+            flags.kind.run_on(flags.places == "3", seed, flags.trace.unwrap_or(Level::ERROR));
         totals.lock().add(&report, &flags)
     });
 

@@ -48,6 +48,9 @@ pub struct Plan {
     pub replicas: Vec<ReplicaPlan>,
     /// How many compactors there are.
     pub compactors: usize,
+    /// Whether the database is created with mirrors in London and Sydney. Every second compactor
+    /// is then in London.
+    pub mirrors: bool,
     /// The least time between a replica's segments, if not the default.
     pub push_gap: Option<Duration>,
     /// The time between tides, if not the default.
@@ -80,6 +83,7 @@ impl Default for Plan {
             settings: Settings::default(),
             replicas: replicas.map(|(region, hold)| ReplicaPlan::roomy(region, hold)).collect(),
             compactors: 2,
+            mirrors: false,
             push_gap: None,
             tide_gap: None,
             answer_memory: 1 << 20,

@@ -15,6 +15,9 @@ impl Region {
     /// Every region.
     pub const ALL: [Self; 3] = [Self::UsEast, Self::London, Self::Sydney];
 
+    /// The regions whose buckets can be mirrors.
+    pub const MIRRORS: [Self; 2] = [Self::London, Self::Sydney];
+
     /// The name of the region, and of its place.
     pub fn name(self) -> &'static str {
         match self {

@@ -12,6 +12,7 @@
 //!   compares clocks and timestamps with the true time.
 //! - `rows` is the conflict rules, and `reads` checks answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
+//! - `mirrors` checks what is stored in the other buckets.
 
 mod bucket;
 mod clocks;
@@ -19,6 +20,7 @@ mod expiry;
 mod history;
 mod keyed;
 mod losses;
+mod mirrors;
 mod promise;
 mod reads;
 mod receipts;
@@ -42,6 +44,7 @@ use self::history::History;
 pub(crate) use self::history::Token;
 use self::keyed::Undecided;
 use self::losses::Losses;
+pub(crate) use self::mirrors::MirrorOracle;
 pub use self::promise::{Promise, Violation};
 pub(crate) use self::promise::{bail, ensure};
 pub(crate) use self::reads::{Asked, expect_digest};
@@ -172,6 +175,7 @@ pub(crate) struct Oracle {
 #[derive(Default)]
 pub(crate) struct SharedOracle {
     oracle: Mutex<Oracle>,
+    pub mirrors: Mutex<MirrorOracle>,
     violation: Mutex<Option<Violation>>,
     violated: Notify,
 }

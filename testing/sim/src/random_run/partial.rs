@@ -55,7 +55,7 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     world.sweep().await
 }
 
-fn any_fault(rng: &SimRng) -> PartialFault {
+pub(super) fn any_fault(rng: &SimRng) -> PartialFault {
     use RequestKind::*;
     let late = Effect::Late(rng.millis(1_000..=6_000));
     let kind = rng.pick(&[

@@ -146,6 +146,10 @@ impl Objects {
         self.0.keys().copied().collect()
     }
 
+    pub fn bytes_of(&self, key: ObjectKey) -> Option<&Bytes> {
+        self.0.get(&key).map(|object| &object.bytes)
+    }
+
     pub fn size_of(&self, key: ObjectKey) -> Option<u64> {
         self.0.get(&key).map(|object| object.bytes.len() as u64)
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Manifest, MirrorManifest};
 
 use crate::machine::Process;
 use crate::oracle::SharedOracle;
@@ -56,8 +57,10 @@ impl Buckets {
             .map(Arc::clone)
     }
 
-    /// Ends the faults of every bucket, and of the links between the regions.
+    /// Ends the faults of every bucket and of the links between the regions, and undoes the damage
+    /// to the mirrors.
     pub fn heal(&self) {
+        Region::MIRRORS.into_iter().for_each(|mirror| self.get(mirror).network.restore());
         self.by_region.iter().for_each(SimBucket::heal);
         self.links.values().for_each(|link| link.reconnect());
     }
@@ -132,6 +135,13 @@ impl SimBucket {
     /// What the nodes in `region` have asked of this bucket so far.
     pub fn traffic_from(&self, region: Region) -> Traffic {
         *self.network.traffic_from(region)
+    }
+
+    /// The snapshot that a mirror's manifest says that it has.
+    pub fn snapshot(&self) -> Option<Manifest> {
+        MirrorManifest::decode(self.mirror().objects.lock().bytes_of(ObjectKey::Manifest)?)
+            .ok()?
+            .snapshot
     }
 
     /// Removes an object from a mirror.

@@ -131,14 +131,23 @@ impl World {
         };
         self.within(limit, Promise::Bounded, is_clean).await?;
 
-        let plan = ReplicaPlan::roomy(Region::UsEast, Hold::Hot);
-        let newcomer = Node::new(&self.context, "newcomer".into(), Some(plan));
+        self.newcomer_shows_everything(Region::UsEast).await?;
+        if self.plan().mirrors {
+            self.mirrors_recover_within(limit + CLEANUP_TIME_PER_FILE * self.files()).await?;
+        }
+        self.context.oracle.lock().check_alarms(&trace::alarmed_keys())
+    }
+
+    /// Checks that a new replica in `region` starts in time, and shows every write.
+    pub(super) async fn newcomer_shows_everything(&self, region: Region) -> Result<(), Violation> {
+        let plan = ReplicaPlan::roomy(region, Hold::Hot);
+        let newcomer = Node::new_replica(&self.context, "newcomer".into(), plan);
         newcomer.start();
         let is_up = || newcomer.replica_status().map(drop).ok_or("a newcomer is not up".into());
         self.within(CONVERGENCE_TIMEOUT, Promise::Convergence, is_up).await?;
         self.shows_everything(&newcomer, Pull::Recent).await?;
         newcomer.kill();
-        self.context.oracle.lock().check_alarms(&trace::alarmed_keys())
+        Ok(())
     }
 
     /// Many files earn more time than `limit`, but only for as long as merges keep replacing them.

@@ -1,0 +1,83 @@
+//! What a process may store in a mirror, and delete there.
+//!
+//! A mirror's faults excuse nothing, so the rest of the oracle never hears of them. This part keeps
+//! its own record, which outlasts a rollback of the home.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tidemark_bucket::format::{Manifest, MirrorManifest};
+use tidemark_bucket::{FileName, ObjectKey};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Violation, bail, ensure};
+use crate::Region;
+
+#[derive(Default)]
+pub(crate) struct MirrorOracle {
+    /// The hash of the first bytes that the home had under each file's name.
+    files: BTreeMap<FileName, u64>,
+    /// The hash of each manifest that the home has had.
+    manifests: BTreeSet<u64>,
+    /// The files that each mirror has had at some time.
+    copies: BTreeSet<(Region, FileName)>,
+}
+
+impl MirrorOracle {
+    /// Records that the home has stored `bytes`.
+    pub fn stored_at_home(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+        match key {
+            ObjectKey::Manifest => _ = self.manifests.insert(xxh3_64(bytes)),
+            ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
+                let hash = xxh3_64(bytes);
+                let first = *self.files.entry(name).or_insert(hash);
+                ensure!(first == hash, Loss, "{key} was stored again with other bytes");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Checks and records that the mirror in `region` has stored `bytes`.
+    pub fn stored(
+        &mut self,
+        region: Region,
+        key: ObjectKey,
+        bytes: &Bytes,
+    ) -> Result<(), Violation> {
+        match key {
+            ObjectKey::File(name) => {
+                let is_copy = self.files.get(&name) == Some(&xxh3_64(bytes));
+                ensure!(is_copy, Loss, "{region:?} was given a {key} that the home never had");
+                self.copies.insert((region, name));
+                Ok(())
+            }
+            ObjectKey::Manifest => match MirrorManifest::decode(bytes) {
+                Ok(root) => root.snapshot.map_or(Ok(()), |it| self.check_snapshot(region, &it)),
+                Err(error) => bail!(Manifest, "{region:?} was given no mirror's manifest: {error}"),
+            },
+            ObjectKey::Scratch(_) => Ok(()),
+            _ => bail!(Bounded, "{key} was stored in the mirror {region:?}"),
+        }
+    }
+
+    fn check_snapshot(&self, region: Region, snapshot: &Manifest) -> Result<(), Violation> {
+        let was_published = self.manifests.contains(&xxh3_64(&snapshot.encode()));
+        ensure!(was_published, Manifest, "{region:?} has a manifest that the home never had");
+        let absent = snapshot.files().find(|file| !self.copies.contains(&(region, file.name)));
+        let absent = absent.map(|file| file.key());
+        ensure!(absent.is_none(), Manifest, "{region:?} names {absent:?}, which it never had");
+        Ok(())
+    }
+
+    /// Checks that `keys` could be deleted from a mirror, while the home has `manifest`.
+    pub fn deleted(
+        region: Region,
+        keys: &[ObjectKey],
+        manifest: &Manifest,
+    ) -> Result<(), Violation> {
+        let needed = keys.iter().find(|&&key| key == ObjectKey::Manifest || manifest.names(key));
+        ensure!(needed.is_none(), Manifest, "{needed:?} was deleted from {region:?} while needed");
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! The part of the liveness phase that is about mirrors: each is filled, swept and read again.
+
+use std::time::Duration;
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{PlaceInfo, PlaceList};
+
+use super::World;
+use crate::oracle::ensure;
+use crate::{Promise, Region, Violation};
+
+/// A home in US-East, and a mirror in each other region.
+pub(super) fn all_places() -> PlaceList {
+    let place = |region: Region| PlaceInfo { name: region.name().into(), url: region.bucket_url() };
+    PlaceList { home: Some(place(Region::UsEast)), mirrors: Region::MIRRORS.map(place).into() }
+}
+
+impl World {
+    /// Checks that within `limit` each mirror holds the snapshot and nothing else, and that a new
+    /// replica beside it then reads no file from the home. The snapshot must have stopped changing.
+    pub(super) async fn mirrors_recover_within(&self, limit: Duration) -> Result<(), Violation> {
+        let listed = self.manifest().places.mirrors.clone();
+        let regions = Vec::from_iter(listed.iter().filter_map(|it| Region::of_bucket_url(&it.url)));
+        let all_match = || regions.iter().try_for_each(|&region| self.matches_the_home(region));
+        self.within(limit, Promise::Bounded, all_match).await?;
+
+        for region in regions {
+            let far_reads = || self.bucket(Region::UsEast).traffic_from(region).file_reads;
+            let before = far_reads();
+            self.newcomer_shows_everything(region).await?;
+            let far_reads = far_reads() - before;
+            // A compactor also reads the home's files, to check them.
+            let is_excused = self.compactors.iter().any(|it| it.region() == region);
+            ensure!(far_reads == 0 || is_excused, Progress, "{region:?} reads files from the home");
+        }
+        Ok(())
+    }
+
+    fn matches_the_home(&self, region: Region) -> Result<(), String> {
+        let (manifest, mirror) = (self.manifest(), self.bucket(region));
+        let size_of = |key| mirror.network.objects.lock().size_of(key);
+        if let Some(file) = manifest.files().find(|it| size_of(it.key()) != Some(it.size())) {
+            return Err(format!("{region:?} lacks {}", file.key()));
+        }
+        let is_garbage = |&key: &ObjectKey| key != ObjectKey::Manifest && !manifest.names(key);
+        if let Some(key) = mirror.objects().into_iter().find(is_garbage) {
+            return Err(format!("{key} is still in {region:?}"));
+        }
+        match mirror.snapshot() {
+            Some(it) if it.files().eq(manifest.files()) && it.places == manifest.places => Ok(()),
+            _ => Err(format!("the manifest in {region:?} is not the home's")),
+        }
+    }
+}
