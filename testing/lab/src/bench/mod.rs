@@ -102,7 +102,7 @@ async fn start(cluster: &Cluster, rows: &Preload, options: &Options) -> Result<(
     let mut preloaded = rows.create_database(cluster, &options.cluster).await?;
     cluster.add_mirrors().await?;
     eprintln!("starting {} replicas in {}", fleet.replicas.len(), cluster.dir().display());
-    cluster.start_all(cluster.compactors()).await?;
+    cluster.start_compactors().await?;
     let ready_after = cluster.start_all(cluster.replicas()).await?;
     if preloaded.is_none() {
         preloaded = Some(rows.over_http(cluster, &fleet.http).await?);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 
 use super::process::succeed;
-use super::{Cluster, ClusterConfig, Node, Places};
+use super::{Cluster, ClusterConfig, Node, Places, Region};
 
 impl Cluster {
     /// A new cluster, with every node ready.
@@ -28,7 +28,7 @@ impl Cluster {
             self.import(rows).await?;
         }
         self.add_mirrors().await?;
-        self.start_all(self.compactors()).await?;
+        self.start_compactors().await?;
         self.start_all(self.replicas()).await?;
         Ok(())
     }
@@ -37,6 +37,22 @@ impl Cluster {
     pub async fn start_store(&self) -> Result<()> {
         let is_due = |&store: &Node| self.config.external.is_none() && self.pid(store).is_none();
         self.start_all(self.stores().filter(is_due).collect::<Vec<_>>()).await.map(drop)
+    }
+
+    /// Starts the compactors. Whichever is first keeps the work, so those that are far from the home
+    /// start only once a near one has it.
+    pub async fn start_compactors(&self) -> Result<()> {
+        let (near, far): (Vec<_>, Vec<_>) =
+            self.compactors().partition(|&it| self.config.region_of(it) == Region::UsEast);
+        self.start_all(near).await?;
+        let deadline = Instant::now() + self.config.start_stop_timeout;
+        for job in ["gathering", "compacting"] {
+            while !far.is_empty() && self.compactor_that_is(job).await.is_none() {
+                ensure!(Instant::now() < deadline, "no compactor in us-east is {job}");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        self.start_all(far).await.map(drop)
     }
 
     /// Creates the database.

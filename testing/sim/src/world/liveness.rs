@@ -215,6 +215,8 @@ impl World {
             ObjectKey::GenerationMark(mark) => {
                 tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().generation)
             }
+            // A command that was interrupted while it tested the store.
+            ObjectKey::Scratch(_) => true,
             ObjectKey::SavedMark(log) => !oracle.newest_tide().vector.is_retired(log),
             _ => false,
         }

@@ -42,7 +42,9 @@ impl World {
         if let Some(file) = manifest.files().find(|it| size_of(it.key()) != Some(it.size())) {
             return Err(format!("{region:?} lacks {}", file.key()));
         }
-        let is_garbage = |&key: &ObjectKey| key != ObjectKey::Manifest && !manifest.names(key);
+        let is_garbage = |&key: &ObjectKey| {
+            !matches!(key, ObjectKey::Manifest | ObjectKey::Scratch(_)) && !manifest.names(key)
+        };
         if let Some(key) = mirror.objects().into_iter().find(is_garbage) {
             return Err(format!("{key} is still in {region:?}"));
         }

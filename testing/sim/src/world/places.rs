@@ -20,12 +20,14 @@ impl SimContext {
         process: &Arc<Process>,
         link: &Arc<NodeLink>,
     ) -> Places {
+        let region = link.region;
         let (context, process, link) = (Arc::downgrade(self), process.clone(), link.clone());
         Places::new(home, move |place| {
             let found = context.upgrade().zip(Region::of_bucket_url(&place.url));
             let bucket = found.map(|(context, region)| context.connect_to(region, &process, &link));
             bucket.ok_or_else(|| Error::Misconfigured(format!("there is no bucket {}", place.url)))
         })
+        .in_region(region.name())
     }
 }
 

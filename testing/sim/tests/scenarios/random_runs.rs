@@ -26,9 +26,14 @@ fn random_runs_break_no_promise() {
 
 /// Makes the first `seeds` random runs of `kind`, and says how much happened in them.
 fn tally_of(kind: Kind, seeds: u64) -> Tally {
+    tally_on(false, kind, seeds)
+}
+
+/// The same, on a database that has `mirrors` or not.
+fn tally_on(mirrors: bool, kind: Kind, seeds: u64) -> Tally {
     let total = Mutex::new(Tally::default());
     check_each(0..seeds, |seed| {
-        let report = kind.run(seed, Level::INFO);
+        let report = kind.run_on(mirrors, seed, Level::INFO);
         *total.lock() += report.tally;
         report
     });
@@ -62,6 +67,28 @@ fn a_replaced_bucket_never_forks_silently() {
 #[test]
 fn wrong_clocks_leave_writes_in_order_and_expire_nothing_early() {
     assert!(tally_of(Kind::Clocks, 30).saved > 500);
+}
+
+#[test]
+fn failing_mirrors_change_no_answer_and_are_filled_again() {
+    let total @ Tally { saved, answers, .. } = tally_of(Kind::Mirrors, 50);
+    assert!(saved > 2_000 && answers > 5_000, "{total:?}");
+}
+
+#[test]
+fn other_kinds_of_random_run_pass_with_mirrors() {
+    for kind in [Kind::Slow, Kind::Loss, Kind::Restore, Kind::Clocks, Kind::Keyed, Kind::Partial] {
+        assert!(tally_on(true, kind, 6).saved > 0, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_seed_with_mirrors_replays_exactly() {
+    check_each(0..6, |seed| {
+        let [first, second] = [(); 2].map(|()| Kind::Mirrors.run(seed, Level::TRACE));
+        assert!(first.trace == second.trace && first.trace.contains(" in sydney"), "seed {seed}");
+        first
+    });
 }
 
 #[test]

@@ -15,11 +15,11 @@ use crate::{Node, Plan, Promise, Region, ReplicaPlan, SimRng, Violation, Workloa
 
 /// By now every replica is ready, and the compactors have settled who does what.
 const WARM_UP: Duration = Duration::from_secs(6);
-/// A little more than the longest times in runs without any fault.
-const MAX_SAVE_TIME: Duration = Duration::from_millis(9000);
-const MAX_SHOW_TIME: Duration = Duration::from_millis(9000);
-const MAX_READ_TIME: Duration = Duration::from_millis(9000);
-const MAX_COPY_TIME: Duration = Duration::from_millis(19000);
+/// These limits are between a fifth and a half above the longest times that runs have shown.
+const MAX_SAVE_TIME: Duration = Duration::from_millis(500);
+const MAX_SHOW_TIME: Duration = Duration::from_millis(1_000);
+const MAX_READ_TIME: Duration = Duration::from_millis(1_000);
+const MAX_COPY_TIME: Duration = Duration::from_millis(3_750);
 
 pub(super) fn plan(plan: Plan, rng: &SimRng) -> Plan {
     let replica = |region| ReplicaPlan {
@@ -37,10 +37,7 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     sleep(WARM_UP).await;
 
     let (bad, good) = rng.pick(&[(London, Sydney), (Sydney, London)]);
-    let (faults, before) = (
-        std::env::var("CALM").is_err().then(|| world.spawn(fail_mirror(world.clone(), bad))),
-        world.tally(),
-    );
+    let (faults, before) = (world.spawn(fail_mirror(world.clone(), bad)), world.tally());
     let probes = try_join_all(world.replicas.iter().map(|it| probe(world, it, workload, bad)));
     tokio::select! {
         biased;
@@ -65,7 +62,6 @@ async fn probe(
     let (rng, name) = (world.rng(), replica.name());
     let check_time = |what: &str, began: Instant, limit: Duration| {
         let took = began.elapsed();
-        tracing::info!("TIME {what} {}", took.as_millis());
         ensure!(took <= limit, Progress, "while {bad:?} fails, {name} takes {took:?} to {what}");
         Ok(())
     };
@@ -77,8 +73,6 @@ async fn probe(
         }
         if replica.region() != bad {
             check_time("read", began, MAX_READ_TIME)?;
-        } else {
-            check_time("badread", began, MAX_READ_TIME)?;
         }
 
         let (began, mut client) = (Instant::now(), world.client());
@@ -103,9 +97,5 @@ async fn keeps_up(world: &World, region: Region) -> Result<(), Violation> {
             _ => Err(format!("the snapshot in {region:?} lacks tide {tide}")),
         };
         world.within(limit, Promise::Progress, has_tide).await?;
-        tracing::info!(
-            "TIME copy {}",
-            began.elapsed().saturating_sub(world.plan().settings.snapshot_every).as_millis()
-        );
     }
 }
