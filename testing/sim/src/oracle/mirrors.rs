@@ -24,8 +24,7 @@ pub(crate) struct MirrorOracle {
 }
 
 impl MirrorOracle {
-    /// Records that the home has stored `bytes`.
-    pub fn stored_at_home(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+    fn stored_at_home(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         match key {
             ObjectKey::Manifest => _ = self.manifests.insert(xxh3_64(bytes)),
             ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
@@ -38,7 +37,7 @@ impl MirrorOracle {
         Ok(())
     }
 
-    /// Checks and records that the mirror in `region` has stored `bytes`.
+    /// Checks and records that the bucket in `region` has stored `bytes`.
     pub fn stored(
         &mut self,
         region: Region,
@@ -46,6 +45,7 @@ impl MirrorOracle {
         bytes: &Bytes,
     ) -> Result<(), Violation> {
         match key {
+            _ if region == Region::UsEast => self.stored_at_home(key, bytes),
             ObjectKey::File(name) => {
                 let is_copy = self.files.get(&name) == Some(&xxh3_64(bytes));
                 ensure!(is_copy, Loss, "{region:?} was given a {key} that the home never had");

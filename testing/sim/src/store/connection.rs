@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::adapter::Backend;
 use super::bandwidth::CHUNK;
 use super::objects::Response;
-use super::{Link, Network, Request};
+use super::{Link, Network, Request, Traffic};
 use crate::Region;
 use crate::machine::Process;
 
@@ -32,6 +32,8 @@ pub(crate) struct NodeLink {
     pub own: Arc<Link>,
     /// The links of its requests to each region's bucket.
     pub to_bucket: [Arc<Link>; 3],
+    /// What the node has asked of each region's bucket.
+    pub traffic: [Mutex<Traffic>; 3],
     /// The error of the next answer's date.
     pub wrong_date_ms: Mutex<i64>,
     pause_trigger: Mutex<Option<PauseTrigger>>,
@@ -44,6 +46,7 @@ impl NodeLink {
             region,
             own: Arc::new(Link::new(name.into())),
             to_bucket: Region::ALL.map(to_bucket),
+            traffic: Default::default(),
             wrong_date_ms: Mutex::default(),
             pause_trigger: Mutex::default(),
         }
@@ -81,6 +84,13 @@ pub(crate) struct Connection {
     pub clock: StoreClock,
 }
 
+impl Connection {
+    fn count(&self, add: impl Fn(&mut Traffic)) {
+        add(&mut self.network.traffic_from(self.link.region));
+        add(&mut self.link.traffic[self.network.region as usize].lock());
+    }
+}
+
 impl Backend for Connection {
     fn database(&self) -> Option<Nonce> {
         *self.network.database.lock()
@@ -107,7 +117,7 @@ impl Backend for Connection {
             }
         }
         let lag = route.iter().filter_map(|hop| hop.lag(&request)).max();
-        network.traffic_from(link.region).count(&request);
+        self.count(|traffic| traffic.count(&request));
         let (reply, answer) = oneshot::channel();
         let carry = network.clone().carry(process.clone(), database, request, link.region, reply);
         network.carrier.spawn(carry.boxed());
@@ -136,8 +146,7 @@ impl Backend for Connection {
                 for hop in connection.route.iter().rev() {
                     hop.download.transfer(chunk.len()).await;
                 }
-                connection.network.traffic_from(connection.link.region).bytes_down +=
-                    chunk.len() as u64;
+                connection.count(|traffic| traffic.bytes_down += chunk.len() as u64);
                 // An object is decoded once it is complete.
                 if offset + chunk.len() == size {
                     connection.process.compute(size).await;

@@ -1,4 +1,4 @@
-//! Counters of what the nodes of one region have asked of one bucket.
+//! Counters of what a node, or those of one region, have asked of one bucket.
 
 use tidemark_bucket::ObjectKey;
 

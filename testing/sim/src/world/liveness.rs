@@ -138,16 +138,24 @@ impl World {
         self.context.oracle.lock().check_alarms(&trace::alarmed_keys())
     }
 
-    /// Checks that a new replica in `region` starts in time, and shows every write.
-    pub(super) async fn newcomer_shows_everything(&self, region: Region) -> Result<(), Violation> {
+    /// Checks that a new replica in `region` starts in time, and shows every write. Then kills it.
+    pub(super) async fn newcomer_shows_everything(
+        &self,
+        region: Region,
+    ) -> Result<Node, Violation> {
         let plan = ReplicaPlan::roomy(region, Hold::Hot);
         let newcomer = Node::new_replica(&self.context, "newcomer".into(), plan);
         newcomer.start();
-        let is_up = || newcomer.replica_status().map(drop).ok_or("a newcomer is not up".into());
+        // If the gatherer must give way first, a standby in London needs longer than a read waits.
+        let is_up = || match self.compactors.iter().any(|it| it.region() != Region::UsEast) {
+            true => newcomer.is_ready(),
+            false => newcomer.replica_status().is_some(),
+        };
+        let is_up = || is_up().then_some(()).ok_or("a newcomer is not up".into());
         self.within(CONVERGENCE_TIMEOUT, Promise::Convergence, is_up).await?;
         self.shows_everything(&newcomer, Pull::Recent).await?;
         newcomer.kill();
-        Ok(())
+        Ok(newcomer)
     }
 
     /// Many files earn more time than `limit`, but only for as long as merges keep replacing them.

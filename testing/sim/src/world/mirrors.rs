@@ -25,13 +25,9 @@ impl World {
         self.within(limit, Promise::Bounded, all_match).await?;
 
         for region in regions {
-            let far_reads = || self.bucket(Region::UsEast).traffic_from(region).file_reads;
-            let before = far_reads();
-            self.newcomer_shows_everything(region).await?;
-            let far_reads = far_reads() - before;
-            // A compactor also reads the home's files, to check them.
-            let is_excused = self.compactors.iter().any(|it| it.region() == region);
-            ensure!(far_reads == 0 || is_excused, Progress, "{region:?} reads files from the home");
+            let newcomer = self.newcomer_shows_everything(region).await?;
+            let far_reads = newcomer.0.link.traffic[Region::UsEast as usize].lock().file_reads;
+            ensure!(far_reads == 0, Progress, "{region:?} reads {far_reads} files from the home");
         }
         Ok(())
     }
