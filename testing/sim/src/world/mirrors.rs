@@ -18,7 +18,7 @@ pub(super) fn all_places() -> PlaceList {
 impl World {
     /// Checks that within `limit` each mirror holds the snapshot and nothing else, and that a new
     /// replica beside it then reads no file from the home. The snapshot must have stopped changing.
-    pub(super) async fn mirrors_recover_within(&self, limit: Duration) -> Result<(), Violation> {
+    pub async fn mirrors_recover_within(&self, limit: Duration) -> Result<(), Violation> {
         let listed = self.manifest().places.mirrors.clone();
         let regions = Vec::from_iter(listed.iter().filter_map(|it| Region::of_bucket_url(&it.url)));
         let all_match = || regions.iter().try_for_each(|&region| self.matches_the_home(region));

@@ -11,10 +11,12 @@ use tokio::time::{Instant, sleep};
 
 use super::faults::fail_mirror;
 use crate::oracle::{bail, ensure};
-use crate::{Node, Plan, Promise, Region, ReplicaPlan, SimRng, Violation, Workload, World};
+use crate::{Damage, Node, Plan, Promise, Region, ReplicaPlan, SimRng, Violation, Workload, World};
 
 /// By now every replica is ready, and the compactors have settled who does what.
 const WARM_UP: Duration = Duration::from_secs(6);
+/// A mirror is listed at least every 18 s, with these settings.
+const REFILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// These limits are between a fifth and a half above the longest times that runs have shown.
 const MAX_SAVE_TIME: Duration = Duration::from_millis(500);
 const MAX_SHOW_TIME: Duration = Duration::from_millis(1_000);
@@ -49,7 +51,21 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     let is_calm = (after.terms, after.epochs) == (before.terms, before.epochs);
     ensure!(is_calm, Progress, "the faults of {bad:?} have caused a takeover");
     drop((faults, clients));
-    world.quiesce().await
+    world.quiesce().await?;
+    refills_when_idle(world, bad).await
+}
+
+/// Merges soon replace every file of a busy database, which hides whether lost ones are copied again.
+/// Some of them are damaged at home too, and must come from their twins.
+async fn refills_when_idle(world: &World, mirror: Region) -> Result<(), Violation> {
+    let rng = world.rng();
+    for file in world.manifest().files().filter(|_| rng.chance(0.5)) {
+        world.bucket(mirror).lose(file.key());
+        if rng.chance(0.2) {
+            world.damage(file.key(), Damage::any(rng));
+        }
+    }
+    world.mirrors_recover_within(REFILL_TIMEOUT).await
 }
 
 /// Times writes and reads at `replica`. Returns only if a promise is broken.
@@ -91,7 +107,7 @@ async fn probe(
 async fn keeps_up(world: &World, region: Region) -> Result<(), Violation> {
     let limit = world.plan().settings.snapshot_every + MAX_COPY_TIME;
     loop {
-        let (began, tide) = (Instant::now(), world.newest_tide().tide + 1);
+        let tide = world.newest_tide().tide + 1;
         let has_tide = || match world.bucket(region).snapshot() {
             Some(snapshot) if snapshot.header.tide >= tide => Ok(()),
             _ => Err(format!("the snapshot in {region:?} lacks tide {tide}")),
