@@ -28,6 +28,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
+| [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
 
 ## Latency and the store's client
 
@@ -52,6 +53,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |
 | [caching](caching.md) | Decision | What a replica caches, and why. |
 | [scans](scans.md) | Decision | Scans that do not open every recent tide. |
+| [indexes](indexes.md) | Decision | Secondary indexes: when they are updated, and in which engine. |
 | [disk-quota](disk-quota.md) | Decision | Keeping a replica's files within `--disk`. |
 
 ## Overload

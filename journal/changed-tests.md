@@ -980,3 +980,9 @@ The author of these changes wrote none of the product's code. The table covers `
 ## The price of bytes from Sydney
 
 `requests_and_bytes_are_counted_for_each_client` expects a higher bill, since the five bytes that leave Sydney now cost their list price of $0.098 a GB, and not $0.02.
+
+## Three buckets in `dev`
+
+Two tests in `api/dev.rs` expect three stores among the processes, where they expected one.
+
+The simulator's liveness phase lets `scratch/` objects stay. No run stored any before `places set`, which leaves some if it is interrupted.
