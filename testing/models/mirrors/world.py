@@ -92,7 +92,7 @@ class World:
         self.buckets: dict[str, dict[Key, Any]] = {place: {MANIFEST: first} for place in PLACES}
         self.may_forget = set(PLACES) - {FIRST_HOME}
         self.destroyed: set[str] = set()
-        # The oracle's knowledge: what each slot first held in its term's home, and who was told what.
+        # The oracle knows what each slot first held in its term's home, and what was saved.
         self.terms = first.tide.terms
         self.slots: dict[Key, Tide | Seal] = {}
         self.saved = dict.fromkeys(PLACES, 0)

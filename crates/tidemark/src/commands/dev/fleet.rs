@@ -129,9 +129,15 @@ impl Fleet {
         Ok(())
     }
 
-    /// Creates the database unless it exists, and gives it a place in each store.
+    /// Creates or upgrades the database, and gives it a place in each store.
     async fn prepare_database(&self) -> Result<()> {
-        if !self.is_ok(self.stores[0].addr, buckets::MANIFEST).await {
+        if self.is_ok(self.stores[0].addr, buckets::MANIFEST).await {
+            // Nobody else can do this, since the store runs only now. It is refused while a killed
+            // process of an earlier version still has a log, and the cluster can run all the same.
+            if let Err(error) = self.run_tool("upgrade", []).await {
+                note!("{error}");
+            }
+        } else {
             self.run_tool("init", []).await?;
         }
         // An earlier run may have had mirrors that this one lacks.
