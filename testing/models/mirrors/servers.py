@@ -74,8 +74,8 @@ class Reader:
             head = yield Request("get", witness, key)
             if isinstance(head, Tide) or (head and "ignore_size" in switches):
                 return found
-        found = yield Request("get", self.home(), key)
-        return found
+        at_home: Tide | Seal | None = yield Request("get", self.home(), key)
+        return at_home
 
     def apply(self, tide: Tide) -> None:
         demand(self.world.counts(tide), "a reader applied a tide that does not count")

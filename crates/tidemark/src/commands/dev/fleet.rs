@@ -18,6 +18,8 @@ use super::child::Child;
 use super::{Args, buckets};
 use crate::output::note;
 
+/// Lists the places that the database was last given. Without it, there have never been mirrors.
+const PLACES_FILE: &str = "places";
 const COMPACTORS: usize = 2;
 /// How long a process may take to become ready.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -65,8 +67,8 @@ impl Fleet {
     /// Locks the directory and chooses the ports.
     pub fn plan(args: &Args) -> Result<Self> {
         let unusable = || format!("cannot keep data in {}", args.data.display());
-        let lock =
-            FolderLock::acquire(&args.data, "dev", &["env", "logs"]).with_context(unusable)?;
+        let lock = FolderLock::acquire(&args.data, "dev", &["env", "logs", PLACES_FILE])
+            .with_context(unusable)?;
         fs::create_dir_all(args.data.join("logs")).with_context(unusable)?;
 
         let last = args.port.checked_add(args.replicas - 1).context("choose a lower --port")?;
@@ -131,7 +133,8 @@ impl Fleet {
 
     /// Creates or upgrades the database, and gives it a place in each store.
     async fn prepare_database(&self) -> Result<()> {
-        if self.is_ok(self.stores[0].addr, buckets::MANIFEST).await {
+        let exists = self.is_ok(self.stores[0].addr, buckets::MANIFEST).await;
+        if exists {
             // Nobody else can do this, since the store runs only now. It is refused while a killed
             // process of an earlier version still has a log, and the cluster can run all the same.
             if let Err(error) = self.run_tool("upgrade", []).await {
@@ -140,11 +143,19 @@ impl Fleet {
         } else {
             self.run_tool("init", []).await?;
         }
-        // An earlier run may have had mirrors that this one lacks.
-        if self.data.join(buckets::store_name(Region::London)).exists() {
-            let place = |it: &Member| format!("{}={}", it.region, buckets::url(it.region));
-            let places = self.stores.iter().map(place);
-            self.run_tool("places", ["set".into()].into_iter().chain(places)).await?;
+        let place = |it: &Member| format!("{}={}", it.region, buckets::url(it.region));
+        let (places, file) =
+            (Vec::from_iter(self.stores.iter().map(place)), self.data.join(PLACES_FILE));
+        // After a crash, a needless `places set` would wait for the dead compactor.
+        let is_set = match fs::read_to_string(&file) {
+            Ok(listed) => exists && listed.lines().eq(&places),
+            Err(_) => places.len() == 1,
+        };
+        if !is_set {
+            let record = |text| fs::write(&file, text).context("cannot record the places");
+            record(String::new())?;
+            self.run_tool("places", ["set".into()].into_iter().chain(places.clone())).await?;
+            record(places.join("\n"))?;
         }
         Ok(())
     }
