@@ -986,3 +986,7 @@ The author of these changes wrote none of the product's code. The table covers `
 Two tests in `api/dev.rs` expect three stores among the processes, where they expected one.
 
 The simulator's liveness phase lets `scratch/` objects stay. No run stored any before `places set`, which leaves some if it is interrupted.
+## A write in flight at a shutdown
+
+`a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
+and at a load of 175 the write was refused. The test now also waits until the metrics count the write as in flight. Its assertions are the same.

@@ -99,7 +99,8 @@ impl Cluster {
         stores.filter_map(|store| Some((store, target(store)?))).collect()
     }
 
-    fn signal(&self, node: Node, signal: Signal) -> Result<()> {
+    /// Sends the node a signal, and does not wait for its effect.
+    pub fn signal(&self, node: Node, signal: Signal) -> Result<()> {
         // The lock keeps the child from being reaped, and its id from being reused, meanwhile.
         let mut incarnation = self.state(node).incarnation.lock();
         let pid = incarnation.running().with_context(|| format!("{node} is not running"))?;
