@@ -48,8 +48,8 @@ Eight bugs were put in by hand, to see whether the checks can fail. These are th
 | Publishing waits for every mirror | 16 |
 | A mirror gets a manifest before its files | 16 |
 | A read waits for a slow mirror | 1 |
-| A mirror is listed only once | 0, then NOLIST |
-| Files are copied without a check | 0, then UNCHECKED |
+| A mirror is listed only once | 0 |
+| Files are copied without a check | 0 |
 
 The last two escaped at first, because the final merges replace every file. So a run now ends by losing files of an idle mirror, some of which are damaged at home too.
 
