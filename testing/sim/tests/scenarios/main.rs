@@ -29,6 +29,7 @@ mod mirrors;
 mod outages;
 mod overlap;
 mod partial_outages;
+mod pasts;
 mod paused_processes;
 mod paused_replica;
 mod plain_keys;
