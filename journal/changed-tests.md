@@ -982,6 +982,11 @@ A second reader found them as strict as the new rules allow. The bound on an arr
 
 `requests_and_bytes_are_counted_for_each_client` expects a higher bill, since the five bytes that leave Sydney now cost their list price of $0.098 a GB, and not $0.02.
 
+## Three buckets in `dev`
+
+Two tests in `api/dev.rs` expect three stores among the processes, where they expected one.
+
+The simulator's liveness phase lets `scratch/` objects stay. No run stored any before `places set`, which leaves some if it is interrupted.
 ## A write in flight at a shutdown
 
 `a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
