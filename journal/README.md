@@ -31,6 +31,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [no-clock](no-clock.md) | Decision | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
+| [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
 
 ## Latency and the store's client
 

@@ -20,3 +20,45 @@ A node's link had five kinds of fault. They are now one type, `Link`, and a requ
 the one between the regions, and the bucket's. So "down", "reachable only by some" and "half working" need no code of their own.
 
 Every world has all three buckets, and they share one random generator. A run that uses only the home therefore draws the same numbers as before.
+
+The complete traces of 12 seeds of each kind stayed the same, byte for byte.
+
+## Random runs
+
+The rest of the oracle never hears of a mirror's fault, so such a fault excuses no error. Half of the runs of the kind `mirrors` fail everything at once.
+They cannot show that a bad mirror slows no other region, because other faults explain any delay. So the other half fail one mirror and nothing else, and time the rest.
+
+Comparing a run with the same seed without faults would not work: the first fault shifts every later random choice. The limits are fixed instead, from these times in milliseconds:
+
+| Median / p99 / longest | No fault, about 100 runs | One mirror fails, about 300 runs | Limit |
+|---|---|---|--:|
+| Saving a write, in any region | 165 / 390 / 417 | 165 / 390 / 416 | 500 |
+| Until a replica in any region shows it | 435 / 656 / 762 | 432 / 658 / 766 | 1,000 |
+| A read in the other regions | 3 / 328 / 533 | 3 / 328 / 712 | 1,000 |
+| Until the other mirror has a tide, beyond `snapshot_every` | 476 / 1,700 / 2,222 | 400 / 1,700 / 2,513 | 3,750 |
+| A read beside the failing mirror | 3 / 405 / 510 | 3 / 663 / 2,002 | Its timeout |
+
+Eight bugs were put in by hand, to see whether the checks can fail. These are the failures among the first 50 seeds:
+
+| Bug | Failures |
+|---|--:|
+| Reads never go to the mirror | 40 |
+| A mirror is never swept | 39 |
+| A mirror is swept of all that its own manifest does not name | 39 |
+| Publishing waits for every mirror | 16 |
+| A mirror gets a manifest before its files | 16 |
+| A read waits for a slow mirror | 1 |
+| A mirror is listed only once | 0 |
+| Files are copied without a check | 0 |
+
+The last two escaped at first, because the final merges replace every file. So a run now ends by losing files of an idle mirror, some of which are damaged at home too.
+
+Running the other kinds with mirrors gave five failures in 1,400 runs. Two were the new checks' own: one counted another replica's hedge as a far read, and one did not know a file that
+was stored after the home had been emptied. In three, the gatherer could not read the join requests and the only standby was in London. A far standby accepts only the second offer, so a new replica
+joined after up to 4.9 s, and its first read timed out after 5 s. The promise is 10 s, and that is what runs with a far compactor demand. Runs without one keep the shorter limit.
+
+## The benchmark
+
+Whichever compactor starts first keeps gathering, even if it is the one in London. So the lab starts that one only once the other has the work. `--fault kill:compactor:0` shows the other case.
+
+With `--writers`, a write is sent by a session of the writer. A real session that wrote there and read elsewhere would wait for a tide, and that cost is not in the figures.

@@ -108,7 +108,7 @@ fn header(logs: LogId, random: &mut SmallRng) -> TideHeader {
         let floor = TIDE - random.random_range(2..10);
         let read_at_ms = NOW_MS + 300 - 50 * (TIDE - floor);
         let time_s = read_at_ms / 1000;
-        let clock = Reading { time_s, uptime_s: time_s - NOW_MS / 1000 + TIDE / 20 };
+        let clock = Reading { time_s, uptime_s: time_s + TIDE / 20 - NOW_MS / 1000 };
         let owner = Owner::new(floor, Nonce(random.random()), join);
         header
             .owners
