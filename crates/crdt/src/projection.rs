@@ -44,6 +44,9 @@ fn decode_registers(bytes: &[u8], names: &[Text]) -> postcard::Result<Vec<(Text,
         ((name, register), rest) = postcard::take_from_bytes(rest)?;
         if let Some(name) = names.iter().find(|wanted| wanted.as_bytes() == name) {
             kept.push((name.clone(), register));
+            if kept.len() == names.len() {
+                break;
+            }
         }
     }
     Ok(kept)

@@ -5,6 +5,10 @@ use std::ops::Range;
 /// The entries from `start` up to, but not including, `end`.
 pub(crate) type EntryRange = Range<Vec<u8>>;
 
+/// Fewer entries than this, and those with more equal bytes than this, are sorted by comparison.
+const MIN_RADIX_ITEMS: usize = 8;
+const MAX_RADIX_DEPTH: usize = 128;
+
 /// No entry, value or row key starts with this byte, and no row key has it.
 pub(crate) const ABOVE_ALL: u8 = 0xff;
 
@@ -30,6 +34,8 @@ struct Item {
     start: usize,
     length: u32,
     weight: i32,
+    /// Scratch space for [`sort`].
+    digit: u64,
 }
 
 impl Item {
@@ -38,12 +44,27 @@ impl Item {
     }
 }
 
+/// Sorts `items`, whose first `depth` bytes are equal, by eight bytes at a time. Entries have long
+/// common prefixes, which a comparison sort would read again in every comparison.
+fn sort(items: &mut [Item], bytes: &[u8], depth: usize) {
+    if items.len() < MIN_RADIX_ITEMS || depth >= MAX_RADIX_DEPTH {
+        return items.sort_unstable_by_key(|item| item.of(bytes));
+    }
+    for item in &mut *items {
+        let rest = item.of(bytes).get(depth..).unwrap_or_default();
+        let padded = || std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
+        item.digit = u64::from_be_bytes(rest.first_chunk().copied().unwrap_or_else(padded));
+    }
+    items.sort_unstable_by_key(|item| item.digit);
+    items.chunk_by_mut(|a, b| a.digit == b.digit).for_each(|equal| sort(equal, bytes, depth + 8));
+}
+
 /// For each entry: how many bytes it shares with the one before, how many follow, and its weight.
 type Lengths = Vec<(u32, u32, i32)>;
 
 impl Entries {
     /// Adds an entry at the end.
-    pub(crate) fn push(&mut self, entry: &[u8], weight: i32) {
+    pub fn push(&mut self, entry: &[u8], weight: i32) {
         self.push_with(weight, |bytes| {
             bytes.extend_from_slice(entry);
             Some(())
@@ -60,7 +81,12 @@ impl Entries {
         if write(&mut self.bytes).is_none() {
             return self.bytes.truncate(start);
         }
-        self.items.push(Item { start, length: (self.bytes.len() - start) as u32, weight });
+        self.items.push(Item {
+            start,
+            length: (self.bytes.len() - start) as u32,
+            weight,
+            digit: 0,
+        });
     }
 
     /// Adds all of `other` at the end.
@@ -71,7 +97,7 @@ impl Entries {
     /// Sorts the entries, sums the weights of equal ones, and drops those that cancel out.
     pub fn consolidate(&mut self) {
         let Self { bytes, items } = self;
-        items.sort_unstable_by(|a, b| a.of(bytes).cmp(b.of(bytes)));
+        sort(items, bytes, 0);
         items.dedup_by(|next, kept| {
             let is_same = next.of(bytes) == kept.of(bytes);
             kept.weight += if is_same { next.weight } else { 0 };
@@ -146,7 +172,7 @@ impl Entries {
             }
             bytes.extend_from_within(previous..shared_end);
             bytes.extend_from_slice(suffixes.split_off(..own as usize)?);
-            items.push(Item { start, length: shared.checked_add(own)?, weight });
+            items.push(Item { start, length: shared.checked_add(own)?, weight, digit: 0 });
             previous = start;
         }
         Some(Self { bytes, items })

@@ -22,6 +22,10 @@ use crate::selection::Selection;
 use crate::slot::{IndexState, IndexStatus, Slot};
 use crate::tree::{Tree, write_run};
 
+/// Tides never wait for a checkpoint. An index is discarded instead, once its unsaved changes take
+/// all of the indexes' memory, and at least this much.
+const MIN_UNSAVED_MEMORY: usize = 32 << 20;
+
 /// The resources of a replica's indexes.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -182,7 +186,10 @@ impl Indexes {
         state.tide = Some(tide);
         for (target, batch) in changes {
             if let Some(slot) = state.slot(&target) {
-                slot.contents.tree.add_batch(batch);
+                match slot.contents.tree.memory() < self.options.memory.max(MIN_UNSAVED_MEMORY) {
+                    true => slot.contents.tree.add_batch(batch),
+                    false => self.discard_slot(slot, "its changes could not be written in time"),
+                }
             }
         }
     }
@@ -230,11 +237,13 @@ impl Indexes {
 
     /// Discards an index because of `problem`. It is built again.
     pub fn discard(&self, target: &Target, problem: &str) {
-        self.update(target, |slot| {
-            slot.discard(problem, Instant::now());
-            // Tides no longer keep the rows of its table current.
-            self.recent_rows.invalidate();
-        });
+        self.update(target, |slot| self.discard_slot(slot, problem));
+    }
+
+    fn discard_slot(&self, slot: &mut Slot, problem: &str) {
+        slot.discard(problem, Instant::now());
+        // Tides no longer keep the rows of its table current.
+        self.recent_rows.invalidate();
     }
 
     /// The index with `definition` as of `tide`, or why it cannot answer.

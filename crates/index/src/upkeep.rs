@@ -60,13 +60,6 @@ impl Indexes {
         }
     }
 
-    /// Waits until the changes that are not in runs yet are within their memory.
-    pub async fn make_room(self: &Arc<Self>) {
-        if batch_memory(&self.state.lock()) > self.options.memory / 4 {
-            self.save().await;
-        }
-    }
-
     async fn save(self: &Arc<Self>) {
         self.save_through(TideNo::MAX).await;
     }

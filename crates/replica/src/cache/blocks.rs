@@ -20,9 +20,11 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::disk::DiskCache;
+use super::page_cache::PageCache;
 use crate::Config;
 use crate::admission::context::ReadContext;
 use crate::admission::fetches::FetchLimiter;
+use crate::admission::memory::cooperate;
 use crate::config::Budget;
 
 /// The size of the doorkeeper, a direct-mapped array of the hashes of recently read blocks.
@@ -30,6 +32,9 @@ const DOORKEEPER_SLOTS: usize = 8192;
 /// The maximum number of concurrent reads of the local snapshot. Each takes a thread, which has its
 /// own heap.
 const MAX_DISK_READS: usize = 16;
+/// A read from the page cache never waits, so it counts as this many bytes towards a yield. A task
+/// then lets others run after about a millisecond.
+const BLOCK_COST: usize = 256 << 10;
 
 /// An object, and the number of a block in it.
 pub(super) type BlockId = (ObjectKey, usize);
@@ -39,6 +44,7 @@ pub(crate) struct Caches {
     pub disk: Bucket,
     disk_reads: Semaphore,
     pub disk_cache: DiskCache,
+    pub page_cache: PageCache,
     memory: Mutex<MemoryCache>,
     pub limiter: FetchLimiter,
     /// Set when a read of the local snapshot has failed.
@@ -60,6 +66,7 @@ impl Caches {
             limiter: FetchLimiter::new(places.clone()),
             places,
             disk_cache: DiskCache::new(disk.clone(), config),
+            page_cache: PageCache::default(),
             disk,
             disk_reads: Semaphore::new(MAX_DISK_READS),
             memory: Mutex::new(MemoryCache { blocks, size: 0, budget: budget.blocks, doorkeeper }),
@@ -118,9 +125,16 @@ impl Caches {
         decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
     ) -> Result<T> {
         if on_disk {
-            let _permit = self.disk_reads.acquire().await;
             // The bucket still has the rows, so to a reader this is no worse than a swept file.
-            let read = async { decode(self.disk.get_range(sst.key, range).await?) };
+            let read = async {
+                if let Some(bytes) = self.page_cache.read(sst.key, &range) {
+                    let decoded = decode(bytes);
+                    cooperate(BLOCK_COST).await;
+                    return decoded;
+                }
+                let _permit = self.disk_reads.acquire().await;
+                decode(self.disk.get_range(sst.key, range).await?)
+            };
             return read.await.map_err(|error| {
                 tracing::warn!(%error, "the local snapshot is damaged");
                 self.local_snapshot_is_damaged.store(true, Ordering::Relaxed);

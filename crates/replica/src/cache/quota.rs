@@ -18,7 +18,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use tidemark_bucket::{Env, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
 use tidemark_folder::FolderLock;
 use tokio::sync::{Mutex, oneshot};
 
@@ -26,7 +26,7 @@ use super::timed_disk::{OTHER_TIMEOUT, TimedDisk, within};
 
 /// The only folder under `--data` in which a replica writes or deletes. Its name identifies the
 /// owner even if the marker file has been deleted, so a replica never has to refuse its own cache.
-const CACHE_FOLDER: &str = "tidemark-cache";
+pub(crate) const CACHE_FOLDER: &str = "tidemark-cache";
 
 /// Locks `data` against other replicas, and opens the cache in it. If the disk hangs, this returns
 /// all the same, and the disk's requests fail until it has been opened.
@@ -42,8 +42,10 @@ pub(crate) async fn open_disk(
     let lock_and_open = move || {
         lock_for_thread.set(FolderLock::acquire(&data, "replica", &[])?).ok();
         if !has_indexes {
-            fs::remove_dir_all(data.join(CACHE_FOLDER).join(Prefix::Indexes.stored_name(Nonce(0))))
-                .ok();
+            fs::remove_dir_all(
+                data.join(CACHE_FOLDER).join(Prefix::Indexes.stored_name(Bucket::PRIVATE)),
+            )
+            .ok();
         }
         store.set(Arc::new(open(&data.join(CACHE_FOLDER))?)).ok();
         io::Result::Ok(())
@@ -238,7 +240,7 @@ mod tests {
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
-    use tidemark_bucket::FileName;
+    use tidemark_bucket::{FileName, Nonce};
 
     use super::*;
 

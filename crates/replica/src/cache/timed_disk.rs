@@ -84,7 +84,7 @@ enum Kind {
 }
 
 /// The result of `work`, unless the process has run for `limit` without it.
-pub(super) async fn within<F: Future + Unpin>(limit: Duration, work: &mut F) -> Option<F::Output> {
+pub(crate) async fn within<F: Future + Unpin>(limit: Duration, work: &mut F) -> Option<F::Output> {
     for _ in 0..limit.as_millis() / STEP.as_millis() {
         if let Ok(result) = timeout(STEP, &mut *work).await {
             return Some(result);

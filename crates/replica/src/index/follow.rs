@@ -8,6 +8,7 @@
 //! `docs/protocol.md`). So a query never waits for the index, and the index is never behind.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -20,7 +21,7 @@ use tokio::sync::MutexGuard;
 use tokio::time::Instant;
 
 use super::projection::{project, projected_rows};
-use crate::cache::View;
+use crate::cache::{View, within};
 use crate::shared::Shared;
 use crate::state::State;
 
@@ -28,6 +29,11 @@ use crate::state::State;
 const ROWS_PER_TASK: usize = 64;
 /// The tasks that run or wait at once.
 const MAX_TASKS: usize = 16;
+/// A tide waits this long for its changes, plus [`TIMEOUT_PER_ROW`] for each of its rows. An index
+/// can be built again, so a disk that hangs or crawls must not stop the replica for its sake.
+const TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_PER_ROW: Duration = Duration::from_millis(1);
+const TOO_SLOW: &str = "the disk was too slow to keep it current";
 
 /// What the next tide changes in the indexes.
 pub(crate) struct IndexChanges<'a> {
@@ -42,7 +48,6 @@ impl<'a> IndexChanges<'a> {
     /// An index whose changes cannot be computed is discarded.
     pub async fn of(shared: &'a Shared, tide: &Tide) -> Option<Self> {
         let indexes = shared.indexes.as_ref()?;
-        indexes.make_room().await;
         let turn = indexes.turn().await;
         let (mut followers, before) = begin(indexes, &shared.lock(), tide)?;
         let (env, mut changes) = (shared.bucket.env(), Vec::new());
@@ -56,9 +61,13 @@ impl<'a> IndexChanges<'a> {
                 before: before.clone(),
             });
             let targets = followers.iter().map(|(target, _)| target.clone());
-            match env.spawn_urgent(table.changes(rows, env.clone())).await {
-                Ok(batches) => changes.extend(targets.zip(batches)),
-                Err(error) => targets.for_each(|it| indexes.discard(&it, &unreadable(&error))),
+            let limit = TIMEOUT + TIMEOUT_PER_ROW * rows.sst().meta.data_rows();
+            match within(limit, &mut env.spawn_urgent(table.changes(rows, env.clone()))).await {
+                Some(Ok(batches)) => changes.extend(targets.zip(batches)),
+                Some(Err(error)) => {
+                    targets.for_each(|it| indexes.discard(&it, &unreadable(&error)))
+                }
+                None => targets.for_each(|it| indexes.discard(&it, TOO_SLOW)),
             }
         }
         Some(Self { indexes, tide: tide.header.id(), changes, _turn: turn })

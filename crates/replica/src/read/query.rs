@@ -126,21 +126,25 @@ impl<'a> Call<'a> {
     async fn own_changes(&self, rows: &PinnedRows) -> tidemark_bucket::Result<Entries> {
         let recent = self.indexes.recent_rows();
         let fields = self.indexes.fields_of(self.definition.table());
-        let layer_of = |ops| OwnOp::layer(ops, rows.tide).projected(&fields);
-        let mut layers: Vec<_> = rows.own.iter().map(|(key, ops)| (key, layer_of(ops))).collect();
-        layers.retain(|(_, layer)| !layer.is_empty());
-
+        let mut own = rows.own.iter().peekable();
         let mut changes = Entries::default();
-        for layers in layers.chunks_mut(ROWS_PER_LOOKUP) {
+        while own.peek().is_some() {
+            let with_layer = |(key, ops)| (key, OwnOp::layer(ops, rows.tide).projected(&fields));
+            let mut layers: Vec<_> = own.by_ref().take(ROWS_PER_LOOKUP).map(with_layer).collect();
+            layers.retain(|(_, layer)| !layer.is_empty());
             let keys: Vec<_> = layers.iter().map(|(key, _)| *key).collect();
             let old_rows = projected_rows(recent, (&rows.view, rows.tide), &keys, &fields).await?;
-            for ((key, layer), (old, was_recent)) in layers.iter_mut().zip(old_rows) {
+            for ((key, layer), (old, was_recent)) in layers.into_iter().zip(old_rows) {
                 if !was_recent {
                     recent.insert(key, rows.tide, &old);
                 }
                 let mut new = old.clone();
-                new.join(std::mem::take(layer), 0);
+                new.join(layer, 0);
                 self.definition.add_change(key, &old, &new, &mut changes);
+            }
+            // A replica that is behind has many such rows, and its tides must not wait for them.
+            if own.peek().is_some() {
+                tokio::task::yield_now().await;
             }
         }
         Ok(changes)

@@ -18,19 +18,21 @@ pub type Shown = BTreeMap<u64, Instant>;
 pub async fn follow(url: String, end: Instant) -> Result<Shown> {
     let (api, mut shown) = (Api::new(url)?, Shown::new());
     while Instant::now() < end {
-        let answer = api.get("/v1/tables/none/rows/none?pull=none&vector=short").await?;
-        let tide = answer["version"]["tide"].as_u64().context("an answer has no tide")?;
-        shown.entry(tide).or_insert_with(Instant::now);
+        if let Ok(answer) = api.get("/v1/tables/none/rows/none?pull=none&vector=short").await {
+            let tide = answer["version"]["tide"].as_u64().context("an answer has no tide")?;
+            shown.entry(tide).or_insert_with(Instant::now);
+        }
         sleep(POLL_INTERVAL).await;
     }
     Ok(shown)
 }
 
 /// The milliseconds by which `replica` showed the tides of `base` later. They may be negative.
+/// A tide that it has not shown counts as shown now.
 pub fn behind(replica: &Shown, base: &Shown) -> Value {
     let lag = |(tide, &at): (&u64, &Instant)| {
-        let (_, &shown) = replica.range(tide..).next()?;
-        Some(1e3 * ((shown - at).as_secs_f64() - (at - shown).as_secs_f64()))
+        let shown = replica.range(tide..).next().map_or(Instant::now(), |(_, &shown)| shown);
+        1e3 * ((shown - at).as_secs_f64() - (at - shown).as_secs_f64())
     };
-    quantiles(base.iter().filter_map(lag).collect())
+    quantiles(base.iter().map(lag).collect())
 }

@@ -110,6 +110,7 @@ async fn run_on(options: &mut IndexOptions, cluster: &Cluster) -> Result<()> {
     let verdict = checked
         .and_then(|it| Report::new(Label::new(bench), startup, run, it).publish(&bench.json));
     figures.as_object().into_iter().flatten().for_each(|(name, it)| println!("{name}: {it}"));
+    ensure!(bench.allow_failures || figures["query_ms"]["failed"].is_null(), "queries failed");
     verdict
 }
 

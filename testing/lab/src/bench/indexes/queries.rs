@@ -58,9 +58,9 @@ impl Api {
 
 async fn send(request: reqwest::RequestBuilder) -> Result<(Value, Instant)> {
     let response = request.send().await?;
-    let (status, body) = (response.status(), response.text().await?);
+    let (outcome, body) = (response.error_for_status_ref().map(drop), response.text().await?);
     let answered = Instant::now();
-    ensure!(status.is_success(), "{status}: {body}");
+    outcome.with_context(|| body.clone())?;
     Ok((serde_json::from_str(&body)?, answered))
 }
 
@@ -124,8 +124,12 @@ async fn timed(
 ) -> Result<Vec<(&'static str, f64)>> {
     let mut latencies = Vec::new();
     for _ in 0..pages {
-        let (mut answer, answered) = api.query(&query).await?;
+        let (mut answer, answered) = match api.query(&query).await {
+            Err(error) if error.is::<reqwest::Error>() => (Value::Null, Instant::now()),
+            checked => checked?,
+        };
         let kind = match rows_of(&answer).len() {
+            _ if answer.is_null() => "failed",
             _ if answer["count"].is_u64() => "count",
             100 => "page_of_100",
             _ => "shorter_page",
