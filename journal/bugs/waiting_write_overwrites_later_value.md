@@ -25,7 +25,7 @@ The script shows the first two. The others were found by reading the code.
 **Cost.** A write that waits decodes parts of a large change under the lock: those that have its elements, or lie between them if it has more than 8.
 A replica that is short of memory for tides may refuse a write with `overloaded` if it races with another on the same register or member. No speed was measured.
 
-**Still open.** A `remove` still takes out a later add that had [not seen an older one](waiting_write_undoes_later_changes.md). To leave it out would keep the older add,
+**Left, until [pasts](../pasts.md) replaced the rule.** A `remove` still takes out a later add that had [not seen an older one](waiting_write_undoes_later_changes.md). To leave it out would keep the older add,
 which a remove in the later add's log may not have seen. That is ruled out only once that log's floor has passed the older add, which can take until the log is retired.
 
 **Found by** a tester of the core.

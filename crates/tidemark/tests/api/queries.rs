@@ -11,7 +11,7 @@ use crate::{BINARY, FIRST, SECOND, config, eventually, set, start};
 
 const INDEXED: [&str; 3] = ["--hold=all", "--index=t.f=f", "--index=t.gf=g,f"];
 
-async fn query(client: &Client, mut query: Value) -> Answer {
+pub async fn query(client: &Client, mut query: Value) -> Answer {
     query["table"] = "t".into();
     client.post("/v1/query?timeout_ms=60000", query.to_string()).await
 }
@@ -20,7 +20,7 @@ async fn indexes(client: &Client) -> Vec<Value> {
     client.get("/v1/status").await.ok()["indexes"].as_array().unwrap().clone()
 }
 
-async fn until_ready(client: &Client) {
+pub async fn until_ready(client: &Client) {
     let is_ready = async || indexes(client).await.iter().all(|index| index["state"] == "ready");
     eventually("the indexes are ready", is_ready).await;
 }
