@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, section};
 
 use crate::entries::{Entries, EntryRange, successor};
+use crate::page_cache::PageCache;
 
 /// The only file that is overwritten. All others have random names.
 pub(crate) const CHECKPOINT: ObjectKey = ObjectKey::IndexFile(Nonce(0));
@@ -65,6 +66,7 @@ impl StoredBlock {
 /// The folder of the indexes.
 pub(crate) struct Files {
     pub disk: Bucket,
+    pub page_cache: PageCache,
     /// A file is finished when it has this many bytes.
     file_size: usize,
     /// The bytes that all files together may have.
@@ -75,7 +77,13 @@ pub(crate) struct Files {
 
 impl Files {
     pub fn new(disk: Bucket, file_size: usize) -> Self {
-        Self { disk, file_size, room: u64::MAX.into(), known: Mutex::default() }
+        Self {
+            disk,
+            page_cache: PageCache::default(),
+            file_size,
+            room: u64::MAX.into(),
+            known: Mutex::default(),
+        }
     }
 
     pub fn set_room(&self, bytes: u64) {
@@ -152,6 +160,9 @@ impl Files {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes> {
+        if let Some(bytes) = self.page_cache.read(ObjectKey::IndexFile(file.id), &range) {
+            return Ok(bytes);
+        }
         let read = Box::pin(self.disk.get_range(ObjectKey::IndexFile(file.id), range)).await;
         read.map_err(|error| {
             tracing::debug!(%error, "cannot read a file of an index");

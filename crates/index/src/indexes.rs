@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::definition::IndexDefinition;
 use crate::entries::Entries;
 use crate::files::{Files, Result};
+use crate::page_cache::PageCache;
 use crate::recent_rows::RecentRows;
 use crate::search::Search;
 use crate::selection::Selection;
@@ -125,6 +126,11 @@ impl Indexes {
     /// The cache of those registers.
     pub fn recent_rows(&self) -> &RecentRows {
         &self.recent_rows
+    }
+
+    /// The fast path for reading the indexes' files.
+    pub fn page_cache(&self) -> &PageCache {
+        &self.files.page_cache
     }
 
     /// The memory that all sort buffers of a build may take.

@@ -15,7 +15,7 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `order`, `entries`, `definition`, `selection`, `recent_rows` | From rows to entries, and from a query to a range of them |
-//! | `files`, `run`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
+//! | `page_cache`, `files`, `run`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
 //! | `slot`, `checkpoint`, `indexes`, `upkeep` | The life of a replica's indexes: building, saving and discarding |
 
 mod checkpoint;
@@ -26,6 +26,7 @@ mod files;
 mod indexes;
 mod merge;
 mod order;
+mod page_cache;
 mod recent_rows;
 mod run;
 mod search;
@@ -39,6 +40,7 @@ mod upkeep;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};
+pub use self::page_cache::PageCache;
 pub use self::recent_rows::RecentRows;
 pub use self::selection::Selection;
 pub use self::slot::{IndexState, IndexStatus};

@@ -14,6 +14,10 @@ use crate::run::{Run, Slice};
 
 /// A cursor's requests double in size, up to this many blocks.
 const MAX_READAHEAD: usize = 16;
+/// Each read that has to wait takes a thread, which has its own heap.
+const CONCURRENT_OPENS: usize = 4;
+/// A skip may decode a block, and so counts as this many entries.
+const ENTRIES_PER_SKIP: u64 = 64;
 /// A long merge lets other tasks run after this many entries.
 const ENTRIES_PER_TURN: u64 = 4096;
 
@@ -23,7 +27,7 @@ pub(crate) struct Merge<'a> {
     /// The cursors that have entries left.
     cursors: BinaryHeap<Cursor>,
     entry: Vec<u8>,
-    yielded: u64,
+    entries_this_turn: u64,
 }
 
 impl<'a> Merge<'a> {
@@ -35,10 +39,12 @@ impl<'a> Merge<'a> {
         range: &EntryRange,
     ) -> Result<Self> {
         let mut cursors: Vec<_> = runs.iter().map(|run| Cursor::of_run(run, range)).collect();
-        try_join_all(cursors.iter_mut().map(|cursor| cursor.fill(files))).await?;
+        for cursors in cursors.chunks_mut(CONCURRENT_OPENS) {
+            try_join_all(cursors.iter_mut().map(|cursor| cursor.fill(files))).await?;
+        }
         cursors.extend(batches.iter().map(|batch| Cursor::of_batch(batch, range)));
         cursors.retain(|cursor| !cursor.positions.is_empty());
-        Ok(Self { files, cursors: cursors.into(), entry: Vec::new(), yielded: 0 })
+        Ok(Self { files, cursors: cursors.into(), entry: Vec::new(), entries_this_turn: 0 })
     }
 
     /// The entry that [`Self::next`] will yield.
@@ -58,8 +64,9 @@ impl<'a> Merge<'a> {
                 self.cursors.push(used_up);
             }
         }
-        self.yielded += 1;
-        if self.yielded.is_multiple_of(ENTRIES_PER_TURN) {
+        self.entries_this_turn += 1;
+        if self.entries_this_turn >= ENTRIES_PER_TURN {
+            self.entries_this_turn = 0;
             tokio::task::yield_now().await;
         }
         Ok(Some((&self.entry, weight)))
@@ -78,6 +85,7 @@ impl<'a> Merge<'a> {
     pub async fn skip_to(&mut self, bound: &[u8]) -> Result<()> {
         while self.peek().is_some_and(|next| next < bound) {
             let mut cursor = self.cursors.pop().expect("there is a next entry");
+            self.entries_this_turn += ENTRIES_PER_SKIP;
             if cursor.skip_to(bound, self.files).await? {
                 self.cursors.push(cursor);
             }

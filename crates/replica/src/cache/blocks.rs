@@ -15,12 +15,12 @@ use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use tidemark_bucket::sst::{Block, Sst, SstStore};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
+use tidemark_index::PageCache;
 use tidemark_places::Places;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::disk::DiskCache;
-use super::page_cache::PageCache;
 use crate::Config;
 use crate::admission::context::ReadContext;
 use crate::admission::fetches::FetchLimiter;

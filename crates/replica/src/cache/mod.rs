@@ -6,7 +6,6 @@ mod disk;
 mod key_outline;
 mod key_summary;
 mod metered;
-mod page_cache;
 mod quota;
 mod timed_disk;
 mod view;

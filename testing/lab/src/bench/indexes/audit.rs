@@ -69,7 +69,8 @@ async fn scan(api: &Api, prefix: &str) -> Result<Vec<Value>> {
 }
 
 /// Reads one long result over HTTP, by the shell, which uses the Rust client, and by the Python
-/// client if this runs in the repository. A time includes the client's start and its output.
+/// client if this runs in the repository and `httptools` is installed. A time includes the
+/// client's start and its output.
 pub async fn through_each_client(
     cluster: &Cluster,
     api: &Api,
@@ -89,8 +90,10 @@ pub async fn through_each_client(
     shell.args(["shipments", "by_dest", port, "--all", "--prefix", &prefix, "--url", &api.url]);
     let (mut python, source) = (Command::new("python3"), Path::new("clients/python/src"));
     python.args(["-B", "-c", PYTHON_QUERY, &api.url, port, &prefix]).env("PYTHONPATH", source);
+    let import = Command::new("python3").args(["-c", "import httptools"]).output();
+    let has_python = source.exists() && import.is_ok_and(|it| it.status.success());
     for (name, command) in
-        [("shell", shell)].into_iter().chain(source.exists().then_some(("python", python)))
+        [("shell", shell)].into_iter().chain(has_python.then_some(("python", python)))
     {
         let began = Instant::now();
         let output = tokio::process::Command::from(command).output().await?;

@@ -97,6 +97,7 @@ async fn run_on(options: &mut IndexOptions, cluster: &Cluster) -> Result<()> {
     let load = drive::drive(bench, None, Arc::new(fleet), Some(cluster), &SingleMachine);
     let (mut run, mut figures) = tokio::try_join!(load, measure)?;
 
+    eprintln!("still to be audited: {figures}");
     figures["audit"] = audit::against_scans(&api, &bench.shipments).await?;
     figures["ms_a_page_when_idle"] =
         audit::through_each_client(cluster, &api, &bench.shipments).await?;

@@ -1,4 +1,4 @@
-//! Non-blocking reads of the local snapshot, from the kernel's page cache.
+//! Non-blocking reads of a replica's disk, from the kernel's page cache.
 //!
 //! An ordinary read of a file may block, so it is handed to another thread, which costs more than
 //! the read. Linux can instead refuse to wait: `RESOLVE_CACHED` for the open, and `RWF_NOWAIT` for
@@ -13,8 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use tidemark_bucket::{Bucket, ObjectKey};
 
+/// Reads files of one folder, once it is enabled.
 #[derive(Default)]
-pub(crate) struct PageCache {
+pub struct PageCache {
     folder: OnceLock<PathBuf>,
     /// Set once the kernel or the file system has rejected such a read. Its opens may block.
     is_unsupported: AtomicBool,
