@@ -48,8 +48,8 @@ Eight bugs were put in by hand, to see whether the checks can fail. These are th
 | Publishing waits for every mirror | 16 |
 | A mirror gets a manifest before its files | 16 |
 | A read waits for a slow mirror | 1 |
-| A mirror is listed only once | 0 |
-| Files are copied without a check | 0 |
+| A mirror is listed only once | 0, then 22 |
+| Files are copied without a check | 0, then 7 |
 
 The last two escaped at first, because the final merges replace every file. So a run now ends by losing files of an idle mirror, some of which are damaged at home too.
 
@@ -57,8 +57,21 @@ Running the other kinds with mirrors gave five failures in 1,400 runs. Two were 
 was stored after the home had been emptied. In three, the gatherer could not read the join requests and the only standby was in London. A far standby accepts only the second offer, so a new replica
 joined after up to 4.9 s, and its first read timed out after 5 s. The promise is 10 s, and that is what runs with a far compactor demand. Runs without one keep the shorter limit.
 
+With format 3, 1,200 runs of the kind `mirrors` passed. With format 4, two of 2,000 failed: seeds 945 and 960. In both, every compactor is dead, a replica in Sydney gathers, and a strong read times out
+with all mirrors healed. In 960 LIST fails too, which is [a known issue](../docs/known-issues.md). In 945 the tides come only twice a second, 10 s after the store last throttled.
+
 ## The benchmark
 
 Whichever compactor starts first keeps gathering, even if it is the one in London. So the lab starts that one only once the other has the work. `--fault kill:compactor:0` shows the other case.
 
 With `--writers`, a write is sent by a session of the writer. A real session that wrote there and read elsewhere would wait for a tide, and that cost is not in the figures.
+
+These are single runs of `REPLICAS=6 ROWS=2000000 scripts/scenarios mirrors`, of 20 to 25 s. They used a debug build, and the load average was 140 to 245 on 32 cores. So they show only the direction.
+
+| | Cold read p99 in Sydney | Visible p99 | MB a second between regions | Dollars for a million writes |
+|---|--:|--:|--:|--:|
+| One bucket | 299 | 647 | 1.31 | 1.68 |
+| Three buckets | 96 | 647 | 0.47 | 1.65 |
+| Three, and London's compactor takes over at the start | 346 | 872 after the takeover | 1.10 | 1.66 |
+
+In `mirrors-fail`, at the same size, no request failed. The visible p99 was 627 to 659 while a mirror was cut off, slowed, throttled or emptied.
