@@ -49,7 +49,15 @@ They are T1 to T4 and K4 in [the protocol](../docs/protocol/keys-and-time.md).
 
 ## What it costs
 
-COSTS
+A register keeps one concurrent value for each segment, where the winner of each past was enough. That shows only on hot registers. These are tides of 1,500 writes from 300 logs, from
+`upkeep tides` in a development build. The machine was overloaded, so each time is the best of 50.
+
+| | Bytes of rows for each write | Encode, in ms | Apply, in µs |
+|---|---|---|---|
+| Standard, before and after | 16.9, 17.0 | 3.5, 3.8 | 125, 127 |
+| Five hot registers, before and after | 3.9, 9.0 | 2.2, 3.1 | 32, 63 |
+
+The header of three logs grew from 238 to 244 bytes. That of 300 stayed at 2.8 bytes for each write, since readings are whole seconds. The crates lost 620 lines.
 
 - Keys expire up to 10 s later, and rows about when they did, since they no longer wait 10 s for extensions. Both are 20 s later after a replica has stopped, and keys `retire-after` more after one has died.
 - A machine that is far behind delays expiry by its whole lag. Before, it was ignored from 24 s on. There is an alert.

@@ -257,6 +257,7 @@ class World:
             return
         if write.pull:
             self.finish_pull(write, self.token(replica))
+            write.timestamp = self.now + replica.skew
         is_fast = call.key is None or (call.home == replica.log and replica.applied < call.cutoff)
         if not is_fast and call.home and tide.floor[call.home] < call.cutoff:
             return
@@ -270,7 +271,6 @@ class World:
         unseen = (self.counted[it] for it in token.writes - write.past.writes)
         is_deleted = any(it.timestamp >= write.timestamp and write.undoes(it) for it in unseen)
         write.is_refused, write.pull = is_deleted and self.switch != "strong_sees_delete", None
-        write.timestamp = self.now + replica.skew
         write.past = write.past.join(token)
 
     def stamp(self, replica: Replica, write: Write, is_fast: bool) -> None:
