@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 from cluster import Cluster
 
-from tidemark import Client, RowId, WriteRefused, WriteUnknown
+from tidemark import Client, ReadFailed, RowId, WriteRefused, WriteUnknown
 from tidemark._health import Condition, Health
 
 S1 = RowId("shipments", "S1")
@@ -215,3 +215,30 @@ def test_concurrent_stale_reads_all_ask_a_replica_that_was_stale_before() -> Non
     health.set(1, Condition.DEGRADED)
     time.sleep(1.1)
     assert [health.take_alternative({0}) for _ in range(3)] == [1, 1, 1]
+
+
+def test_failing_fast_ends_a_call_once_every_replica_has_failed_it(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(2), retry_for=3600, fail_fast=True)
+    cluster.cut(0)
+    db.write([S1.incr("scans")])
+    cluster.cut(1)
+    with pytest.raises(WriteRefused):
+        db.write([S1.incr("scans")])
+    with pytest.raises(WriteUnknown):
+        db.write([S1.incr("scans")], idempotency_key="perhaps sent before")
+    cluster.kill(0)
+    cluster.kill(1)
+    with pytest.raises(ReadFailed):
+        db.get(S1)
+
+
+def test_failing_fast_still_settles_a_write_in_doubt(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(1), timeout=2, retry_for=3600, fail_fast=True)
+    cluster.pause(0)
+    threading.Timer(5, cluster.resume, [0]).start()
+    db.write([S1.incr("scans")])
+    assert scans(connect(cluster.urls)) == 1

@@ -126,7 +126,8 @@ impl Fleet {
 
             tried += 1;
             let was_cut_short = timeout < full && sent.elapsed() >= timeout;
-            if time_left().is_zero() && (round > 0 || tried == count) && !was_cut_short {
+            let is_late = time_left().is_zero() && (round > 0 || tried == count) && !was_cut_short;
+            if is_late || self.options.fail_fast && tried == order.len() && !failure.needs_retry {
                 return Err(failure.error);
             }
             if tried == order.len() {

@@ -93,6 +93,9 @@ impl Keys {
             let mut state = self.state();
             state.clock = Some((clock, Instant::now()));
             state.homes[replica].observe(home);
+        } else if clock.is_some() {
+            // The replica is starting or stopping.
+            self.forget_home(replica);
         }
     }
 
@@ -117,5 +120,7 @@ mod tests {
         assert!(names_home_after(7) && keys.make(0).ends_with("@7"));
         assert_eq!([8, 8, 9, 9, 9, 8, 8].map(names_home_after).iter().filter(|&&it| it).count(), 1);
         assert!([8; 7].map(names_home_after)[6]);
+        keys.record_hints(0, Hints { clock: Some(1_800_000_001.0), home: None });
+        assert!(!keys.make(0).contains('@'), "a replica that drains is no home");
     }
 }

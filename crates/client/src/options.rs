@@ -16,6 +16,10 @@ pub struct Options {
     /// How long to keep retrying. Each is tried once however short this is. Fifteen seconds by
     /// default, which outlasts a replica's recovery.
     pub retry_for: Duration,
+    /// End a call once every replica has failed it, unless it is a write that may have been stored.
+    // In an outage, a write then fails in milliseconds and not after 15 s. Off because a replica's
+    // restart then fails calls too. Turn it on where a person waits. See journal/load-balancer.md.
+    pub fail_fast: bool,
     /// Use HTTP/1.1, with a connection for each call in flight. By default all calls to a replica
     /// share one HTTP/2 connection. Set this for an `http://` proxy that does not support HTTP/2.
     // With HTTP/2, a replica used 9 to 12% more CPU. This is still off because many calls in flight
@@ -35,7 +39,15 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (timeout, retry_for) = (Duration::from_secs(5), Duration::from_secs(15));
-        Self { token: None, ca_pem: None, timeout, retry_for, http1: false, single_write: false }
+        Self {
+            token: None,
+            ca_pem: None,
+            timeout,
+            retry_for,
+            fail_fast: false,
+            http1: false,
+            single_write: false,
+        }
     }
 }
 
@@ -45,6 +57,7 @@ impl fmt::Debug for Options {
         f.debug_struct("Options")
             .field("timeout", &self.timeout)
             .field("retry_for", &self.retry_for)
+            .field("fail_fast", &self.fail_fast)
             .field("http1", &self.http1)
             .field("single_write", &self.single_write)
             .finish_non_exhaustive()

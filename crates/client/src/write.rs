@@ -41,6 +41,8 @@ struct Attempts {
     may_be_stored: bool,
     /// Whether a key has been replaced because of its time.
     was_redated: bool,
+    /// Whether an attempt of this very call may have been stored.
+    is_in_doubt: bool,
 }
 
 impl Attempts {
@@ -56,6 +58,8 @@ impl Attempts {
             self.was_redated = true;
         }
         self.may_be_stored |= !failure.refused;
+        self.is_in_doubt |= !failure.refused;
+        failure.needs_retry = self.is_in_doubt || may_be_misdated;
     }
 
     fn into_error(self, cause: Error) -> WriteError {

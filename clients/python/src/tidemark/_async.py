@@ -34,9 +34,10 @@ class AsyncClient:
         tls_ca: Trust = None,
         timeout: float = 5.0,
         retry_for: float | None = None,
+        fail_fast: bool = False,
     ) -> None:
         """Takes what `Client` takes. Sends nothing yet."""
-        self._fleet = Fleet(replicas, token, timeout, retry_for)
+        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast)
         origins = self._fleet.origins
         tls = tls_context(origins, tls_ca)
         self._http = PerProcess(lambda: Transport(origins, tls))

@@ -92,6 +92,7 @@ class Fleet:
         token: str | None,
         timeout: float,
         retry_for: float | None,
+        fail_fast: bool,
     ) -> None:
         urls = [replicas] if isinstance(replicas, str) else replicas
         if not urls:
@@ -102,6 +103,7 @@ class Fleet:
         self._index_hosts = IndexHosts()
         self._has_asked_for_home = False
         self._timeout = timeout
+        self._fail_fast = fail_fast
         self.retry_for = max(DEFAULT_RETRY_FOR, 3 * timeout) if retry_for is None else retry_for
         self._headers: dict[str, str] = {}
         if token is not None:
@@ -160,7 +162,7 @@ class Fleet:
             # A write whose key has no home waits for the gatherer, which is slow when idle.
             yield from self._is_ready(order[0], PROBE_TIMEOUT, deadline)
             self._has_asked_for_home = True
-        rounds, made, pause = 0, 0, MIN_PAUSE
+        rounds, made, pause, is_in_doubt = 0, 0, MIN_PAUSE, False
         while True:
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
@@ -196,7 +198,11 @@ class Fleet:
             if attempts and (rounds, made) == (0, 1):
                 yield from self._admit(Lane.RESENDS, deadline)
             spare = self._spare_time(deadline)
-            if spare <= 0 or (made == count and not self.retry_for):
+            is_in_doubt |= call.is_write and not failure.refused
+            is_last_round = not self.retry_for or (
+                self._fail_fast and not is_in_doubt and not is_misdated
+            )
+            if spare <= 0 or (made == len(order) and is_last_round):
                 raise error from (reply if isinstance(reply, Exception) else None)
             if made == len(order):
                 # Jitter, so that the clients of a failed replica do not all return together.

@@ -63,6 +63,9 @@ class Keys:
         if "clock" in answer and "home" in answer:
             self._offset = float(answer["clock"]) - time.monotonic()
             self._homes[replica].observe(int(answer["home"]))
+        elif "clock" in answer:
+            # The replica is starting or stopping.
+            self.forget_home(replica)
 
     def forget_home(self, replica: int) -> None:
         """Notes that `replica` has failed, and will probably come back with another log."""

@@ -37,6 +37,7 @@ class Client:
         tls_ca: Trust = None,
         timeout: float = 5.0,
         retry_for: float | None = None,
+        fail_fast: bool = False,
     ) -> None:
         """Sends nothing yet.
 
@@ -47,8 +48,11 @@ class Client:
             timeout: The most seconds that one replica gets for one request.
             retry_for: The most seconds that a call takes, with all its attempts. By default 15, or
                 three times `timeout` if that is more. With 0, each replica gets one attempt.
+            fail_fast: End a call once every replica has failed it, unless it is a write that may
+                have been stored. An outage then costs a call milliseconds, and not `retry_for`.
+                It is off because a restart then fails calls too. Set it where a person waits.
         """
-        self._fleet = Fleet(replicas, token, timeout, retry_for)
+        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast)
         origins = self._fleet.origins
         tls = tls_context(origins, tls_ca)
         self._http = PerProcess(lambda: Transport(origins, tls))

@@ -36,6 +36,8 @@ pub(crate) struct Failure {
     pub refused: bool,
     /// Whether every other attempt would fail in the same way.
     pub is_final: bool,
+    /// Whether the call must go on even if the client fails fast.
+    pub needs_retry: bool,
     pub hints: Hints,
     /// The session's next token, if the failure says something about the data.
     pub session: Option<Box<str>>,
@@ -187,7 +189,15 @@ impl Attempt<'_> {
 impl Failure {
     pub fn unsent(error: Error) -> Self {
         let (is_final, hints) = (!error.is_transient(), Hints::default());
-        Self { error, refused: true, is_final, hints, session: None, retry_after: Duration::ZERO }
+        Self {
+            error,
+            refused: true,
+            is_final,
+            needs_retry: false,
+            hints,
+            session: None,
+            retry_after: Duration::ZERO,
+        }
     }
 }
 

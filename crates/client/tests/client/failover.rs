@@ -262,3 +262,34 @@ async fn of_age(age_ms: Arc<AtomicU64>) -> Result<String> {
     });
     Ok(url)
 }
+
+#[tokio::test]
+async fn failing_fast_ends_a_refused_write_but_not_one_in_doubt() -> Result<()> {
+    let cluster = start(1).await?;
+    let retry_for = Duration::from_secs(3600);
+    let options = Options { fail_fast: true, retry_for, ..Options::default() };
+    let (mut db, row) = (Client::with_options([cluster.url(FIRST)], options)?, shipment("S1"));
+    let black_hole = serde_json::json!({"cut": "drop", "only": "writes"});
+    cluster.store()?.set_fault("replica-0", &black_hole).await?;
+
+    let mut other = db.clone();
+    let outage = async {
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        let metrics = async || http.get(cluster.url(FIRST) + "/metrics").send().await?.text().await;
+        while metrics().await?.contains("tidemark_http_unknown_writes_total 0") {
+            sleep(Duration::from_millis(50)).await;
+        }
+        cluster.cut(FIRST).await?;
+        while cluster.is_ready(FIRST).await {
+            sleep(Duration::from_millis(50)).await;
+        }
+        let outcome = other.write([row.incr("scans", 100)]).await;
+        assert!(matches!(outcome, Err(WriteError::Refused(_))), "{outcome:?}");
+        cluster.heal(FIRST).await
+    };
+    let both =
+        async { tokio::try_join!(async { Ok(db.write([row.incr("scans", 1)]).await?) }, outage) };
+    tokio::time::timeout(Duration::from_secs(120), both).await??;
+    assert_eq!(scans(&mut client(&cluster)?, &row).await?, 1);
+    Ok(())
+}

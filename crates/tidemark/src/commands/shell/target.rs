@@ -37,18 +37,30 @@ pub struct Target {
     #[arg(long, env = "TIDEMARK_RETRY_FOR", default_value = "2s")]
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     retry_for: Duration,
+
+    /// Give up once every replica has failed, unless a write may have been stored
+    // See `Options::fail_fast` for why this is off.
+    #[arg(long, env = "TIDEMARK_FAIL_FAST")]
+    fail_fast: bool,
 }
 
 impl Target {
     pub fn client(self) -> Result<Client> {
-        let Self { url, token, tls_ca, session, timeout, retry_for } = self;
+        let Self { url, token, tls_ca, session, timeout, retry_for, fail_fast } = self;
         let read = |path: PathBuf| {
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let ca_pem = tls_ca.map(read).transpose()?;
         // A verb makes one call at a time, and HTTP/1.1 passes every proxy.
-        let options =
-            Options { token, ca_pem, timeout, retry_for, http1: true, single_write: true };
+        let options = Options {
+            token,
+            ca_pem,
+            timeout,
+            retry_for,
+            fail_fast,
+            http1: true,
+            single_write: true,
+        };
         let client = Client::with_options(url, options)?;
         Ok(match session {
             Some(token) => client.resume(token),
