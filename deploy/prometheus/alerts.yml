@@ -12,6 +12,15 @@ groups:
         annotations:
           summary: "Nobody is gathering {{ $labels.database }}, so no write reaches another replica."
 
+      - alert: TidemarkSlowToShow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (database, from_region, le) (rate(tidemark_visible_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One write in a hundred from {{ $labels.from_region }} takes over 2 s to show in {{ $labels.database }}."
+
       - alert: TidemarkCorruptObject
         expr: increase(tidemark_corrupt_objects_total[15m]) > 0
         labels: { severity: page }

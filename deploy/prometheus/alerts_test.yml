@@ -55,6 +55,28 @@ tests:
             exp_annotations:
               summary: The tidemark of d is 20m 0s behind.
 
+  - name: after ten minutes, one write in twenty from one region shows late
+    interval: 1m
+    input_series:
+      - series: tidemark_visible_seconds_bucket{instance="r", database="d", from_region="sydney", le="2"}
+        values: 0+100x10 1095+95x20
+      - series: tidemark_visible_seconds_bucket{instance="r", database="d", from_region="sydney", le="5"}
+        values: 0+100x31
+      - series: tidemark_visible_seconds_bucket{instance="r", database="d", from_region="sydney", le="+Inf"}
+        values: 0+100x31
+      - series: tidemark_visible_seconds_bucket{instance="r", database="d", from_region="london", le="2"}
+        values: 0+100x31
+      - series: tidemark_visible_seconds_bucket{instance="r", database="d", from_region="london", le="+Inf"}
+        values: 0+100x31
+    alert_rule_test:
+      - { alertname: TidemarkSlowToShow, eval_time: 19m, exp_alerts: [] }
+      - alertname: TidemarkSlowToShow
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { database: d, from_region: sydney, severity: ticket }
+            exp_annotations:
+              summary: One write in a hundred from sydney takes over 2 s to show in d.
+
   - name: one corrupt object is enough
     interval: 1m
     input_series:

@@ -18,6 +18,7 @@ mod output;
 mod process;
 mod server;
 mod telemetry;
+mod version;
 
 use std::process::ExitCode;
 
@@ -38,7 +39,7 @@ const DEV_HINT: &str = match cfg!(feature = "dev") {
 #[derive(Debug, Parser)]
 #[command(
     name = "tidemark",
-    version,
+    version = version::text(),
     max_term_width = 100,
     after_help = format!("{DEV_HINT}Every flag can also be set in the environment, as TIDEMARK_<FLAG>.")
 )]

@@ -20,7 +20,8 @@ use super::Features;
 use crate::{Error, ObjectKey, Result};
 
 const MAGIC: &[u8; 4] = b"TDMK";
-const VERSION: u8 = 3;
+/// The stored format that this program writes.
+pub const VERSION: u8 = 3;
 const HEADER_SIZE: usize = 10;
 /// The bytes that an envelope adds to its payload.
 pub(crate) const OVERHEAD: usize = HEADER_SIZE + 4;

@@ -20,8 +20,10 @@ mod signal;
 mod slot;
 mod tide;
 mod tide_encoder;
+mod write_times;
 
 pub use features::Features;
+pub use frame::VERSION;
 pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};
 pub use manifest::{Ages, File, Manifest, Run, Settings};
 pub use owners::Owners;
@@ -33,3 +35,4 @@ pub use signal::Signal;
 pub use slot::{Entry, Seal, SendTiming, Slot, may_be_seal};
 pub use tide::{Announcements, Tide};
 pub use tide_encoder::TideEncoder;
+pub use write_times::WriteTimes;

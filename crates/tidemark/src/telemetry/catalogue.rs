@@ -8,7 +8,7 @@ const HISTOGRAMS: &[(&str, &str)] = &[
 ];
 
 const GAUGES: &[(&str, &str)] = &[
-    ("build_info", "Always 1. Its label is the version."),
+    ("build_info", "Always 1. Its labels are the version and the commit."),
     ("ready", "Whether /readyz succeeds."),
     ("pull_age_seconds", "The time since the replica's last successful pull."),
     (

@@ -12,6 +12,8 @@ use metrics::{
 };
 use tidemark_bucket::prices;
 
+use super::visible::VisibleTimes;
+
 /// The totals that the store charges for.
 #[derive(Default)]
 pub struct StoreUsage {
@@ -55,10 +57,11 @@ impl StoreUsage {
     }
 }
 
-/// Passes every metric on to `inner`, and keeps `usage` up to date.
+/// Passes every metric but `visible` on to `inner`, and keeps `usage` up to date.
 pub struct UsageRecorder<R> {
     pub inner: R,
     pub usage: Arc<StoreUsage>,
+    pub visible: Arc<VisibleTimes>,
 }
 
 impl<R: Recorder> Recorder for UsageRecorder<R> {
@@ -77,7 +80,7 @@ impl<R: Recorder> Recorder for UsageRecorder<R> {
     }
 
     fn register_histogram(&self, key: &Key, metadata: &Metadata<'_>) -> Histogram {
-        self.inner.register_histogram(key, metadata)
+        self.visible.histogram(key).unwrap_or_else(|| self.inner.register_histogram(key, metadata))
     }
 
     fn describe_counter(&self, key: KeyName, unit: Option<Unit>, description: SharedString) {
@@ -119,7 +122,8 @@ mod tests {
 
     #[test]
     fn requests_and_bytes_are_priced() {
-        let recorder = UsageRecorder { inner: NoopRecorder, usage: Arc::default() };
+        let recorder =
+            UsageRecorder { inner: NoopRecorder, usage: Arc::default(), visible: Arc::default() };
         with_local_recorder(&recorder, || {
             counter!("tidemark_store_requests_total", "kind" => "put").increment(2000);
             counter!("tidemark_store_bytes_total", "kind" => "get").increment(3_000_000_000);

@@ -2,6 +2,7 @@
 
 mod catalogue;
 mod cost;
+mod visible;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,8 @@ use anyhow::Result;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 
 use self::cost::{StoreUsage, UsageRecorder};
+use self::visible::VisibleTimes;
+use crate::version;
 
 /// Histogram buckets, finest around the usual latencies: warm reads, and one or two round trips to
 /// the bucket.
@@ -25,6 +28,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Telemetry {
     prometheus_handle: PrometheusHandle,
     usage: Arc<StoreUsage>,
+    visible: Arc<VisibleTimes>,
     dollars_per_gb: f64,
 }
 
@@ -33,7 +37,10 @@ impl Telemetry {
     pub fn install(dollars_per_gb: f64) -> Result<Self> {
         let prometheus = PrometheusBuilder::new().set_buckets(SECONDS)?.build_recorder();
         let (prometheus_handle, usage) = (prometheus.handle(), Arc::<StoreUsage>::default());
-        metrics::set_global_recorder(UsageRecorder { inner: prometheus, usage: usage.clone() })?;
+        let visible = Arc::<VisibleTimes>::default();
+        let recorder =
+            UsageRecorder { inner: prometheus, usage: usage.clone(), visible: visible.clone() };
+        metrics::set_global_recorder(recorder)?;
         let handle = prometheus_handle.clone();
         tokio::spawn(async move {
             loop {
@@ -42,12 +49,14 @@ impl Telemetry {
             }
         });
         catalogue::describe();
-        metrics::gauge!("tidemark_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
-        Ok(Self { prometheus_handle, usage, dollars_per_gb })
+        metrics::gauge!("tidemark_build_info", "version" => version::NUMBER, "commit" => version::COMMIT).set(1);
+        Ok(Self { prometheus_handle, usage, visible, dollars_per_gb })
     }
 
     /// Every metric, in the text exposition format.
     pub fn render(&self) -> String {
-        self.prometheus_handle.render() + &self.usage.render_cost(self.dollars_per_gb)
+        self.prometheus_handle.render()
+            + &self.visible.render()
+            + &self.usage.render_cost(self.dollars_per_gb)
     }
 }

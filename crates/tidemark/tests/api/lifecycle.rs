@@ -117,3 +117,23 @@ async fn metrics_report_requests_freshness_and_dollars() {
     assert!(compactor.metric("tidemark_fold_backlog_tides").await.is_some());
     compactor.write(&[set("S2", 1)]).await.refused(404, "not_found");
 }
+
+#[tokio::test]
+async fn the_version_names_the_commit_and_the_format_that_is_stored() {
+    let (cluster, _) = start(1, &[]).await;
+    let database = cluster.bucket_url().trim_start_matches("s3://");
+    let url = format!("{}/{database}/manifest", cluster.url(Node::Store));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let format = http.get(url).send().await.unwrap().bytes().await.unwrap()[5];
+
+    let printed = |program, arguments: &[&str]| {
+        let output = std::process::Command::new(program).args(arguments).output().ok()?;
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    let version = printed(crate::BINARY, &["--version"]).unwrap();
+    let commit = version.split_once(" (commit ").unwrap().1;
+    let commit = commit.strip_suffix(&format!(", format {format})\n")).expect(&version);
+    if printed("git", &["ls-files", "--error-unmatch", "Cargo.toml"]).is_some() {
+        assert_eq!(printed("git", &["cat-file", "-t", commit]).as_deref(), Some("commit\n"));
+    }
+}

@@ -24,6 +24,7 @@ mod queries;
 mod reload;
 mod rows;
 mod security;
+mod visibility;
 mod watch;
 
 use std::path::Path;
