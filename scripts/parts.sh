@@ -5,6 +5,14 @@ cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 parts=$(mktemp -d)
 trap 'rm -rf "$parts"' EXIT
 
+is_machine_small() { ((cores < 16)); }
+
+# Cargo locks its build folder, so builds that run side by side need one each. Those that run one
+# after another share one, and so their dependencies.
+build_folder() {
+    if is_machine_small; then echo target; else echo "target/$1"; fi
+}
+
 part() {
     local began=$SECONDS
     echo "==> $*"
@@ -15,7 +23,7 @@ part() {
 # Starts a part and goes on, unless the machine is too small for that. Its output comes in one piece
 # when it has ended. `wait` waits for all such parts.
 part_beside() {
-    if ((cores < 16)); then
+    if is_machine_small; then
         part "$@"
         return
     fi

@@ -38,12 +38,14 @@ def wait_until(condition: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
-def send(method: str, url: str, body: bytes | None = None, token: str | None = None) -> None:
-    """Sends one request. Raises `OSError` or `HTTPException` unless it succeeds."""
+def send(method: str, url: str, body: bytes | None = None, token: str | None = None) -> bytes:
+    """The answer to one request. Raises `OSError` or `HTTPException` unless it succeeds."""
     headers = {"Content-Type": "application/json"}
     if token is not None:
         headers["Authorization"] = f"Bearer {token}"
-    _HTTP.open(urllib.request.Request(url, body, headers, method=method), timeout=10).close()
+    request = urllib.request.Request(url, body, headers, method=method)
+    with _HTTP.open(request, timeout=10) as answer:
+        return bytes(answer.read())
 
 
 def answers(url: str) -> bool:
@@ -76,6 +78,7 @@ class Cluster:
         self.flags: dict[str, list[str]] = {}
         """Further flags for single replicas that start later, by name."""
         self._regions = regions
+        self._arguments: dict[str, tuple[str, ...]] = {}
         self._claims: list[socket.socket] = []
         self._store = f"http://{self.free_address()}"
 
@@ -125,6 +128,13 @@ class Cluster:
         self._replica(replica).kill()
         self._replica(replica).wait()
 
+    def restart(self, replica: int) -> None:
+        """Stops a replica cleanly, starts it again, and waits until it is ready."""
+        self._replica(replica).terminate()
+        assert self._replica(replica).wait() == 0
+        self._spawn(*self._arguments[f"replica-{replica}"])
+        wait_until(lambda: answers(f"{self.urls[replica]}/readyz"))
+
     def pause(self, replica: int) -> None:
         self._replica(replica).send_signal(signal.SIGSTOP)
 
@@ -164,6 +174,7 @@ class Cluster:
         return self.members[f"replica-{index}"].process
 
     def _spawn(self, name: str, region: str, url: str, *flags: str) -> None:
+        self._arguments[name] = (name, region, url, *flags)
         # The store tells its clients and their regions apart by access key.
         role, key, address = name.partition("-")[0], f"{region}.{name}", url.partition("://")[2]
         command = [PROGRAM, role, f"--listen={address}", f"--data={self.folder / key}", *flags]

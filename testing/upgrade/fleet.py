@@ -88,11 +88,11 @@ def open_archive(name: str) -> tuple[dict[str, bytes], Json]:
 
 
 def libfaketime() -> Path:
-    """The installed library, or else the one that `testing/known-bugs/prepare` unpacks."""
-    for root in (Path("/"), ROOT / "target/known-bugs/debian"):
+    """The installed library, or else the one that `scripts/install-debian` unpacks."""
+    for root in (Path("/"), ROOT / "target/tools/debian"):
         for library in root.glob("usr/lib/*/faketime/libfaketimeMT.so.1"):
             return library
-    raise RuntimeError("install libfaketime, or run testing/known-bugs/prepare")
+    raise RuntimeError("install libfaketime, or run scripts/install-debian")
 
 
 class Fleet(Cluster):

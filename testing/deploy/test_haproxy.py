@@ -1,0 +1,136 @@
+"""deploy/haproxy, with the real HAProxy in front of real replicas."""
+
+import contextlib
+import http.client
+import json
+import subprocess
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import PROGRAM, ROOT, answers, wait_until
+
+from tidemark import Client, RowId, WriteRefused
+
+WRITE = "/v1/write?timeout_ms=60000"
+READ = "/v1/tables/t/rows/k?timeout_ms=60000"
+INCREMENT = json.dumps({"ops": [{"op": "incr", "table": "t", "key": "k", "field": "n", "by": 1}]})
+# The balancer tells clients apart by their addresses.
+SOURCES = [f"127.0.0.{number}" for number in range(1, 17)]
+
+
+class Balancer:
+    def __init__(self, cluster, spawn):
+        self.address = cluster.free_address()
+        self.url = f"http://{self.address}"
+        self._log = cluster.folder / "haproxy.log"
+        config = (ROOT / "deploy/haproxy/haproxy.cfg").read_text()
+        for number, url in enumerate(cluster.start(3, "--drain=5s", latency="none")):
+            config = config.replace(f"replica-{number}.example.com:7400", url.split("/")[-1])
+        config = config.replace("bind :7400", f"bind {self.address}")
+        assert ":7400" not in config
+        (cluster.folder / "haproxy.cfg").write_text(config)
+        with self._log.open("w") as log:
+            spawn("haproxy", "-n", "500", "-f", cluster.folder / "haproxy.cfg", stderr=log)
+        wait_until(lambda: answers(f"{self.url}/readyz"))
+
+    def connect(self, source="127.0.0.1"):
+        connection = http.client.HTTPConnection(self.address, source_address=(source, 0))
+        return contextlib.closing(connection)
+
+    def wait_for(self, state, backend, replica):
+        """Waits until HAProxy's last word on a server is that it is `UP` or `DOWN`."""
+        subject = f"Server {backend}/replica-{replica} is "
+        wait_until(lambda: self._log.read_text().rpartition(subject)[2].startswith(state))
+
+
+@pytest.fixture
+def balancer(cluster, spawn):
+    return Balancer(cluster, spawn)
+
+
+def call(connection, path, body=None):
+    """One request with no key and no retry, so that nothing hides a failure."""
+    connection.request("POST" if body else "GET", path, body)
+    answer = connection.getresponse()
+    return answer.status, json.load(answer)
+
+
+@contextlib.contextmanager
+def traffic(balancer, *requests):
+    """Has every source repeat `requests`, all of which must succeed. Counts them by path."""
+    counts, stop = Counter(), threading.Event()
+
+    def repeat(source):
+        paths = []
+        with balancer.connect(source) as connection:
+            while not paths or not stop.wait(0.02):
+                for request in requests:
+                    status, answer = call(connection, *request)
+                    assert status == 200, answer
+                    paths.append(request[0])
+        return paths
+
+    with ThreadPoolExecutor(len(SOURCES)) as threads:
+        results = threads.map(repeat, SOURCES)
+        try:
+            yield counts
+        finally:
+            stop.set()
+        counts.update(path for paths in results for path in paths)
+    print(dict(counts))
+
+
+def test_an_outage_of_the_bucket_fails_no_read_and_blocks_no_write(cluster, balancer):
+    with Client(balancer.url) as db:
+        db.write([RowId("t", "k").incr("n")])
+        for url in cluster.urls:
+            with Client(url) as direct:
+                direct.session(db.session_token).get(RowId("t", "k"))
+
+    with traffic(balancer, (READ,)):
+        for replica in range(3):
+            cluster.cut(replica)
+            balancer.wait_for("DOWN", "writes", replica)
+
+    with Client(balancer.url, retry_for=3600, fail_fast=True) as db:
+        answer = db.get(RowId("t", "k"))
+        assert (answer.value.counters, answer.stale) == ({"n": 1}, True)
+        with pytest.raises(WriteRefused, match="bucket_unreachable"):
+            db.write([RowId("t", "k").incr("n")])
+    assert answers(f"{balancer.url}/readyz?for=reads")
+    assert not answers(f"{balancer.url}/readyz")
+
+
+def test_a_rolling_restart_fails_no_request(cluster, balancer):
+    with traffic(balancer, (WRITE, INCREMENT), (READ,)) as counts:
+        for replica in range(3):
+            cluster.restart(replica)
+            balancer.wait_for("UP", "writes", replica)
+    with balancer.connect() as connection:
+        _, answer = call(connection, f"{READ}&pull=strong")
+    assert answer["row"]["counters"] == {"n": counts[WRITE]}
+
+
+def test_a_first_write_reaches_the_home_of_its_key(balancer):
+    """At any other replica it would wait for that home, and then be saved in log 0."""
+    homes = set()
+    for source in SOURCES:
+        with balancer.connect(source) as first, balancer.connect(source) as second:
+            home = call(first, "/readyz")[1]["home"]
+            assert call(second, WRITE, INCREMENT)[1]["saved"]["log"] == home
+            homes.add(home)
+    assert len(homes) == 3
+
+
+def test_without_any_replica_a_write_is_known_to_be_refused(cluster, balancer):
+    """The shell exits with 1 for a refused write, and with 3 for one in doubt."""
+    shell = [PROGRAM, "incr", "t", "k", "n", "1", "--url", balancer.url]
+    subprocess.run(shell, check=True)
+    for replica in range(3):
+        cluster.kill(replica)
+    for replica in range(3):
+        balancer.wait_for("DOWN", "writes", replica)
+        balancer.wait_for("DOWN", "reads", replica)
+    assert subprocess.run([*shell, "--retry-for=1h", "--fail-fast"]).returncode == 1
