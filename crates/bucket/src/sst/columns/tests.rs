@@ -1,8 +1,8 @@
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use tidemark_crdt::{
-    Change, CommitMode, Decision, Json, LogId, Op, Receipt, RowKey, Write, WriteKey, gather,
-    visit_cells,
+    Change, CommitMode, Decision, Json, LogId, Op, Past, Position, Receipt, RowKey, Write,
+    WriteKey, gather, visit_cells,
 };
 
 use super::*;
@@ -36,8 +36,7 @@ fn assert_round_trip(entries: &Entries) {
 
 /// Whether `row` equals the row that has its tombstone and three empty lists of fields.
 fn is_only_tombstone(row: Row) -> bool {
-    let without_fields = postcard::to_stdvec(&(row.tombstone(), [0u8; 3])).unwrap();
-    row.tombstone().is_some() && Row::decode(&without_fields) == Ok(row)
+    row.tombstone().is_some() && row == Row::of_tombstone(row.tombstone())
 }
 
 fn gathered(writes: &[(LogId, Write)]) -> Entries {
@@ -67,8 +66,17 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
     let log = prop_oneof![1..4u32, any::<u32>()];
     let receipt =
         prop::option::of((any::<u16>(), prop_oneof![0..1u64 << 30, 0..=max_seq], any::<u64>()));
-    (log, TIDE - 3..TIDE, any::<u64>(), vec(any_op(), 1..4), any::<bool>(), receipt).prop_map(
-        |(log, seen, timestamp, ops, is_proposal, receipt)| {
+    let seq = || prop_oneof![0..4u64, any::<u64>()];
+    let plus = vec((log.clone(), seq()).prop_map(|(log, seq)| Position { log, seq }), 0..3);
+    (
+        log,
+        (TIDE - 3..TIDE, plus, seq()),
+        any::<(u64, u32)>(),
+        vec(any_op(), 1..4),
+        any::<bool>(),
+        receipt,
+    )
+        .prop_map(|(log, (seen, plus, seq), (timestamp, tie), ops, is_proposal, receipt)| {
             let receipt = receipt.map(|(name, seq, checksum)| {
                 let key = WriteKey::new(1_800_000_000, &format!("{name}@7")).unwrap();
                 let decision = Decision::SavedAtHome(seq);
@@ -78,9 +86,9 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
                 )
             });
             let commit_mode = CommitMode { is_proposal, receipt };
-            (log, Write { commit_mode, ..Write::new(seen, timestamp, ops) })
-        },
-    )
+            let past = plus.into_iter().fold(Past::of_tides(seen), Past::with);
+            (log, Write { past, seq, tie, commit_mode, ..Write::new(seen, timestamp, ops) })
+        })
 }
 
 #[test]
@@ -96,7 +104,14 @@ fn more_repeated_cells_than_the_dictionary_holds_round_trip() {
 /// No writer makes such a row, but random bytes can be one. It has a field and yet no element.
 #[test]
 fn a_tombstone_beside_a_set_without_members_round_trips() {
-    assert_round_trip(&vec![(vec![0], vec![1, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0])]);
+    assert_round_trip(&vec![(vec![0], vec![3, 0, 0, 0, 0, 1, 0, 0, 0])]);
+}
+
+#[test]
+fn a_directory_is_not_taken_for_a_row() {
+    let directory = [2, 0, 0, 0, 0, 0, 0, 0, 0];
+    assert!(Value::is_split(&directory));
+    assert!(Row::decode(&directory).is_err() && !Row::is_only_tombstone(&directory));
 }
 
 proptest! {
