@@ -75,6 +75,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
 | [access](access.md) | Decision | Tokens with limits, revoking them, and the audit log. |
+| [load-balancer](load-balancer.md) | Decision | Draining, readiness for reads, and keeping a client on one replica. |
+| [visible-metric](visible-metric.md) | Decision | How a replica learns how long writes took to show. |
 | [clients](clients.md) | Decision | Two wrong answers from the client libraries, and their fixes. |
 | [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
 | [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |

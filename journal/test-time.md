@@ -32,6 +32,9 @@ The simulator runs beside them at the lowest priority, since virtual time has no
 
 `cargo test -p` would choose other features and compile the dependencies again. So `scripts/test-crates` asks cargo for the test programs, and runs them itself. A new one is found without being listed.
 
+The first whole run took 208 CPU-minutes, so 32 cores cannot do it in under 6.5 minutes. It shared the machine with a load of 115 to 205, and took 26 minutes. Two of Azurite's tests failed at a load of 175.
+The known bugs took 3 minutes, all of it in one script. They still run last and alone, since they flood and move hundreds of megabytes.
+
 ## The first build
 
 A release build ends with link-time optimisation of the whole program on one core, and the README's command asked for that. The options were a profile without it, or the ordinary

@@ -51,6 +51,11 @@ spec:
             - { name: TIDEMARK_DISK, value: 20GiB }
           ports:
             - { name: http, containerPort: 7400 }
+          # A new pod gets no traffic until it takes writes.
+          startupProbe:
+            httpGet: { port: http, path: /readyz }
+            periodSeconds: 1
+            failureThreshold: 3600
           # This does not depend on the bucket, so an outage restarts nothing.
           livenessProbe:
             httpGet: { port: http, path: /healthz }

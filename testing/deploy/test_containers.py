@@ -55,7 +55,7 @@ def test_each_pod_runs_unprivileged_on_nothing_but_the_files_of_the_image(cluste
         command = shutil.which("chroot"), user, root, "/usr/bin/tidemark", *container["args"]
         processes.append(spawn(*command, env=variables | {"AWS_ENDPOINT_URL": endpoint}))
         urls[container["name"]] = f"http://{address}"
-        for probe in "livenessProbe", "readinessProbe":
+        for probe in (name for name in container if name.endswith("Probe")):
             url = f"http://{address}{container[probe]['httpGet']['path']}"
             wait_until(lambda url=url: answers(url))
 
