@@ -181,7 +181,8 @@ mod tests {
         let (replica, detail) = Default::default();
         let cause = Error::Answered { replica, code: Code::RowDeleted, detail };
         assert!(!cause.is_transient());
-        let attempts = Attempts { key: Some("k".into()), may_be_stored: true, was_redated: false };
+        let attempts =
+            Attempts { key: Some("k".into()), may_be_stored: true, ..Attempts::default() };
         assert!(matches!(attempts.into_error(cause), WriteError::Refused(_)));
     }
 }
