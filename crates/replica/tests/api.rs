@@ -299,7 +299,7 @@ async fn a_write_does_not_wait_for_the_home_of_a_key_from_the_future() {
     }
     // A client may still name a log of the database that it used before an import.
     for (ahead, home) in [(0, made_up), (20, live)] {
-        // These wait for the database's clock, which follows the real time and not the virtual.
+        // These wait for the wall clock, which follows the real time and not the virtual.
         let failure = send(ahead, home).await.err();
         assert!(failure.is_none_or(|it| it.error == Error::Timeout), "{ahead} {home}");
     }

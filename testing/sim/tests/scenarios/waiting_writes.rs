@@ -324,7 +324,6 @@ fn a_token_does_not_cover_a_later_delete_of_its_log_while_timestamps_are_ahead()
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
-        // That is further than the database's clock may follow.
         world.skew_store_clock(20_000);
         london.skew_clock(20_000);
         sleep(secs(10)).await;
