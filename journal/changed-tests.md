@@ -1028,7 +1028,7 @@ Those are as strict as the new rules allow, after one correction: the oracle had
 | `…wall_clock_stands_still…` in `expiry` | It stops expiry. | The status must name it, and expiry must resume. |
 | `the_dead_logs_of_many_takeovers…`, `…from_creeping_ahead` | Expiry may be 20 s later than the tidemark allows. | |
 | `one_clock_that_is_ahead_admits_no_key…` | A store that is ahead admits a key with its time. | A gatherer that is ahead does not. |
-| Four scenarios in which writes share a timestamp | They get it by setting all clocks back, since none is inherited. | They assert that it is shared. |
+| Five scenarios in which writes share a timestamp | They get it by setting all clocks back, since none is inherited. | They assert that it is shared. |
 | The laws of the join, and the model of waiting writes | Two switches about raised timestamps are gone. | Writes may have lower timestamps than those that they have seen. |
 | Five known issues | | They must pass. |
 | Planted bugs | Those in deleted code are gone. | Each new rule has one. |

@@ -318,17 +318,15 @@ fn a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes() {
     }
 }
 
-/// A timestamp is ahead, so the clock does not move those of US-East while it gets no tide.
+/// A timestamp is ahead, so the clock does not move those of US-East.
 #[test]
 fn a_token_does_not_cover_a_later_delete_of_its_log_while_timestamps_are_ahead() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
-        world.skew_store_clock(20_000);
-        london.skew_clock(20_000);
-        sleep(secs(10)).await;
         world.client().write(london, set("deleted", "booked")).await.unwrap();
         assert_eq!(status(world, "deleted").await.as_deref(), Some("booked"));
+        put_timestamps_ahead(world).await;
         world.compactors.iter().for_each(Node::pause);
         sleep(millis(300)).await;
         let mut client = world.client();
