@@ -124,14 +124,23 @@ impl fmt::Debug for RowKey {
 }
 
 /// Checks the name of a table or a field; `what` says which.
+///
+/// Only a field's name may have `.` and `:`. A table's is part of a URL's path, in which clients
+/// and proxies give dots a meaning.
 pub fn check_name(what: &str, name: &str) -> Result<(), Invalid> {
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
+    let is_field = what == "field";
+    let allowed = |byte: u8| match byte {
+        b'.' | b':' => is_field,
+        _ => byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-',
+    };
     if (1..=limits::NAME).contains(&name.len()) && name.bytes().all(allowed) {
         return Ok(());
     }
+    let signs = if is_field { "`_`, `-`, `.` or `:`" } else { "`_` or `-`" };
     Err(Invalid::Malformed(format!(
-        "a {what} name must be 1 to {} letters, digits, `_` or `-`",
-        limits::NAME
+        "a {what} name must be 1 to {} letters, digits, {signs}, and `{}` is not",
+        limits::NAME,
+        name[..name.floor_char_boundary(2 * limits::NAME)].escape_debug(),
     )))
 }
 

@@ -193,6 +193,8 @@ impl Write for Appender {
     }
 }
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// Calls `consume` with the rows in `input`, and with a parser for receipts if that is a backup
 /// rather than plain JSON Lines.
 ///
@@ -210,6 +212,9 @@ pub(crate) fn read_rows<T>(
         let read = input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first);
         if read.map_err(Error::Input)? == 0 {
             return Err(Error::EmptyInput);
+        }
+        if checked == 0 && first.starts_with(BYTE_ORDER_MARK) {
+            first.drain(..BYTE_ORDER_MARK.len());
         }
     }
     if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {

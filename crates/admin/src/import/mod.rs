@@ -8,7 +8,8 @@
 //!
 //! - `parse` turns lines into rows, and `batch` sorts as many as its share of the memory holds.
 //! - `long_line` reads a row that is too large for that, and sorts its elements on disk.
-//! - `spill` keeps such a sorted batch on disk, compressed about as well as the snapshot will be.
+//! - `grammar` says what a line may hold, for both, and `warnings` counts the doubtful lines.
+//! - `spill` keeps a sorted batch on disk, compressed about as well as the snapshot will be.
 //! - `merge` cuts the key space into ranges, makes a file of each, and frees the spills that it has
 //!   passed.
 //! - `horizon` decides which dated keys the database rejects.
@@ -17,11 +18,13 @@
 
 mod batch;
 mod claim;
+mod grammar;
 mod horizon;
 mod long_line;
 mod merge;
 mod parse;
 mod spill;
+mod warnings;
 
 use std::io::Read;
 use std::path::PathBuf;
@@ -31,7 +34,8 @@ use std::time::Duration;
 use tidemark_bucket::Bucket;
 
 use self::claim::Claim;
-use self::parse::DeadlineTally;
+pub use self::warnings::Lines;
+use self::warnings::Warnings;
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result, backup};
 
@@ -67,23 +71,16 @@ pub struct Imported {
     pub files: usize,
     /// The total size of the snapshot files.
     pub bytes: u64,
-    /// The rows whose `_expires` is no deadline, if there are any.
-    pub invalid_deadlines: Option<InvalidDeadlines>,
+    /// The rows whose `_expires` is no deadline. They are stored unchanged, and never expire.
+    pub invalid_deadlines: Option<Lines>,
+    /// The rows that were left out, because they have no field.
+    pub without_fields: Option<Lines>,
     /// The setting that the database has taken from the backup, if the backup had it.
     pub remember: Option<Duration>,
     /// Whether the backup is from an export that left out what was damaged.
     pub incomplete: bool,
     /// Whether the manifest's copy could not be stored. The rows are imported all the same.
     pub lacks_manifest_copy: bool,
-}
-
-/// Rows with an `_expires` that a write may not have. They are stored unchanged, and never expire.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct InvalidDeadlines {
-    /// The number of such rows.
-    pub rows: u64,
-    /// The line of the first such row.
-    pub first_line: u64,
 }
 
 /// Loads the rows in `input`, which has `size` bytes if that is known, into a database on which
@@ -101,13 +98,13 @@ pub async fn import(
     let claim = Claim::make(bucket).await?;
 
     progress.begin("sorting", size);
-    let deadlines = Arc::new(DeadlineTally::default());
+    let warnings = Arc::new(Warnings::default());
     let (spills, mut keys) = {
-        let deadlines = deadlines.clone();
+        let warnings = warnings.clone();
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::run_blocking(move || {
             let (spills, keys) = backup::read_rows(input, |rows, receipts| {
-                parse::sort(rows, receipts, &deadlines, &scratch, &options, &*progress)
+                parse::sort(rows, receipts, &warnings, &scratch, &options, &*progress)
             })?;
             merge::merge_until_few(spills, &scratch, &options).map(|spills| (spills, keys))
         })
@@ -125,7 +122,8 @@ pub async fn import(
             receipts: files.iter().map(|file| u64::from(file.meta.receipts)).sum(),
             files: files.len(),
             bytes: files.iter().map(|file| file.size()).sum(),
-            invalid_deadlines: deadlines.total(),
+            invalid_deadlines: warnings.invalid_deadlines.total(),
+            without_fields: warnings.without_fields.total(),
             remember: keys.remember(),
             incomplete: keys.incomplete,
             lacks_manifest_copy: false,

@@ -4,11 +4,15 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use parking_lot::Mutex;
-use tidemark_crdt::{DEADLINE_FIELD, Json, Row, RowKey, RowValue};
+use serde_json::de::StrRead;
+use serde_json::value::RawValue;
+use tidemark_crdt::{Row, RowKey, RowValue, Text};
 
 use super::batch::Batch;
+use super::grammar::{self, Item, Sink};
 use super::spill::Spill;
-use super::{InvalidDeadlines, Options, long_line};
+use super::warnings::Warnings;
+use super::{Options, long_line};
 use crate::backup::receipt;
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
@@ -43,32 +47,12 @@ impl Failure {
     }
 }
 
-/// Counts the rows whose `_expires` is no deadline.
-#[derive(Default)]
-pub(super) struct DeadlineTally(Mutex<Option<InvalidDeadlines>>);
-
-impl DeadlineTally {
-    /// Checks the `_expires` of the row on `line`, if it has one.
-    pub fn note(&self, line: u64, value: Option<&Json>) {
-        if value.is_some_and(|value| !value.is_deadline()) {
-            let mut tally = self.0.lock();
-            let tally = tally.get_or_insert(InvalidDeadlines { rows: 0, first_line: line });
-            tally.rows += 1;
-            tally.first_line = tally.first_line.min(line);
-        }
-    }
-
-    pub fn total(&self) -> Option<InvalidDeadlines> {
-        *self.0.lock()
-    }
-}
-
 /// Reads all of `input` into spills. Only a backup may have receipts, since they expire by its
 /// uptime.
 pub(super) fn sort(
     input: impl Read,
     receipts: Option<&receipt::Parser>,
-    deadlines: &DeadlineTally,
+    warnings: &Warnings,
     scratch: &Scratch,
     options: &Options,
     progress: &dyn Progress,
@@ -86,11 +70,11 @@ pub(super) fn sort(
         for _ in 0..threads {
             // The rest of the share is for chunks in flight, and the spill being written.
             let batch = Batch::new(share / 4 * 3, scratch);
-            scope.spawn(|| report(parse_chunks(batch, &receiver, receipts, deadlines, &failure)));
+            scope.spawn(|| report(parse_chunks(batch, &receiver, receipts, warnings, &failure)));
         }
         let input = BufReader::new(Reported { input, progress });
         let is_backup = receipts.is_some();
-        report(distribute_chunks(input, share, is_backup, sender, scratch, deadlines, &failure));
+        report(distribute_chunks(input, share, is_backup, sender, scratch, warnings, &failure));
     });
     failure.0.into_inner().map_or(Ok(spills.into_inner()), Err)
 }
@@ -115,7 +99,7 @@ fn distribute_chunks(
     is_backup: bool,
     chunks: SyncSender<Chunk>,
     scratch: &Scratch,
-    deadlines: &DeadlineTally,
+    warnings: &Warnings,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
     let chunk_size = (share / 16).clamp(1, MAX_CHUNK_SIZE);
@@ -138,7 +122,7 @@ fn distribute_chunks(
                     share / 4,
                     is_backup,
                     scratch,
-                    deadlines,
+                    warnings,
                 );
                 spills.extend(row?);
                 (text, first_line) = (Vec::new(), first_line + 1);
@@ -160,12 +144,12 @@ fn parse_chunks(
     mut batch: Batch,
     chunks: &Mutex<Receiver<Chunk>>,
     receipts: Option<&receipt::Parser>,
-    deadlines: &DeadlineTally,
+    warnings: &Warnings,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
     let next = || chunks.lock().recv().ok();
     while let Some(chunk) = next() {
-        add_lines(&mut batch, &chunk, receipts, deadlines)
+        add_lines(&mut batch, &chunk, receipts, warnings)
             .unwrap_or_else(|error| failure.note(error));
     }
     if failure.happened() { Ok(Vec::new()) } else { batch.finish() }
@@ -175,7 +159,7 @@ fn add_lines(
     batch: &mut Batch,
     chunk: &Chunk,
     receipts: Option<&receipt::Parser>,
-    deadlines: &DeadlineTally,
+    warnings: &Warnings,
 ) -> Result<()> {
     let ends = memchr::memchr_iter(b'\n', &chunk.text).chain([chunk.text.len()]);
     let mut start = 0;
@@ -189,13 +173,12 @@ fn add_lines(
         } else if !text.is_empty() {
             let (key, value) =
                 parse(text, receipts.is_some()).map_err(|why| Error::BadLine { line, why })?;
-            deadlines.note(line, value.registers.get(DEADLINE_FIELD));
+            warnings.check_deadline(line, &value);
             let row = Row::from(value);
             // A row without fields is not stored, but its key can still be a duplicate.
-            batch.add(line, key.as_bytes(), |out| {
-                if row.exists() {
-                    row.encode(out);
-                }
+            batch.add(line, key.as_bytes(), |out| match row.exists() {
+                true => row.encode(out),
+                false => warnings.without_fields.add(line),
             })?;
         }
     }
@@ -204,25 +187,27 @@ fn add_lines(
 
 fn parse(line: &[u8], is_backup: bool) -> Result<(RowKey, RowValue), String> {
     let line = str::from_utf8(line).map_err(|_| "it is not UTF-8")?;
-    // Serde would also take an array of the fields in order.
-    if !line.trim_ascii_start().starts_with('{') {
-        return Err("a row must be a JSON object".into());
+    let (table, key, registers, counters, sets) = Default::default();
+    let mut fields = RowValue { table, key, registers, counters, sets };
+    let key = grammar::parse(StrRead::new(line), &mut fields, is_backup);
+    Ok((key.map_err(|error| grammar::describe(&error))?, fields))
+}
+
+impl Sink for RowValue {
+    type Raw<'de> = &'de RawValue;
+
+    fn add(&mut self, field: &Text, item: Item) -> Result<(), String> {
+        let is_repeated = match item {
+            Item::Register(value) => self.registers.insert(field.clone(), value).is_some(),
+            Item::Counter(count) => self.counters.insert(field.clone(), count).is_some(),
+            Item::Set => self.sets.insert(field.clone(), Vec::new()).is_some(),
+            Item::Member(member) => {
+                self.sets.get_mut(field).expect("the set has started").push(member);
+                false
+            }
+        };
+        if is_repeated { Err(grammar::repeated(field)) } else { Ok(()) }
     }
-    let value: RowValue = serde_json::from_str(line).map_err(|error| describe(&error))?;
-    value.counters.values().try_for_each(|&count| check_counter(count, is_backup))?;
-    Ok((value.check().map_err(|why| why.to_string())?, value))
-}
-
-/// Refuses a count so near the limit of 128 bits that increments could make it wrap. A backup
-/// may have any count, since increments may have taken it past this limit.
-pub(super) fn check_counter(count: i128, is_backup: bool) -> Result<(), &'static str> {
-    let is_safe = is_backup || count.unsigned_abs() <= 10u128.pow(38);
-    is_safe.then_some(()).ok_or("a counter must be between -10^38 and 10^38")
-}
-
-/// The parser sees each line alone, and would call them all line 1.
-pub(super) fn describe(error: &serde_json::Error) -> String {
-    error.to_string().replace(" at line 1 column ", " at column ")
 }
 
 #[cfg(test)]

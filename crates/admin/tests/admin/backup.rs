@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_admin::export::{self, Exported, export_to_file};
-use tidemark_admin::import::{InvalidDeadlines, Options};
+use tidemark_admin::import::{Lines, Options};
 use tidemark_admin::{Error, Result};
 
 use crate::test_db::TestDb;
@@ -93,7 +93,7 @@ async fn a_socket_is_not_replaced_by_a_backup() {
 async fn a_backup_from_an_earlier_version_is_restored_and_its_invalid_deadlines_never_fall_due() {
     let (backup, db) = (include_str!("../fixtures/942d316-backup.jsonl"), TestDb::new().await);
     let imported = db.import(backup, &small()).await.unwrap();
-    assert_eq!(imported.invalid_deadlines, Some(InvalidDeadlines { rows: 5, first_line: 2 }));
+    assert_eq!(imported.invalid_deadlines, Some(Lines { rows: 5, first_line: 2 }));
 
     let lines: Vec<_> = backup.split_inclusive('\n').collect();
     assert_eq!(db.export().await.unwrap(), lines[1..lines.len() - 1].concat());

@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tidemark_admin::Error;
-use tidemark_admin::import::{Options, import};
+use tidemark_admin::import::{Lines, Options, import};
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{Error as BucketError, FileName, Nonce, ObjectKey, Prefix};
 use tokio::time::timeout;
@@ -76,6 +76,55 @@ async fn loose_input_is_normalized() {
         r#"{"table":"t","key":"b","registers":{},"counters":{},"sets":{"s":["x","y"]}}"#,
     ];
     assert_eq!(db.export().await.unwrap().lines().collect::<Vec<_>>(), expected);
+}
+
+/// The line that has `fields` after its table, once short and once too long to parse in memory.
+fn short_and_long(fields: &str) -> [String; 2] {
+    [0, 200_000].map(|padding| format!(r#"{{"table":"t",{}{fields}}}"#, " ".repeat(padding)))
+}
+
+#[tokio::test]
+async fn values_as_other_tools_write_them_are_read_exactly() {
+    let fields = r#""key":1001,"registers":{"aws:rep.at":null},"sets":{"s":[2,1.5,"\u0031"],"no":null},
+        "counters":{"a":3.0,"b":"-3","c":9007199254740993.0,"no":null}"#;
+    let expected = r#"{"table":"t","key":"1001","registers":{"aws:rep.at":null},"counters":{"a":3,"b":-3,"c":9007199254740993},"sets":{"s":["1","1.5","2"]}}"#;
+    for line in short_and_long(&fields.replace('\n', "")) {
+        let db = TestDb::new().await;
+        db.import(&format!("\u{feff}{line}\r\n"), &low_memory()).await.unwrap();
+        assert_eq!(db.export().await.unwrap().trim_end(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_would_be_dropped_or_changed_is_refused_by_name() {
+    let db = TestDb::new().await;
+    for (fields, reason) in [
+        (r#""registers":{"a":1,"b":1,"a":2}"#, "`a` comes twice"),
+        (r#""counters":{"a":1,"a":2}"#, "`a` comes twice"),
+        (r#""sets":{"a":["x"],"a":[]}"#, "`a` comes twice"),
+        (r#""counters":{"scans":3.5}"#, "`scans` must be a whole number"),
+        (r#""counters":{"scans":"three"}"#, "`scans` must be a whole number"),
+        (r#""sets":{"bays":[null]}"#, "member of `bays`"),
+        (r#""sets":{"bays":"1"}"#, "`bays` as an array"),
+        (r#""registers":{"ship to":1}"#, "`ship to`"),
+    ] {
+        for line in short_and_long(&format!(r#""key":"k",{fields}"#)) {
+            let error = db.import(&line, &low_memory()).await.unwrap_err().to_string();
+            assert!(error.starts_with("line 1: ") && error.contains(reason), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn rows_without_fields_are_reported_and_not_counted() {
+    for line in
+        short_and_long(r#""key":"a","registers":null,"counters":{"n":null},"sets":{"s":[]}"#)
+    {
+        let input = lines(2).concat() + &line + "\n" + r#"{"table":"t","key":"b"}"#;
+        let imported = TestDb::new().await.import(&input, &low_memory()).await.unwrap();
+        assert_eq!(imported.rows, 2);
+        assert_eq!(imported.without_fields, Some(Lines { rows: 2, first_line: 3 }));
+    }
 }
 
 #[tokio::test]

@@ -21,18 +21,18 @@ fn noise(n: u64) -> String {
     format!("{:x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
-/// A line of about 1.5 MB, in the least convenient order and with repeats.
+/// A line of about 1.5 MB, in the least convenient order and with repeated members.
 fn long_line(key: &str) -> String {
     let list = |count: u64, item: fn(u64) -> String| {
-        let mut items: Vec<_> = (0..count).chain(0..100).map(item).collect();
+        let mut items: Vec<_> = (0..count).map(item).collect();
         items.shuffle(&mut StdRng::seed_from_u64(1));
         items.join(", ")
     };
-    let members = list(20_000, |n| json!(format!("{}\0\"é", noise(n))).to_string());
+    let members = list(20_100, |n| json!(format!("{}\0\"é", noise(n % 20_000))).to_string());
     let counters = list(9000, |n| format!(r#""c{n}": -1{n}00000000000000000000"#));
     let registers = list(9000, |n| format!(r#""r{n}": [1e400, "{}"]"#, noise(n)));
     format!(
-        r#" {{"sets": {{"z": ["replaced"], "s": [{members}], "none": [], "z": ["", "a"]}}, "counters": {{{counters}}}, "registers": {{"r7": 1, {registers}, "r8": null}}, "key": "{key}", "table": "t"}} "#
+        r#" {{"sets": {{"s": [{members}], "none": [], "z": ["", "a"]}}, "counters": {{{counters}}}, "registers": {{"first": 1, {registers}, "last": null}}, "key": "{key}", "table": "t"}} "#
     )
 }
 
@@ -135,8 +135,8 @@ async fn damage_to_a_file_of_a_large_row_costs_that_row_whole_or_not_at_all() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_invalid_deadline_in_a_long_line_is_reported() {
-    let input = [short_line("a"), long_line("b").replace(r#""r7": 1"#, r#""_expires": 1"#)];
+    let input = [short_line("a"), long_line("b").replace(r#""first": 1"#, r#""_expires": 1"#)];
     let imported = TestDb::new().await.import(&input.join("\n"), &low_memory()).await.unwrap();
-    let expected = import::InvalidDeadlines { rows: 1, first_line: 2 };
+    let expected = import::Lines { rows: 1, first_line: 2 };
     assert_eq!(imported.invalid_deadlines, Some(expected));
 }

@@ -12,10 +12,15 @@ use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 use tidemark_http::Problem;
 
-/// The name of a table or a field.
+/// The name of a table.
 #[derive(Serialize, ToSchema)]
 #[schema(pattern = "^[A-Za-z0-9_-]{1,64}$", examples("shipments"))]
 pub struct Name(String);
+
+/// The name of a field.
+#[derive(Serialize, ToSchema)]
+#[schema(pattern = "^[A-Za-z0-9_.:-]{1,64}$", examples("status"))]
+pub struct FieldName(String);
 
 /// A row's key: any text of 1 to 1,024 bytes.
 #[derive(Serialize, ToSchema)]
@@ -49,15 +54,15 @@ pub struct Row {
 #[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Op {
     /// Gives a register a value of up to 65,536 bytes as compact JSON.
-    Set { table: Name, key: Key, field: Name, value: serde_json::Value },
+    Set { table: Name, key: Key, field: FieldName, value: serde_json::Value },
     /// Removes a register's value.
-    Unset { table: Name, key: Key, field: Name },
+    Unset { table: Name, key: Key, field: FieldName },
     /// Adds to a counter.
-    Incr { table: Name, key: Key, field: Name, by: i64 },
+    Incr { table: Name, key: Key, field: FieldName, by: i64 },
     /// Puts a member in a set.
-    Add { table: Name, key: Key, field: Name, member: Member },
+    Add { table: Name, key: Key, field: FieldName, member: Member },
     /// Takes a member out of a set.
-    Remove { table: Name, key: Key, field: Name, member: Member },
+    Remove { table: Name, key: Key, field: FieldName, member: Member },
     /// Deletes the row, and overrules every concurrent change to it.
     Delete { table: Name, key: Key },
     /// Sets the register `_expires` to this many seconds after the write's own time.
@@ -216,7 +221,9 @@ pub struct FieldPaging {
     #[param(inline)]
     key: Key,
     /// Only what comes after this: the `next` of the page before.
-    #[param(pattern = "^((registers|counters)/[A-Za-z0-9_-]{1,64}$|sets/[A-Za-z0-9_-]{1,64}/)")]
+    #[param(
+        pattern = "^((registers|counters)/[A-Za-z0-9_.:-]{1,64}$|sets/[A-Za-z0-9_.:-]{1,64}/)"
+    )]
     after: Option<String>,
     /// The most registers, counters and set members to return.
     #[param(default = 1000, minimum = 1, maximum = 10_000)]

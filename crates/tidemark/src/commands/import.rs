@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount};
-use tidemark_admin::import::{InvalidDeadlines, Options, import};
+use tidemark_admin::import::{Lines, Options, import};
 use tidemark_bucket::Env;
 
 use crate::flags::{self, BucketFlag};
@@ -73,7 +73,14 @@ impl Args {
                      missing or old, and no earlier write with a plain key may be sent again."
                 );
             }
-            if let Some(InvalidDeadlines { rows, first_line }) = done.invalid_deadlines {
+            if let Some(Lines { rows, first_line }) = done.without_fields {
+                note!(
+                    "{} rows have no field, and so do not exist; the first is on line \
+                     {first_line}. They were left out. To keep such a row, give it a register.",
+                    HumanCount(rows),
+                );
+            }
+            if let Some(Lines { rows, first_line }) = done.invalid_deadlines {
                 note!(
                     "In {} rows, `_expires` is not a time in Unix seconds; the first is on line \
                      {first_line}. They were imported unchanged, and never expire.",
