@@ -3,6 +3,7 @@
 use crate::ObjectKey;
 
 const THROTTLED: &str = "it is throttling requests";
+const DISK: &str = "the local disk has failed";
 pub(crate) const CONFLICT: &str = "another write to the object was in progress";
 pub(crate) const NO_BUCKET: &str = "the store has no bucket of that name";
 
@@ -13,7 +14,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// No clear answer came. Try again later. A PUT may have taken effect, or may do so later.
-    #[error("the bucket cannot be reached: {0}")]
+    #[error("{}{}", if .0.starts_with(DISK) { "" } else { "the bucket cannot be reached: " }, .0)]
     Unreachable(String),
     /// The object was swept. Load the manifest again.
     #[error("{0} is no longer in the bucket")]
@@ -90,8 +91,12 @@ pub async fn twice_if_corrupt<T, F: Future<Output = Result<T>>>(
 
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
-        use object_store::Error::{PermissionDenied, Unauthenticated};
+        use object_store::Error::{Generic, PermissionDenied, Unauthenticated};
         match error {
+            // The names of `object_store`'s files, and of the replica's layers on those.
+            Generic { store: "LocalFileSystem" | "disk", source } => {
+                Self::Unreachable(format!("{DISK}: {source}"))
+            }
             PermissionDenied { .. } | Unauthenticated { .. } => {
                 Self::Misconfigured(format!("the bucket refuses these credentials: {error}"))
             }

@@ -56,6 +56,16 @@ impl FolderLock {
     }
 }
 
+/// Whether `error` comes from a disk that is full, read-only or failing. Any other error says that
+/// the folder is the wrong one, or is in use, which only an operator can correct.
+pub fn is_disk_fault(error: &io::Error) -> bool {
+    use io::ErrorKind::{
+        AlreadyExists, InvalidFilename, NotADirectory, NotFound, PermissionDenied,
+    };
+    let wrong_folder = [AlreadyExists, InvalidFilename, NotADirectory, NotFound, PermissionDenied];
+    error.raw_os_error().is_some() && !wrong_folder.contains(&error.kind())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

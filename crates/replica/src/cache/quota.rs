@@ -19,7 +19,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use tidemark_bucket::{Env, ObjectKey};
-use tidemark_folder::FolderLock;
+use tidemark_folder::{FolderLock, is_disk_fault};
 use tokio::sync::{Mutex, oneshot};
 
 use super::timed_disk::{OTHER_TIMEOUT, TimedDisk, within};
@@ -28,8 +28,8 @@ use super::timed_disk::{OTHER_TIMEOUT, TimedDisk, within};
 /// owner even if the marker file has been deleted, so a replica never has to refuse its own cache.
 const CACHE_FOLDER: &str = "tidemark-cache";
 
-/// Locks `data` against other replicas, and opens the cache in it. If the disk hangs, this returns
-/// all the same, and the disk's requests fail until it has been opened.
+/// Locks `data` against other replicas, and opens the cache in it. If the disk hangs or fails, this
+/// returns all the same, and the disk's requests fail until it has been opened.
 pub(crate) async fn open_disk(
     data: &std::path::Path,
     env: Env,
@@ -43,12 +43,16 @@ pub(crate) async fn open_disk(
         store.set(Arc::new(open(&data.join(CACHE_FOLDER))?)).ok();
         io::Result::Ok(())
     };
+    let report = |error: &io::Error| {
+        tracing::error!(%error, "running without the local disk; restart this replica to use it");
+    };
     thread::Builder::new().spawn(move || {
         if let Err(Err(error)) = sender.send(lock_and_open()) {
-            tracing::error!(%error, "cannot open the disk; restart this replica to use it");
+            report(&error);
         }
     })?;
     match within(OTHER_TIMEOUT, &mut opened).await {
+        Some(Ok(Err(error))) if is_disk_fault(&error) => report(&error),
         Some(result) => result.map_err(io::Error::other)??,
         None => tracing::warn!("the disk does not answer; starting without it"),
     }
@@ -263,6 +267,18 @@ mod tests {
         assert!(!put(&quota, "second", 60).await);
         quota.delete(&"first".into()).await.unwrap();
         assert!(put(&quota, "second", 60).await);
+    }
+
+    #[tokio::test]
+    async fn a_full_or_failing_disk_is_not_reported_as_the_bucket() {
+        let folder = tempfile::tempdir().unwrap();
+        let quota = Quota::new(Arc::new(open(folder.path()).unwrap()), 100);
+        fs::write(folder.path().join("scratch"), "").unwrap();
+        let disk = tidemark_bucket::Bucket::local(Arc::new(quota), Env::system(0));
+        for size in [1, 101] {
+            let error = disk.put(ObjectKey::Scratch(1), vec![0; size].into()).await.unwrap_err();
+            assert!(error.to_string().starts_with("the local disk"), "{error}");
+        }
     }
 
     #[test]

@@ -111,7 +111,8 @@ impl TimedDisk {
         bytes: u64,
         request: impl FnOnce(Arc<dyn ObjectStore>) -> F,
     ) -> Result<T> {
-        let request = request(self.store.get().ok_or_else(hung)?.clone());
+        let not_open = || Error::Generic { store: "disk", source: "it is not open".into() };
+        let request = request(self.store.get().ok_or_else(not_open)?.clone());
         let base = if kind == Kind::Read { READ_TIMEOUT } else { OTHER_TIMEOUT };
         let (limit, overdue) = (base + Duration::from_micros(bytes), self.overdue.clone());
         let thread = tokio::select! {

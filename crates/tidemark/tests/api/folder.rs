@@ -82,3 +82,16 @@ async fn a_replica_starts_although_opening_its_folder_hangs() {
     cluster.wait_ready(FIRST).await.unwrap();
     Client::of(&cluster, FIRST).write(&[set("k", 1)]).await.ok();
 }
+
+/// The system refuses to open a folder for writing, as it does any file on a read-only disk.
+#[tokio::test]
+async fn processes_start_although_their_disks_take_no_write() {
+    let cluster = Cluster::start(config(1, &[])).await.unwrap();
+    for (node, role) in [(FIRST, "replica"), (Node::Compactor(0), "compactor")] {
+        cluster.wipe(node).await.unwrap();
+        fs::create_dir_all(cluster.data_dir(node).join(format!("tidemark-{role}.lock"))).unwrap();
+        cluster.restart(node).await.unwrap();
+        cluster.wait_ready(node).await.unwrap();
+    }
+    Client::of(&cluster, FIRST).write(&[set("k", 1)]).await.ok();
+}
