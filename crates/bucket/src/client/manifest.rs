@@ -105,6 +105,7 @@ impl Bucket {
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         new.generation = old.value.generation + 1;
         invariants::check_manifest(&new).expect("a new manifest must be valid");
+        Box::pin(self.check_copies_before_swap()).await?;
         let revision = self.swap_checked(new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
         Ok(published.inspect(|published| self.remember_manifest(published)))
@@ -118,7 +119,7 @@ impl Bucket {
     /// often that this process could lose to the compactor for ever.
     pub async fn mark_takeover(&self, first: TideId) -> Result<bool> {
         // A swap that succeeds shows that this was still the manifest, so it need not be read first.
-        let mut old = self.known_or_read_manifest().await?;
+        let mut old = self.checked_manifest().await?;
         let (patient, mut is_read_in_this_call) = (self.persistent(), false);
         while old.value.header.tide < first.tide {
             let (is_marked, read) = futures::join!(self.mark(&old, first.term), patient.manifest());
@@ -137,7 +138,7 @@ impl Bucket {
 
     /// Fails if this process cannot swap the manifest. At most the manifest's revision changes.
     pub async fn rehearse_takeover(&self) -> Result<()> {
-        self.mark(&self.known_or_read_manifest().await?, Nonce(self.env().random())).await.map(drop)
+        self.mark(&self.checked_manifest().await?, Nonce(self.env().random())).await.map(drop)
     }
 
     /// Swaps `old` for the same manifest in other bytes. `false` does not prove failure.
@@ -148,14 +149,19 @@ impl Bucket {
         Ok(marked.inspect(|marked| self.remember_manifest(marked)).is_some())
     }
 
-    async fn known_or_read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
-        if let Some(known) = known { Ok(known) } else { self.manifest().await }
+    /// The newest manifest that this process knows, after a look for a newer copy.
+    async fn checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        if self.known_manifest().is_none() {
+            self.manifest().await?;
+        }
+        Box::pin(self.check_copies_before_swap()).await?;
+        Ok(self.database.manifest.lock().as_ref().expect("it has been read").0.clone())
     }
 
-    /// Every swap is sent from here. One that built on an old manifest would begin a second history.
+    /// Every swap is sent from here, after [`Self::check_copies_before_swap`]. One that built on an
+    /// old manifest would begin a second history.
     async fn swap_checked(&self, bytes: Bytes, old: &Revision) -> Result<Option<Revision>> {
-        Box::pin(self.check_copies_before_swap()).await?;
+        Box::pin(self.confirm_before_swap()).await?;
         let revision = self.swap(ObjectKey::Manifest, bytes, old).await?;
         self.database.has_swap_failed.fetch_or(revision.is_none(), Relaxed);
         Ok(revision)

@@ -128,13 +128,19 @@ impl Bucket {
         Ok(known.filter(|it| it.value.generation > manifest.value.generation).unwrap_or(manifest))
     }
 
-    /// A command may read an old manifest, but nobody may swap one.
+    /// A command may read an old manifest, and a running process may never have seen the newer one.
+    /// But nobody may swap an old one. A running process needs no new listing, which could delay a
+    /// takeover: nothing that its manifest needs can have been swept yet.
     pub(super) async fn check_copies_before_swap(&self) -> Result<()> {
-        let is_command = *self.database.trust.lock() == Trust::Always;
-        match is_command {
-            true => self.check_copies(ready(())).await?,
-            false => self.check_copies_if_due(ready(())).await?,
+        if *self.database.trust.lock() == Trust::Always {
+            self.request_listing();
         }
+        if self.is_check_due() { Ok(()) } else { self.check_copies(ready(())).await }
+    }
+
+    /// Makes the check that is due after a start or a pause, and waits for what it has requested.
+    pub(super) async fn confirm_before_swap(&self) -> Result<()> {
+        self.check_copies_if_due(ready(())).await?;
         self.confirm_manifest_by(Evidence::CopyAndMarks).await
     }
 
@@ -147,6 +153,7 @@ impl Bucket {
         let _turn = timeout(TURN_TIMEOUT, self.database.copies_check.lock()).await;
         if self.is_check_due() {
             let began = Instant::now();
+            self.request_listing();
             self.check_copies(read).await?;
             let mut trust = self.database.trust.lock();
             *trust = Trust::Since(began).max(*trust);
@@ -166,7 +173,6 @@ impl Bucket {
     /// Halts the process if a copy shows that the manifest has gone back.
     /// It waits for a `read` of the manifest that is under way, which usually saves another.
     async fn check_copies(&self, read: impl Future<Output = ()>) -> Result<()> {
-        self.request_listing();
         let (pointer, ()) = futures::join!(self.read_pointer(), read);
         let (known, _) = self.known_manifest().expect("the manifest has been read");
         let is_checked = match pointer?.and_then(|pointer| pointer.value) {
@@ -174,6 +180,7 @@ impl Bucket {
             None => false,
         };
         if !is_checked {
+            self.request_listing();
             // If this fails, the process goes on, and the listing is repeated in the background.
             timeout(LIST_TIMEOUT, self.list_if_pending()).await.ok();
         }

@@ -305,10 +305,9 @@ fn a_replica_of_the_old_database_stores_nothing_in_the_new_one() {
     });
 }
 
-/// Still open. A process that has read the manifest within `keep` does not look for its newest copy
-/// (rule X5). From the random run `restore` 1710000641.
+/// It has read the manifest within `keep`, so only its look before a swap finds the newer copy
+/// (rule X5).
 #[test]
-#[should_panic(expected = "breaks Manifest: generation")]
 fn a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
