@@ -5,6 +5,7 @@
 
 mod absences;
 mod ages;
+mod changing_places;
 mod clocks;
 mod cold_reads;
 mod compactors;
@@ -16,6 +17,7 @@ mod half_working;
 mod heavy_traffic;
 mod histories;
 mod holes;
+mod indexes;
 mod keyed;
 mod large_tides;
 mod late_recovery;
@@ -23,6 +25,7 @@ mod links;
 mod log_ends;
 mod lost_segments;
 mod lost_tides;
+mod mirrors;
 mod outages;
 mod overlap;
 mod partial_outages;
