@@ -9,6 +9,8 @@ that would add a second and about 30 requests to a takeover. If the pointer has 
 That loses nothing, since no tide or file that its manifest needs can have been swept within `keep`.
 
 A takeover looks once, and not before each attempt. Otherwise a far standby's manifest would be a round trip older at each swap, and it could lose to a busy compactor for ever.
+A look also serves the swaps of the next second. Without that a new database looked three times in a row, and Sydney was not ready after one second in 12% of
+the simulator's starts, against 3%.
 
 **Test.** `a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one`, which was expected to fail.
 

@@ -35,6 +35,8 @@ pub(super) struct Database {
     pub copies_check: tokio::sync::Mutex<()>,
     /// The pointer to the newest copy as it was last seen, which saves a read before it is raised.
     pub pointer: Mutex<Option<Pointer>>,
+    /// When the last look at that pointer began that found no newer copy.
+    pub pointer_checked_at: Mutex<Option<Instant>>,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub pending_listing: PendingListing,

@@ -27,6 +27,8 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The sweeper leaves one or two copies, so a listing of this many is nearly always complete.
 const COPIES_PER_LISTING: usize = 100;
 const MAX_POINTER_ATTEMPTS: usize = 8;
+/// A check serves the swaps that follow within this time, as those of a process that starts do.
+const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
 
 /// The generation that [`ObjectKey::NewestCopy`] names, unless that object is damaged.
 pub(super) type Pointer = Versioned<Option<u64>>;
@@ -134,8 +136,11 @@ impl Bucket {
     pub(super) async fn check_copies_before_swap(&self) -> Result<()> {
         if *self.database.trust.lock() == Trust::Always {
             self.request_listing();
+            return self.check_copies(ready(())).await;
         }
-        if self.is_check_due() { Ok(()) } else { self.check_copies(ready(())).await }
+        let checked_at = *self.database.pointer_checked_at.lock();
+        let is_checked = checked_at.is_some_and(|at| at.elapsed() < MAX_CHECK_AGE);
+        if is_checked || self.is_check_due() { Ok(()) } else { self.check_copies(ready(())).await }
     }
 
     /// Makes the check that is due after a start or a pause, and waits for what it has requested.
@@ -173,6 +178,7 @@ impl Bucket {
     /// Halts the process if a copy shows that the manifest has gone back.
     /// It waits for a `read` of the manifest that is under way, which usually saves another.
     async fn check_copies(&self, read: impl Future<Output = ()>) -> Result<()> {
+        let began = Instant::now();
         let (pointer, ()) = futures::join!(self.read_pointer(), read);
         let (known, _) = self.known_manifest().expect("the manifest has been read");
         let is_checked = match pointer?.and_then(|pointer| pointer.value) {
@@ -184,7 +190,9 @@ impl Bucket {
             // If this fails, the process goes on, and the listing is repeated in the background.
             timeout(LIST_TIMEOUT, self.list_if_pending()).await.ok();
         }
-        self.check_not_halted()
+        self.check_not_halted()?;
+        *self.database.pointer_checked_at.lock() = Some(began);
+        Ok(())
     }
 
     /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest,

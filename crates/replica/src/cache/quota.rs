@@ -18,8 +18,8 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use tidemark_folder::{FolderLock, is_disk_fault};
 use tidemark_bucket::{Env, Nonce, ObjectKey, Prefix};
+use tidemark_folder::{FolderLock, is_disk_fault};
 use tokio::sync::{Mutex, oneshot};
 
 use super::timed_disk::{OTHER_TIMEOUT, TimedDisk, within};
