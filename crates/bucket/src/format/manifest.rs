@@ -207,8 +207,12 @@ impl Manifest {
         if MirrorManifest::is_kind_of(bytes) {
             return Err(MirrorManifest::decode(bytes)?.not_the_home());
         }
-        let Unpacked::<Self> { value: mut manifest, extensions, .. } =
-            frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
+        let Unpacked::<Self> { value: mut manifest, extensions, .. } = frame::unpack_or_convert(
+            ObjectKey::Manifest,
+            Kind::Manifest,
+            bytes,
+            super::format3::manifest,
+        )?;
         manifest.retention =
             frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
         manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;
