@@ -14,6 +14,6 @@ the simulator's starts, against 3%.
 
 **Test.** `a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one`, which was expected to fail.
 
-**Cost.** One GET for each manifest. In a takeover it runs beside the check of the seal.
+**Cost.** One GET for each manifest. In a takeover it runs beside the PUT of the seal's copy.
 
 **Found by** the random run `restore` 1710000641.

@@ -110,6 +110,7 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
     }
     let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
     let bytes = seal.encode(slot.key());
+    let prepared = bucket.env().spawn(bucket.clone().prepare_takeover());
     let winner = settle_copy(bucket, slot, &bytes, || ()).await;
     if let Some(other) = winner.clone().filter(|winner| *winner != bytes) {
         put_slot(bucket, slot.key(), other).await;
@@ -124,7 +125,11 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
     };
     // The seal's copy already fails a compactor's check, so the manifest need not wait for the slot.
     let first = TideId { term, tide: next };
-    futures::join!(is_true, mark_takeover(bucket, first)) == (true, true)
+    let is_marked = async {
+        prepared.await;
+        mark_takeover(bucket, first).await
+    };
+    futures::join!(is_true, is_marked) == (true, true)
 }
 
 /// Changes the manifest's revision, unless it covers the `first` tide of the new term (rule X6).

@@ -136,6 +136,12 @@ impl Bucket {
         Ok(false)
     }
 
+    /// Looks for a newer copy of the manifest now, which saves [`Self::mark_takeover`] a round trip.
+    /// If that fails, the takeover looks again.
+    pub async fn prepare_takeover(self) {
+        self.checked_manifest().await.ok();
+    }
+
     /// Fails if this process cannot swap the manifest. At most the manifest's revision changes.
     pub async fn rehearse_takeover(&self) -> Result<()> {
         self.mark(&self.checked_manifest().await?, Nonce(self.env().random())).await.map(drop)
