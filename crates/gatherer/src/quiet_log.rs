@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_bucket::{Bucket, Nonce, Result, Task};
 use tidemark_crdt::{Position, Seq};
-use tidemark_log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
+use tidemark_log::{Carried, LogEnd, NoSegment, Search, examine_log_end};
 use tokio::time::Instant;
 
 /// Short enough for replicas to converge in time, and long enough to add few requests.
@@ -19,7 +19,7 @@ pub(crate) struct QuietCheck {
     bucket: Bucket,
     owner: Nonce,
     due: Instant,
-    check: Option<(Seq, Task<Result<Examined>>)>,
+    check: Option<(Seq, Task<Result<LogEnd>>)>,
 }
 
 impl QuietCheck {
@@ -49,7 +49,7 @@ impl QuietCheck {
         if let Some((seq, task)) = &mut self.check {
             let (seq, examined) = (*seq, task.await);
             self.check = None;
-            if let Ok(Examined { found: LogEnd::Carried(both), .. }) = examined {
+            if let Ok(LogEnd::Carried(both)) = examined {
                 return (seq, *both);
             }
         }

@@ -3,6 +3,7 @@
 //! A hole is free, or holds a seal that arrived after the loss. Either looks like the end of the
 //! log. The next slot normally carries the segment (rule X8 in `docs/protocol.md`). If that is lost
 //! too, only the `evidence` in later slots or the `saved_mark` shows the difference (rule X2).
+//! No number of probes can rule that evidence out, so it takes a listing.
 //!
 //! A segment's writes are saved only if the next slot was filled too. So a log may end at a lost or
 //! damaged segment if a seal has won the next slot. It may not end at a damaged segment beside a free
@@ -10,55 +11,33 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select_ok;
 use tidemark_bucket::format::{Seal, Segment, Slot};
 use tidemark_bucket::timing::EVIDENCE_WINDOW;
-use tidemark_bucket::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, read_confirmed};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_crdt::Position;
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::evidence::LaterObjects;
 use super::saved_mark::read_saved_mark;
 use super::{Carried, Log};
 
-/// Nothing may depend on LIST, so after this long probes are sent in its place.
-const HEAD_START: Duration = Duration::from_secs(1);
-/// The same for [`Search::Listing`], which a read waits for, besides two round trips.
-const PROMPT_HEAD_START: Duration = Duration::from_millis(400);
-/// The same for [`Search::Hasty`], besides one round trip.
-const HASTY_HEAD_START: Duration = Duration::from_millis(100);
-/// While the probes go on, a LIST that has failed or has taken this long is sent again.
-const LIST_TIMEOUT: Duration = Duration::from_secs(3);
-const LIST_BACKOFF: Backoff = Backoff::from_millis(400);
-/// Many logs may be ending at once, so each probes only this many slots at a time. That is enough
-/// for all of [`distances_without_list`], so that a strong read waits for only one round of probes.
-const MAX_PROBES_AT_ONCE: usize = 88;
-/// The pause before each probe of a log while the store throttles.
-const THROTTLED_PROBE_BACKOFF: Backoff = Backoff::from_millis(500);
-/// Probes that were sent together are given up this soon after the store begins to throttle.
-const THROTTLING_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A LIST is sent a second time if it takes this long, besides two round trips.
+const LIST_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// After this long, what the mark and the next slot show is reported without a listing.
+const LIST_TIMEOUT: Duration = Duration::from_secs(4);
 /// Enough to reach a segment that was sent after the slot was acknowledged.
 const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
-/// Before a slot is sealed, every slot that can have been in flight is probed, and those at these
-/// distances, whatever a listing shows.
-const FAR_DISTANCES: [u64; 2] = [64, 256];
-/// Without a listing, every so many slots are probed, as far as the last of [`FAR_DISTANCES`].
-const FAR_PROBE_STRIDE: usize = 4;
 
-/// How far to look for later objects. All but [`Self::NextSlot`] also read the log's mark.
+/// How far to look for later objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
     /// Probe the next slot. That is enough if only one object is lost.
     NextSlot,
-    /// List the log, which finds a hole of any length. If LIST does not work, probe at most this
-    /// many slots, the nearest first. The next slot is left out: the caller must also search with
-    /// [`Self::NextSlot`], whose result comes sooner.
-    Listing(usize),
-    /// The same, but the probes hardly wait for LIST.
-    Hasty(usize),
-    /// List the log and probe many slots, and more if LIST does not work. This is for the decisions
-    /// that end a log.
-    Thorough,
+    /// Also read the log's mark and list the log, which finds a hole of any length. Without a
+    /// listing, this reports that the log ends only at its owner's seal.
+    Listing,
 }
 
 /// Why a reader has found no segment in a slot.
@@ -89,15 +68,6 @@ pub enum LogEnd {
     Lost(Error),
 }
 
-/// The result of [`examine_log_end`].
-#[derive(Debug)]
-pub struct Examined {
-    /// What is known about the slot.
-    pub found: LogEnd,
-    /// Whether the log was to be listed, and LIST failed or was too slow.
-    pub has_list_failed: bool,
-}
-
 /// Examines the slot at `position` in the log of `owner`, which has no segment for this `reason`.
 ///
 /// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
@@ -107,44 +77,34 @@ pub async fn examine_log_end(
     owner: Nonce,
     reason: NoSegment,
     search: Search,
-) -> Result<Examined> {
+) -> Result<LogEnd> {
     // `repair` has reported all that lies behind its seal as lost.
     if reason == NoSegment::Sealed(Seal::BY_REPAIR) {
-        return Ok(Examined { found: LogEnd::Closed, has_list_failed: false });
+        return Ok(LogEnd::Closed);
     }
     let bucket = &bucket.persistent();
     let key_of = |seq| Log::Replica(position.log).slot(seq);
-    let distances = match (search, reason) {
-        (Search::Thorough, NoSegment::Free) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
-        (Search::Thorough | Search::NextSlot, _) => vec![1],
-        (Search::Listing(_) | Search::Hasty(_), _) => Vec::new(),
+    let near = LaterObjects::probe(bucket, key_of, position.seq, vec![1]);
+    let mut slot = SeemingEnd { bucket, position, reason, is_saved: false };
+    if search == Search::NextSlot {
+        return slot.judge(near.await?, search).await;
+    }
+    let listed = async {
+        let is_own_end = reason == NoSegment::Sealed(Seal::BY_OWNER);
+        Ok(if is_own_end { Ok(Vec::new()) } else { list_after(bucket, position).await })
     };
-    let list = |head_start, most| {
-        let mut in_place = distances_without_list(most);
-        in_place.retain(|it| *it > 1 && !distances.contains(it));
-        look_far(bucket, position, head_start, in_place)
-    };
-    let far = async {
-        match search {
-            Search::NextSlot => Ok(Far::default()),
-            Search::Listing(most) => list(PROMPT_HEAD_START + 2 * bucket.min_rtt(), most).await,
-            Search::Hasty(most) => list(HASTY_HEAD_START + bucket.min_rtt(), most).await,
-            Search::Thorough => list(HEAD_START, usize::MAX).await,
-        }
-    };
-    let near = LaterObjects::probe(bucket, key_of, position.seq, distances.clone());
-    let mark = async {
-        match search {
-            Search::NextSlot => Ok(None),
-            _ => read_saved_mark(bucket, position.log).await,
-        }
-    };
-    let (mut later, Far { occupied, has_list_failed }, mark) = futures::try_join!(near, far, mark)?;
-    later.add(occupied);
-
-    let is_saved = mark.is_some_and(|mark| mark.saved_by(owner) >= position.seq);
-    let slot = SeemingEnd { bucket, position, reason, is_saved };
-    Ok(Examined { found: slot.judge(later, search).await?, has_list_failed })
+    let mark = read_saved_mark(bucket, position.log);
+    let (mut later, mark, listed) = futures::try_join!(near, mark, listed)?;
+    if mark.is_some_and(|mark| mark.owner != owner) {
+        let why = "it shows saved writes of an earlier log with this id, which no tide has";
+        Error::corrupt(ObjectKey::SavedMark(position.log), why).raise_alarm();
+    }
+    slot.is_saved = mark.is_some_and(|mark| mark.saved_by(owner) >= position.seq);
+    later.add(listed.clone().unwrap_or_default());
+    match slot.judge(later, search).await? {
+        end @ (LogEnd::Open | LogEnd::Closed) => listed.map(|_| end),
+        other => Ok(other),
+    }
 }
 
 /// What the slot after a seeming end holds.
@@ -175,7 +135,7 @@ impl SeemingEnd<'_> {
     ) -> Result<LogEnd> {
         // A seal in the next slot is no evidence. It is read only if the log may end there.
         let is_only_seal = later.found() == [(self.position.seq + 1, Seal::SIZE)];
-        let is_last = later.found().is_empty() || is_only_seal && search != Search::Thorough;
+        let is_last = later.found().is_empty() || is_only_seal && search == Search::NextSlot;
         // Damage is always confirmed, since it may have happened in transit.
         if is_last && !self.is_saved && self.reason != NoSegment::Damaged {
             return Ok(LogEnd::Open);
@@ -303,87 +263,16 @@ impl SeemingEnd<'_> {
     }
 }
 
-/// The nearest of the slots that are probed in place of a listing, at `most` so many.
-fn distances_without_list(most: usize) -> Vec<u64> {
-    let far = (EVIDENCE_WINDOW..=FAR_DISTANCES[1]).step_by(FAR_PROBE_STRIDE);
-    (1..EVIDENCE_WINDOW).chain(far).take(most).collect()
-}
-
 /// Occupied slots, each with the size of its object.
 type Occupied = Vec<(u64, u64)>;
 
-/// What [`look_far`] has found.
-#[derive(Default)]
-struct Far {
-    occupied: Occupied,
-    has_list_failed: bool,
-}
-
-/// Finds occupied slots after `position`, by LIST or else by probes at these `distances`, whichever
-/// is done first. The probes begin when LIST has failed or has had its `head_start`.
-async fn look_far(
-    bucket: &Bucket,
-    position: Position,
-    head_start: Duration,
-    distances: Vec<u64>,
-) -> Result<Far> {
-    let has_failed = Notify::new();
-    let list = async {
-        loop {
-            match timeout(LIST_TIMEOUT, list_after(bucket, position)).await {
-                Ok(Ok(listed)) => return listed,
-                _ => has_failed.notify_one(),
-            }
-            LIST_BACKOFF.wait(bucket.env()).await;
-        }
-    };
-    let probe = async {
-        timeout(head_start, has_failed.notified()).await.ok();
-        probe_without_list(bucket, position, &distances).await
-    };
-    tokio::select! {
-        biased;
-        occupied = list => Ok(Far { occupied, has_list_failed: false }),
-        probed = probe => probed.map(|occupied| Far { occupied, has_list_failed: true }),
-    }
-}
-
-/// Probes the slots at these `distances` after `position`.
-///
-/// A store that throttles fails LIST too, and these probes would keep it throttled. So for as long as
-/// it rejects many reads they are sent one by one, and a repeated LIST nearly always answers first.
-async fn probe_without_list(
-    bucket: &Bucket,
-    position: Position,
-    distances: &[u64],
-) -> Result<Occupied> {
-    let key_of = |seq| Log::Replica(position.log).slot(seq);
-    let mut later = LaterObjects::probe(bucket, key_of, position.seq, Vec::new()).await?;
-    let throttled = || async {
-        while !bucket.is_overloaded_with_reads() {
-            sleep(THROTTLING_POLL_INTERVAL).await;
-        }
-    };
-    for some in distances.chunks(MAX_PROBES_AT_ONCE) {
-        for &distance in some {
-            tokio::select! {
-                biased;
-                () = throttled() => THROTTLED_PROBE_BACKOFF.wait(bucket.env()).await,
-                probed = later.probe_more(some.to_vec()) => {
-                    probed?;
-                    break;
-                }
-            }
-            later.probe_more(vec![distance]).await?;
-        }
-    }
-    Ok(later.found())
-}
-
 /// The first few occupied slots after `position`.
 async fn list_after(bucket: &Bucket, position: Position) -> Result<Occupied> {
-    let (log, key) = (Prefix::Log(position.log), ObjectKey::Segment(position));
-    let listed = bucket.list_after(log, key, MAX_LISTED).await?;
+    let key = ObjectKey::Segment(position);
+    let list = || bucket.list_after(Prefix::Log(position.log), key, MAX_LISTED);
+    let hedge = sleep(LIST_HEDGE_DELAY + 2 * bucket.min_rtt()).then(|()| list());
+    let answer = timeout(LIST_TIMEOUT, select_ok([list().boxed(), hedge.boxed()])).await;
+    let (listed, _) = answer.map_err(|_| Error::Unreachable("LIST gives no answer".into()))??;
     let slots = listed.into_iter().filter_map(|object| match object.key {
         ObjectKey::Segment(at) if at.seq > position.seq => Some((at.seq, object.size)),
         _ => None,
@@ -409,8 +298,8 @@ mod tests {
         let cut = Segment::empty(first).encode(at).slice(..Seal::SIZE as usize);
         bucket.put(ObjectKey::Segment(at), cut).await.unwrap();
         let examined =
-            examine_log_end(&bucket, at, Nonce(1), NoSegment::Damaged, Search::Thorough).await;
-        assert!(matches!(examined.unwrap().found, LogEnd::Lost(_)));
+            examine_log_end(&bucket, at, Nonce(1), NoSegment::Damaged, Search::Listing).await;
+        assert!(matches!(examined.unwrap(), LogEnd::Lost(_)));
     }
 
     #[tokio::test(start_paused = true)]
@@ -419,12 +308,11 @@ mod tests {
         tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
         let at = |seq| Position { log: 1, seq };
         crate::store_saved_mark(&bucket, at(30), Nonce(1)).await.unwrap();
-        for search in [Search::Listing(4), Search::Hasty(4), Search::Thorough] {
-            for (seq, owner, is_lost) in [(30, 1, true), (31, 1, false), (30, 2, false)] {
-                let examined =
-                    examine_log_end(&bucket, at(seq), Nonce(owner), NoSegment::Free, search).await;
-                assert_eq!(matches!(examined.unwrap().found, LogEnd::Lost(_)), is_lost);
-            }
+        for (seq, owner, is_lost) in [(30, 1, true), (31, 1, false), (30, 2, false)] {
+            let examined =
+                examine_log_end(&bucket, at(seq), Nonce(owner), NoSegment::Free, Search::Listing)
+                    .await;
+            assert_eq!(matches!(examined.unwrap(), LogEnd::Lost(_)), is_lost);
         }
     }
 }

@@ -27,7 +27,9 @@ pub async fn read_carried(bucket: &Bucket, position: Position) -> Result<Option<
 /// its segment, this returns that segment.
 pub async fn read_segment(bucket: &Bucket, position: Position) -> Result<Option<Slot<Segment>>> {
     let held = read_slot(bucket, ObjectKey::Segment(position)).await;
-    if let Ok(None | Some(Slot::Sealed(Seal::FINAL))) | Err(Error::Corrupt { .. }) = held {
+    if let Ok(None | Some(Slot::Sealed(Seal::FINAL | Seal::BY_OWNER)))
+    | Err(Error::Corrupt { .. }) = held
+    {
         match read_carried(bucket, position).await {
             Ok(Some([segment, _])) => return Ok(Some(Slot::Filled(segment))),
             Ok(None) | Err(Error::Corrupt { .. }) => {}

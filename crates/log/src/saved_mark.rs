@@ -1,9 +1,8 @@
 //! The mark that shows a long hole in a replica's log (rule X2 in `docs/protocol.md`).
 //!
-//! Probes cannot cross a hole of any length, and no listing shows one that has nothing behind it.
-//! But a hole can be long only if many segments are in no tide. So the owner of such a log now and
-//! then stores how far it is saved, under a fixed key. A hole then either begins before the mark, or
-//! is short. No write waits for the mark.
+//! No listing shows a hole that has nothing behind it. But such a hole can be long only if many
+//! segments are in no tide. So the owner of such a log now and then stores how far it is saved, under
+//! a fixed key. No write waits for the mark.
 
 use tidemark_bucket::format::SavedMark;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result};
@@ -11,7 +10,7 @@ use tidemark_crdt::{LogId, Position, Seq};
 
 use super::copies::read_intact;
 
-/// The mark is stored again after this many segments. The probes reach a little further.
+/// The mark is stored again after this many segments.
 pub const SAVED_MARK_INTERVAL: Seq = 24;
 
 /// Records that the log of `owner` is saved up to `last`. A late PUT may lower the mark, which stays

@@ -14,9 +14,7 @@ pub async fn seal_log_at(
     owner: Nonce,
     reason: NoSegment,
 ) -> Result<LogEnd> {
-    let examine = async || {
-        examine_log_end(bucket, slot, owner, reason, Search::Thorough).await.map(|it| it.found)
-    };
+    let examine = async || examine_log_end(bucket, slot, owner, reason, Search::Listing).await;
     let found = examine().await?;
     // A slot that is filled could get a seal only if the bucket lost the segment meanwhile.
     if !matches!(found, LogEnd::Open) {

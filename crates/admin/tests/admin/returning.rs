@@ -177,8 +177,8 @@ impl Case {
                 Err(Error::Corrupt { .. }) => NoSegment::Damaged,
                 Err(error) => panic!("{error}"),
             };
-            let end = examine_log_end(&self.bucket, at(seq), Nonce(1), reason, Search::Thorough);
-            match end.await.unwrap().found {
+            let end = examine_log_end(&self.bucket, at(seq), Nonce(1), reason, Search::Listing);
+            match end.await.unwrap() {
                 LogEnd::Carried(both) => shown.extend((!both[0].writes.is_empty()).then_some(seq)),
                 found => return (shown, !matches!(found, LogEnd::Lost(_))),
             }

@@ -54,6 +54,9 @@ impl Seal {
     /// The seal with which `repair` ends a replica's log. Unlike [`Self::FINAL`], it does so alone,
     /// and even if later segments show that its slot once held a segment.
     pub const BY_REPAIR: Self = Self { successor: Nonce(1) };
+    /// The seal with which a replica ends its own log. It acts as [`Self::FINAL`] does, and also shows
+    /// that no segment lies behind it.
+    pub const BY_OWNER: Self = Self { successor: Nonce(2) };
 
     /// The object to store at `key`.
     pub fn encode(self, key: ObjectKey) -> Bytes {

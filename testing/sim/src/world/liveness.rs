@@ -11,9 +11,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Node, World};
 use crate::oracle::ensure;
-use crate::{Promise, Region, ReplicaPlan, Violation, trace};
+use crate::{Promise, Region, ReplicaPlan, RequestKind, Violation, trace};
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A LIST that was sent during an outage is given up within this time.
+const HUNG_LIST_TIMEOUT: Duration = Duration::from_secs(4);
 /// Beyond what the settings call for, compacting and sweeping get this long.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A tiny file takes a merge several round trips, and may go through several merges.
@@ -55,11 +57,29 @@ impl World {
         for replica in &self.replicas {
             ensure!(replica.is_ready(), Convergence, "{} takes no writes", replica.name());
         }
+        if self.has_dead_log_without_list() {
+            let shows = |replica| self.shows_everything(replica, Pull::None);
+            try_join_all(self.replicas.iter().map(shows)).await?;
+            // A strong read may wait for LIST. If it answers, the oracle checks the answer.
+            self.client().read(&self.replicas[0], Vec::new(), Pull::Strong).await.ok();
+            tracing::info!("LIST is served again");
+            self.context.network.outages.lock().retain(|outage| outage.0 != RequestKind::List);
+            sleep(HUNG_LIST_TIMEOUT).await;
+        }
         let shows = |replica| async move {
             self.shows_everything(replica, Pull::None).await?;
             self.shows_everything(replica, Pull::Strong).await
         };
         try_join_all(self.replicas.iter().map(shows)).await.map(drop)
+    }
+
+    /// Whether LIST fails while a live log has no running owner.
+    fn has_dead_log_without_list(&self) -> bool {
+        let outages = self.context.network.outages.lock().clone();
+        let has_reaper =
+            self.plan().expire && self.compactors.iter().any(|it| it.compactor_status().is_some());
+        outages.iter().any(|outage| outage.0 == RequestKind::List)
+            && self.newest_tide().owners.len() > self.replicas.len() + usize::from(has_reaper)
     }
 
     /// Checks that within `limit` every replica has applied the writes that are in the bucket now.

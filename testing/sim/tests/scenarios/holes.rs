@@ -43,6 +43,18 @@ fn fail_lists(world: &World, outage: Option<Failure>) {
     outage.into_iter().for_each(|failure| world.fail_requests(RequestKind::List, failure));
 }
 
+/// Only a listing can show a hole that has no mark.
+async fn is_alarmed_once_list_works(
+    world: &World,
+    hole: Position,
+    outage: Option<Failure>,
+) -> Result<(), Violation> {
+    world.serve_all_requests();
+    let limit = secs(if outage.is_some() { 6 } else { 0 });
+    let has_alarm = || world.has_alarm_about(ObjectKey::Segment(hole));
+    expect(world, limit, "an alarm names the hole", has_alarm).await
+}
+
 async fn repair_keeps_the_write_behind(world: &World, lost: u64) -> Result<(), Violation> {
     world.serve_all_requests();
     world.recover_from_losses().await?;
@@ -65,7 +77,7 @@ fn a_strong_read_does_not_pass_over_a_hole() {
             sleep(secs(2)).await;
             let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
             assert!(strong.is_err(), "a strong read passes over a hole");
-            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            is_alarmed_once_list_works(world, hole, outage).await?;
             repair_keeps_the_write_behind(world, lost).await
         });
     }
@@ -73,11 +85,10 @@ fn a_strong_read_does_not_pass_over_a_hole() {
 
 #[test]
 fn a_strong_read_does_not_pass_over_a_long_hole() {
-    // Without LIST, only every fourth slot is probed that far.
-    for (outage, kept) in LIST_OUTAGES.into_iter().zip([1, 4, 4]) {
+    for outage in LIST_OUTAGES {
         run_scenario(Plan::default(), async |world| {
             let [us_east, london, _] = regions(world);
-            make_hole(world, 37, kept).await?;
+            make_hole(world, 37, 1).await?;
             us_east.kill();
             fail_lists(world, outage);
             gather(world);
@@ -92,11 +103,15 @@ fn a_strong_read_does_not_pass_over_a_long_hole() {
 
 #[test]
 fn a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails() {
-    for outage in LIST_OUTAGES.into_iter().flatten() {
+    let outages = LIST_OUTAGES.into_iter().flatten();
+    for (outage, has_mark) in outages.flat_map(|it| [(it, true), (it, false)]) {
         run_scenario(Plan::default(), async |world| {
             let [us_east, london, _] = regions(world);
             let hole = make_hole(world, 140, 1).await?;
             us_east.kill();
+            if !has_mark {
+                world.lose(ObjectKey::SavedMark(hole.log));
+            }
             fail_lists(world, Some(outage));
             gather(world);
 
@@ -210,7 +225,7 @@ fn a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair() {
 
             sleep(secs(10)).await;
             assert!(!world.newest_tide().vector.is_retired(hole.log));
-            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            is_alarmed_once_list_works(world, hole, outage).await?;
             repair_keeps_the_write_behind(world, lost).await
         });
     }
@@ -236,17 +251,16 @@ fn a_throttled_gatherer_that_cannot_list_retires_no_log_at_a_seal_in_a_hole() {
 
 #[test]
 fn a_long_hole_is_not_sealed() {
-    // Without LIST, only every fourth slot is probed that far.
-    for (outage, kept) in LIST_OUTAGES.into_iter().zip([1, 4, 4]) {
+    for outage in LIST_OUTAGES {
         run_scenario(short_timers(), async |world| {
-            let hole = make_hole(world, 37, kept).await?;
+            let hole = make_hole(world, 37, 1).await?;
             regions(world)[0].kill();
             fail_lists(world, outage);
             gather(world);
 
             sleep(secs(15)).await;
             assert!(!world.is_seal(ObjectKey::Segment(hole)));
-            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            is_alarmed_once_list_works(world, hole, outage).await?;
             repair_keeps_the_write_behind(world, 37).await
         });
     }

@@ -2,6 +2,7 @@
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
+use tidemark_bucket::timing::EVIDENCE_WINDOW;
 use tidemark_crdt::Position;
 use tidemark_replica::{Outcome, Pull};
 use tidemark_sim::{Node, Plan, Request, Violation, World};
@@ -323,8 +324,8 @@ fn a_slot_that_is_filled_again_during_the_gatherers_check_is_not_sealed() {
         let (lost, log) = (ObjectKey::Segment(position), position.log);
         us_east.pause();
 
-        // The check probes far ahead for evidence, and at last looks at the slot itself again.
-        let (far, mut has_probed) = (Position { log, seq: position.seq + 256 }, false);
+        // The check probes ahead for evidence, and at last looks at the slot itself again.
+        let (far, mut has_probed) = (Position { log, seq: position.seq + EVIDENCE_WINDOW }, false);
         let looks_again = move |request: &Request| {
             let &Request::Get { key, head: true, .. } = request else { return false };
             has_probed |= key == ObjectKey::Segment(far);

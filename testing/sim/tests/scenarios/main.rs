@@ -43,6 +43,7 @@ mod scrubbing;
 mod sessions;
 mod short_memory;
 mod slowness;
+mod strong_reads;
 mod takeovers;
 mod takeovers_in_a_row;
 mod throttled_recovery;

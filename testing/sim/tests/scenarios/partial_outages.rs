@@ -65,6 +65,9 @@ fn a_whole_fleet_restarts_without_list_and_delete() {
         sleep(secs(1)).await;
         all_ready(world).await?;
         world.flows_within(secs(2)).await?;
+        // Only a listing shows where a dead log ends.
+        world.serve_all_requests();
+        world.fail_requests(RequestKind::Delete, Failure::Hang);
         let are_retired = || old_logs.iter().all(|&log| world.newest_tide().vector.is_retired(log));
         expect(world, secs(10), "the old logs are retired", are_retired).await
     });
@@ -166,21 +169,28 @@ fn a_new_replica_does_not_wait_for_the_deletion_of_an_earlier_join_request() {
 
 #[test]
 fn a_replica_whose_log_was_retired_asks_for_another_before_it_lists_the_seals() {
-    without_list_and_delete(short_timers(), async |world| {
-        let [us_east, ..] = regions(world);
-        let log = us_east.home().unwrap();
-        let is_segment =
-            |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. });
-        us_east.pause_at(false, is_segment).await;
-        let is_retired = || world.manifest().header.vector.is_retired(log);
-        expect(world, secs(15), "its log is retired", is_retired).await?;
+    for failure in [Failure::Error, Failure::Hang, Failure::Delay(secs(5))] {
+        run_scenario(short_timers(), async |world| {
+            all_ready(world).await?;
+            world.fail_requests(RequestKind::Delete, failure);
+            let [us_east, ..] = regions(world);
+            let log = us_east.home().unwrap();
+            let is_segment =
+                |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. });
+            us_east.pause_at(false, is_segment).await;
+            let is_retired = || world.manifest().header.vector.is_retired(log);
+            expect(world, secs(15), "its log is retired", is_retired).await?;
+            world.fail_requests(RequestKind::List, failure);
 
-        let joins =
-            || world.objects().into_iter().filter(|it| matches!(it, ObjectKey::Join(_))).count();
-        let earlier_joins = joins();
-        us_east.resume();
-        expect(world, secs(1), "it has asked for a log", || joins() > earlier_joins).await
-    });
+            let joins = || {
+                world.objects().into_iter().filter(|it| matches!(it, ObjectKey::Join(_))).count()
+            };
+            let earlier_joins = joins();
+            us_east.resume();
+            expect(world, secs(1), "it has asked for a log", || joins() > earlier_joins).await?;
+            world.quiesce().await
+        });
+    }
 }
 
 /// The slowest recovery that is known. The last gatherer stored a tide's copy and the next tide,

@@ -1,0 +1,76 @@
+use std::sync::Arc;
+
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tidemark_bucket::format::{Segment, TideHeader};
+use tidemark_bucket::{Env, ObjectKey};
+use tidemark_crdt::LogId;
+use tokio::time::sleep;
+
+use super::*;
+use crate::reader::{ReaderEvent, Readers};
+
+const ROUND_TRIP: Duration = Duration::from_millis(20);
+
+/// Stores a segment of `log` whose first thousand are lost.
+async fn store_behind_hole(bucket: &Bucket, log: LogId) {
+    let (at, applied) = (Position { log, seq: 1001 }, TideHeader::first(Nonce(1)).id());
+    let behind = Segment { acknowledged: 1000, ..Segment::empty(applied) };
+    bucket.put(ObjectKey::Segment(at), behind.encode(at)).await.unwrap();
+}
+
+/// Reads this many empty `logs`, of which the last has a hole.
+async fn read_logs(logs: LogId, list_time: Duration) -> (Bucket, Readers) {
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let bucket = Bucket::new(store.clone(), Env::system(0));
+    tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+    let mut header = TideHeader::first(Nonce(1));
+    header.vector.logs.extend((1..=logs).map(|log| (log, 0)));
+    store_behind_hole(&bucket, logs).await;
+    store.config_mut(|it| (it.wait_get_per_call, it.wait_list_per_call) = (ROUND_TRIP, list_time));
+    let readers = Readers::start(&bucket, &Arc::new(header));
+    sleep(Duration::from_secs(5)).await;
+    (bucket, readers)
+}
+
+/// Runs a drain for two seconds. Returns the logs that it has not read to their end.
+async fn drain(readers: &mut Readers, after: TideNo, is_strong: bool) -> Vec<LogId> {
+    readers.by_log.values().for_each(|reader| reader.drain(after, is_strong));
+    sleep(Duration::from_secs(2)).await;
+    let unread = readers.by_log.iter_mut().filter_map(|(&log, reader)| {
+        let events = Vec::from_iter(std::iter::from_fn(|| reader.take()));
+        (!events.iter().any(|it| matches!(it, ReaderEvent::ReadToEnd(it) if *it >= after)))
+            .then_some(log)
+    });
+    unread.collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_drain_of_a_gatherer_finds_a_long_hole() {
+    let (_, mut readers) = read_logs(3, ROUND_TRIP).await;
+    assert_eq!(drain(&mut readers, 2, true).await, [3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_drain_finds_a_hole_in_any_log_of_a_large_fleet() {
+    let (bucket, mut readers) = read_logs(300, ROUND_TRIP).await;
+    assert_eq!(drain(&mut readers, 2, false).await.len(), 0);
+    assert_eq!(drain(&mut readers, 3, true).await, [300]);
+    store_behind_hole(&bucket, 7).await;
+    assert_eq!(drain(&mut readers, 4, true).await, [7, 300]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_listing_only_a_floor_lets_a_strong_read_pass_a_log() {
+    let (bucket, mut readers) = read_logs(3, Duration::from_secs(3600)).await;
+    assert_eq!(drain(&mut readers, 2, false).await.len(), 0);
+    let header = TideHeader { tide: 3, ..TideHeader::clone(&readers.last_cut.borrow()) };
+    let at = Position { log: 1, seq: 1 };
+    let segment = Segment::empty(header.id()).encode(at);
+    readers.last_cut.send_replace(Arc::new(header));
+    let store = async {
+        sleep(Duration::from_secs(1)).await;
+        bucket.put(ObjectKey::Segment(at), segment).await.unwrap();
+    };
+    assert_eq!(tokio::join!(drain(&mut readers, 3, true), store).0, [2, 3]);
+}
