@@ -28,6 +28,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [plain-keys](plain-keys.md) | Decision | Any string as an idempotency key. |
 | [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
 | [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
+| [positive-facts](positive-facts.md) | Decision | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
 

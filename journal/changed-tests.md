@@ -1002,3 +1002,21 @@ and at a load of 175 the write was refused. The test now also waits until the me
 | The planted bug `if_exists_saved_only` | Removed. The model's switch is now `if_exists_sees_less`. | It is the rule now. |
 | `keyed_writes_begin_when_their_feature_is_switched_on`, `…the_value_timestamp_of_each_write` | Removed. | Format 4 has neither that switch nor a second timestamp. |
 | The fixtures | Format 4 has its own. Those of format 3 are checked in `formats/format3.rs`, and are still fuzzed. | |
+
+## Positive facts
+
+A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at its end.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's `converge` | If LIST fails and a log has no running owner, ordinary reads must converge first, and a strong read may fail. LIST then comes back, and 4 s later all is demanded as before. | The new rule. With no such log nothing changes. |
+| Three scenarios in `holes` | With an outage, the alarm is due within 6 s of its end. Long holes have one segment behind them, and not four. One also loses the mark. | No probes replace LIST. The rest is stricter. |
+| `a_whole_fleet_restarts_without_list_and_delete`, `…asks_for_another_before_it_lists_the_seals` | LIST works while the log is retired. | The new rule. |
+| `a_slot_that_is_filled_again_during_the_gatherers_check…` | It pauses after the probe at distance 32, and not 256. | That probe is gone. |
+| Five tests in `overtaken`, `lost` and `manifest_copy`, and `…never_read_the_newer_manifest…` | They are no longer expected to fail. | Fixed. |
+| Five tests in `overtaken` | Four expect "Lost: slots 2 to 4", where three had "perhaps" and one had slots 2 to 3. One expects "perhaps" from slot 2, and not 3. | The log is known to have ended there. Nothing showed that slot 2 was kept. |
+| `corrupt_and_lost_segments…`, `…does_not_hide_a_later_bad_one` | Neighbouring slots are one finding, and losses come first. | The same slots are named. |
+| `the_mark_of_a_log_that_only_a_lost_history_admitted…` | Its innocent mark has the owner's nonce. | Any other is now named. |
+| `TestDb` | It stores copies, and by default loses a copy with its slot. Three tests follow that, and one now damages the copies too. | It stored none, which `verify` now names. |
+| `strong_read_misses_behind_hole_and_mark` | Replaced by `a_hole_that_no_probe_crosses…` without its mark. | Fixed. |
+| The long lines of `large_rows` | They repeat members, and no fields. | A repeated field is refused. |

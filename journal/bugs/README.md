@@ -156,22 +156,22 @@ script that first showed them on real processes. Such a script gives way to a re
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [repair_drops_new_writes_of_returned_replica](repair_drops_new_writes_of_returned_replica.md) | `repair` gave up writes that a returned replica had just saved |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
-| [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | Open: `repair` calls segments repaired just before a tide retires their log without them |
+| [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
 | [repair_gives_up_segments_of_mending_replica](repair_gives_up_segments_of_mending_replica.md) | `repair` saw a returned replica mend one segment, and at once gave up the next |
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
-| [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | Open: the mark of an emptied log shows no loss once its id has been given out again |
+| [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | The mark of an emptied log shows no loss once its id has been given out again |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
-| [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | Open: `repair` names a whole run of slots as lost, although some of them came back |
+| [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |
 | [repair_never_ends_at_listed_lost_segment](repair_never_ends_at_listed_lost_segment.md) | `repair` planned again for ever, if a lost segment was still listed |
 | [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` did not name a lost segment whose carrier was damaged |
 | [repair_overlooks_mark_below_admitted_log](repair_overlooks_mark_below_admitted_log.md) | `repair` named no loss for an emptied log whose id was below one that it admitted again |
 | [repair_plan_hides_its_deletes](repair_plan_hides_its_deletes.md) | A repair failed halfway on deletes that its plan had not named |
 | [repair_plan_omits_carried_rows](repair_plan_omits_carried_rows.md) | The plan of `repair` left out a segment that only its carrier had |
 | [repair_reports_kept_writes_as_lost](repair_reports_kept_writes_as_lost.md) | `repair` reported writes as lost that were kept |
-| [repair_reports_mended_segments_as_emptied](repair_reports_mended_segments_as_emptied.md) | Open: `repair` reports segments as lost and emptied, although it has emptied none |
+| [repair_reports_mended_segments_as_emptied](repair_reports_mended_segments_as_emptied.md) | `repair` reports segments as lost and emptied, although it has emptied none |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_behind_live_replica](repair_seals_behind_live_replica.md) | After `repair`, a returning replica saved new writes behind the seals |
 | [repair_seals_below_a_returning_replica](repair_seals_below_a_returning_replica.md) | `repair` could seal a log beneath writes that a returning replica had just saved |
@@ -282,6 +282,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |
 | [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` went on failing after `repair` had succeeded |
+| [verify_overlooks_copy_of_tide](verify_overlooks_copy_of_tide.md) | `verify` passed a database in which the copy of a tide or seal was lost |
 | [verify_passes_without_manifest_copy](verify_passes_without_manifest_copy.md) | `verify` passed a database whose manifest had no copy |
 | [waiting_batch_has_two_timestamps](waiting_batch_has_two_timestamps.md) | A batch that waited won one register and lost another against the same write |
 | [waiting_extension_loses_to_reaper](waiting_extension_loses_to_reaper.md) | An extension that arrived in time lost to the reaper while it waited |

@@ -1,5 +1,7 @@
 # A strong read missed the saved writes behind several lost segments
 
+The probes below have been [replaced](../positive-facts.md) by the last option in the table, which gives up part of L4.
+
 **How it showed.** In the script `strong_read_misses_behind_long_hole`: LIST failed, 40 segments were lost, and a strong read succeeded without the writes behind them.
 
 **The causes.** Without LIST a drain probed only a dozen slots, and so did a gatherer's first drain although LIST worked. While reads were throttled it probed one.

@@ -37,7 +37,9 @@ impl Round<'_> {
             return Ok((Remedy::RestoreSegment, false));
         }
         let Some([segment, _]) = read_carried(self.bucket, slot).await? else {
-            return Ok((Remedy::Unneeded, false));
+            // The carrier was swept, or sealed off, or has been lost too.
+            self.ledger.open(self.history, &[slot]);
+            return Ok((Remedy::AlreadyRepaired, false));
         };
         let segment = match self.segment_before(slot).await? {
             Some(before) => segment.carrying(&before),

@@ -27,6 +27,8 @@ pub struct Finding {
 pub enum Remedy {
     /// End the object's log at the slot before it, and lose these writes.
     Retire(LostWrites),
+    /// Nothing is left to do, but nothing shows whether these writes were kept.
+    Unknown(LostWrites),
     /// Put empty segments in place of missing or corrupt ones, and lose the writes that those held.
     Skip {
         /// The log of the segments.
@@ -60,6 +62,8 @@ pub enum Remedy {
     CopyManifest,
     /// Put the tide's copy back.
     RestoreTide,
+    /// Store the copy of a tide or of a seal again.
+    CopyTide,
     /// Store a segment again from the next one, which carries it.
     RestoreSegment,
     /// Store a snapshot file again from its twin, or the twin from the file, or both from a mirror.
@@ -140,8 +144,14 @@ pub struct LostWrites {
     pub writes: usize,
     /// The rows that those writes change.
     pub rows: BTreeSet<RowKey>,
-    /// Whether the log may have ended later than `first`, so that some or all of this is kept.
-    pub may_be_kept: bool,
+}
+
+impl LostWrites {
+    /// The writes in `slots`, of which nothing has been read.
+    pub(super) fn in_slots(log: LogId, owner: JoinRequest, slots: RangeInclusive<Seq>) -> Self {
+        let (first, last) = slots.into_inner();
+        Self { log, owner, first, last, unreadable: Vec::new(), writes: 0, rows: BTreeSet::new() }
+    }
 }
 
 impl Remedy {
@@ -151,6 +161,7 @@ impl Remedy {
         matches!(
             self,
             Retire(_)
+                | Self::Unknown(_)
                 | Skip { .. }
                 | Restamp { .. }
                 | Truncate { .. }
@@ -195,13 +206,18 @@ impl Finding {
     fn describe(&self, remedy: &Remedy, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let action = if self.applied { "  Done: " } else { "  Plan: " };
         match remedy {
-            Remedy::Retire(lost) if lost.may_be_kept => write!(
+            Remedy::Unknown(lost) => write!(
                 f,
-                "{lost}  The log has ended meanwhile, and no tide says where. These writes may \
-                 have been kept, so read the rows before you make any of them again."
+                "  Lost: perhaps {lost}  The log has changed meanwhile, and nothing shows whether these \
+                 writes were kept. Read the rows before you make any of them again."
             ),
             Remedy::Retire(lost) => {
-                write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
+                write!(
+                    f,
+                    "  Lost: {lost}{action}retire log {} after slot {}.",
+                    lost.log,
+                    lost.first - 1
+                )
             }
             Remedy::Skip { log, owner: JoinRequest { name, region, .. }, slots } => {
                 let slots = Slots(slots);
@@ -239,6 +255,9 @@ impl Finding {
                 write!(f, "  Lost: nothing.\n{action}store it again from the manifest.")
             }
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
+            Remedy::CopyTide => {
+                write!(f, "  Lost: nothing.\n{action}store it again from the original.")
+            }
             Remedy::RestoreSegment => {
                 write!(f, "  Lost: nothing.\n{action}store it again from the next segment.")
             }
@@ -338,10 +357,9 @@ impl Finding {
 
 impl fmt::Display for LostWrites {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { log, owner, first, last, unreadable, writes, rows, may_be_kept } = self;
+        let Self { log, owner, first, last, unreadable, writes, rows } = self;
         let JoinRequest { name, region, .. } = owner;
-        let slots = if *may_be_kept { "perhaps slots" } else { "slots" };
-        writeln!(f, "  Lost: {slots} {first} to {last} of log {log}, from {name} in {region}.")?;
+        writeln!(f, "slots {first} to {last} of log {log}, from {name} in {region}.")?;
         let unreadable: Vec<_> = unreadable.iter().map(|run| Slots(run).to_string()).collect();
         if !unreadable.is_empty() {
             writeln!(f, "        Unreadable, with unknown writes: {}.", unreadable.join(", "))?;

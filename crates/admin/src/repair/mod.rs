@@ -5,6 +5,7 @@
 //! | The manifest | `manifest`: put its newest copy back | Nothing |
 //! | That copy | `manifest`: store it again | Nothing |
 //! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
+//! | The copy of such a tide, or of a seal | `tide`: store it again | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
 //! | Lost tides before intact ones | `replay` them as one tide, in a new term | Their own causal order |
 //! | Tides that cannot be recovered | `truncate` the chain, and gather the segments again | Some causal order |
@@ -26,9 +27,15 @@
 //! Each loss is printed, and stored in the bucket, before it is applied.
 //! A repair that finds more damage behind a repaired
 //! tide gives up only what the plan had shown, and leaves the rest for another run.
+//!
+//! A log can change under any step. So the steps only keep a `ledger`, and what has become of each bad
+//! segment is judged once, at the end, by `verdict`.
 
 mod carried;
 mod finding;
+mod flush;
+mod ledger;
+mod log_rest;
 mod manifest;
 mod owners;
 mod rebuild;
@@ -39,6 +46,7 @@ mod rows;
 mod segment;
 mod tide;
 mod truncate;
+mod verdict;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -50,6 +58,7 @@ use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
 
 pub use self::finding::{Finding, LostWrites, Remedy};
+use self::ledger::Ledger;
 use self::rows::Written;
 use crate::verify::{Damage, History, Problem, Snapshot, check_manifest};
 use crate::walk::Walk;
@@ -68,7 +77,7 @@ pub async fn repair(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let mut findings: Vec<Finding> = Vec::new();
-    let (mut shown, mut replans) = (None, 0);
+    let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
     if let Some(problem) = check_manifest(bucket).await? {
         let ((remedy, _), restored) = manifest::restore_lost(bucket, false).await?;
         findings.push(Finding { problem, remedy, applied: false });
@@ -100,7 +109,7 @@ pub async fn repair(
             shown.get_or_insert_default();
             continue;
         }
-        let round = Round::new(bucket, &history, accept_loss, &findings, &*progress);
+        let round = Round::new(bucket, &history, &ledger, accept_loss, &findings, &*progress);
         let mut round = Round { shown: shown.as_ref(), ..round }.repair_all(&findings).await?;
         shown.get_or_insert_with(|| shown_by(&round, &history));
         // What lies after a repaired tide can be judged only now.
@@ -118,6 +127,7 @@ pub async fn repair(
             break;
         }
     }
+    settle(&mut findings, &ledger, bucket, &*progress).await?;
     let places = tidemark_places::Places::from(bucket.clone());
     for (problem, mut lost) in Snapshot::check(bucket, &*progress).await?.damage {
         if lost.is_some() && places.can_restore_from_mirror(problem.key).await? {
@@ -141,6 +151,41 @@ pub async fn repair(
     Ok(findings)
 }
 
+/// Replaces what the steps have said about the slots in `ledger` by the verdict on them.
+async fn settle(
+    findings: &mut Vec<Finding>,
+    ledger: &Ledger,
+    bucket: &Bucket,
+    progress: &dyn Progress,
+) -> Result<()> {
+    let mut verdicts = verdict::judge(bucket, ledger).await?;
+    // Nothing is settled from a slot on that still stops its log.
+    let is_undecided = |verdict: &Finding| {
+        findings.iter().filter(|it| it.is_open()).any(|open| {
+            match (open.problem.key, verdict.problem.key) {
+                (ObjectKey::Segment(open), ObjectKey::Segment(slot)) => {
+                    open.log == slot.log && open.seq <= slot.seq
+                }
+                _ => false,
+            }
+        })
+    };
+    verdicts.retain(|it| {
+        matches!(it.remedy, Remedy::Skip { .. } | Remedy::Retire(_)) || !is_undecided(it)
+    });
+    for verdict in &mut verdicts {
+        verdict.problem.database = Some(bucket.database().await?);
+        if verdict.applied && findings.iter().all(|it| it.remedy != verdict.remedy) {
+            announce_in(ledger, bucket, progress, verdict).await?;
+        }
+    }
+    let is_judged = |it: &Finding| !it.is_open() && ledger.has(it.problem.key);
+    let at = findings.iter().position(is_judged).unwrap_or(findings.len());
+    findings.retain(|it| !is_judged(it));
+    findings.splice(at..at, verdicts);
+    Ok(())
+}
+
 /// The plan for the history behind a lost manifest, once `restored` has taken its place, and the
 /// objects whose loss that plan shows.
 async fn plan_behind(
@@ -152,7 +197,9 @@ async fn plan_behind(
     let bucket = &bucket.for_database(database);
     let mut history = History::check_after(bucket, Some(Arc::new(restored)), progress).await?;
     history.problems.retain(|problem| problem.needed || problem.damage == Damage::Foreign);
-    let mut plan = Round::new(bucket, &history, false, &[], progress).repair_all(&[]).await?;
+    let ledger = Ledger::default();
+    let mut plan =
+        Round::new(bucket, &history, &ledger, false, &[], progress).repair_all(&[]).await?;
     plan.iter_mut().for_each(|finding| finding.problem.database = Some(database));
     let shown = shown_by(&plan, &history);
     Ok((plan, shown))
@@ -175,6 +222,7 @@ fn shown_by(plan: &[Finding], history: &History) -> BTreeSet<ObjectKey> {
 struct Round<'a> {
     bucket: &'a Bucket,
     history: &'a History,
+    ledger: &'a Ledger,
     /// Whether to apply the remedies.
     act: bool,
     /// The objects that may be given up, unless this round's own plan is the one that is shown.
@@ -194,6 +242,7 @@ impl<'a> Round<'a> {
     fn new(
         bucket: &'a Bucket,
         history: &'a History,
+        ledger: &'a Ledger,
         act: bool,
         earlier: &[Finding],
         progress: &'a dyn Progress,
@@ -211,6 +260,7 @@ impl<'a> Round<'a> {
         Self {
             bucket,
             history,
+            ledger,
             act,
             shown: None,
             progress,
@@ -234,12 +284,7 @@ impl<'a> Round<'a> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        announce(self.bucket, self.progress, &finding).await?;
-        // An owner that returns looks for this before it calls a write saved that has waited.
-        if let Remedy::Skip { log, .. } | Remedy::Retire(LostWrites { log, .. }) = *remedy {
-            self.bucket.put(ObjectKey::last_loss_of(log), format!("{finding}\n").into()).await?;
-        }
-        Ok(())
+        announce_in(self.ledger, self.bucket, self.progress, &finding).await
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {
@@ -274,11 +319,7 @@ impl<'a> Round<'a> {
                 }
                 _ if blocked => (Remedy::Later, false),
                 ObjectKey::Segment(slot) if slot.log < walk.head.vector.next_log => {
-                    let outcome = self.repair_segment(slot, damage, &mut handled).await?;
-                    if outcome.0 == Remedy::AlreadyRepaired {
-                        self.note_mended(slot);
-                    }
-                    outcome
+                    self.repair_segment(slot, damage, &mut handled).await?
                 }
                 _ if *damage == Damage::Foreign => self.discard_foreign(*key, &mut handled).await?,
                 _ => (Remedy::Unrepairable("it was written that way"), false),
@@ -328,10 +369,35 @@ impl<'a> Round<'a> {
 
 /// Tells the operator what is about to be lost, since the repair may not get to its end. The text is
 /// stored in the bucket too, since the output may be lost with the operator's machine.
-async fn announce(bucket: &Bucket, progress: &dyn Progress, finding: &Finding) -> Result<()> {
-    let (text, id) = (finding.to_string(), Nonce(bucket.env().random()));
+async fn announce(
+    bucket: &Bucket,
+    progress: &dyn Progress,
+    finding: &Finding,
+) -> Result<ObjectKey> {
+    let (text, key) = (finding.to_string(), ObjectKey::LossReport(Nonce(bucket.env().random())));
     progress.announce(&text);
-    bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
+    bucket.put(key, format!("{text}\n").into()).await?;
+    Ok(key)
+}
+
+/// As [`announce`], for a finding that may be about a log.
+async fn announce_in(
+    ledger: &Ledger,
+    bucket: &Bucket,
+    progress: &dyn Progress,
+    finding: &Finding,
+) -> Result<()> {
+    let report = announce(bucket, progress, finding).await?;
+    ledger.reports.lock().insert(report);
+    // An owner that returns looks for this before it calls a write saved that has waited.
+    if let Remedy::Skip { log, .. }
+    | Remedy::Retire(LostWrites { log, .. })
+    | Remedy::Unknown(LostWrites { log, .. }) = finding.remedy
+    {
+        let key = ObjectKey::last_loss_of(log);
+        ledger.reports.lock().insert(key);
+        bucket.put(key, format!("{finding}\n").into()).await?;
+    }
     Ok(())
 }
 

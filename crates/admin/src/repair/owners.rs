@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidemark_bucket::format::{Seal, Tide, TideHeader, may_be_seal};
+use tidemark_bucket::format::{Seal, may_be_seal};
 use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector};
@@ -18,7 +17,6 @@ use super::segment::is_mended;
 use super::{Outcome, Remedy, Round};
 use crate::Result;
 use crate::verify::Damage;
-use crate::walk::{Visitor, Walk};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long to wait for a log that moves, but in which no segment is stored again.
@@ -28,45 +26,23 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 pub(super) struct Waited {
     /// The segments that the tides include by now.
     gathered: VersionVector,
-    included: Included,
     /// The logs that still move, and still lack segments.
     moving: BTreeSet<LogId>,
     /// The slots that are still missing or corrupt.
     holes: BTreeSet<Position>,
-    /// The logs in which one of those has been stored again since.
-    mended_since: Mutex<BTreeSet<LogId>>,
-}
-
-/// The last slot of each log that a tide was seen to include, also if the log is retired by now.
-#[derive(Default)]
-struct Included(BTreeMap<LogId, Seq>);
-
-impl Visitor for Included {
-    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
-        self.0.extend(before.vector.logs.iter().chain(&tide.header.vector.logs));
-        Ok(())
-    }
 }
 
 impl Round<'_> {
     /// Waits for the owner of the missing or corrupt `slots`, which are in one log. Returns the
-    /// outcome, unless they are still to be given up.
+    /// outcome, unless they are still to be given up. `verdict` decides whether they were kept.
     pub(super) async fn wait_for_owner(&self, slots: &[Position]) -> Result<Option<Outcome>> {
         let waited = self.waited.get_or_try_init(|| self.wait_for_all_owners()).await?;
         let is_back = |slot| is_back(self.bucket, &waited.gathered, slot);
         let (first, last) = (slots[0], slots[slots.len() - 1]);
-        // A vector includes every slot of a retired log, also those behind its end. Nor is it enough
-        // that a slot can be read, since its owner may have stored it again too late.
-        if waited.gathered.is_retired(first.log) {
-            let included = waited.included.0.get(&first.log).copied().unwrap_or(0);
-            for &slot in slots {
-                if slot.seq > included || !self.is_readable(slot).await? {
-                    return self.report_retired(slot, last.seq).await.map(Some);
-                }
-            }
-        }
         if is_back(first).await? {
             let remedy = match is_back(last).await? {
+                // It came back after the wait, so its log no longer stands still.
+                _ if waited.holes.contains(&first) => HAS_NEW_WRITES,
                 true => Remedy::AlreadyRepaired,
                 false => Remedy::Blocked("its replica has stored only some of the segments again"),
             };
@@ -77,19 +53,7 @@ impl Round<'_> {
             return Ok(Some((Remedy::Blocked(why), false)));
         }
         // The wait is made once for all slots, and the owner may have returned since.
-        let is_mending = waited.mended_since.lock().contains(&first.log);
-        if !is_mending && !self.has_new_segment(first.log).await? {
-            return Ok(None);
-        }
-        let is_carried = first == last && self.is_readable(first).await?;
-        Ok(Some((if is_carried { Remedy::AlreadyRepaired } else { HAS_NEW_WRITES }, false)))
-    }
-
-    /// Notes that `slot` is back. If that happened after the wait, its log no longer stands still.
-    pub(super) fn note_mended(&self, slot: Position) {
-        if let Some(waited) = self.waited.get().filter(|it| it.holes.contains(&slot)) {
-            waited.mended_since.lock().insert(slot.log);
-        }
+        Ok(self.has_new_segment(first.log).await?.then_some((HAS_NEW_WRITES, false)))
     }
 
     /// Whether `log` has a segment beyond all those on which this round's plan rests.
@@ -123,20 +87,17 @@ impl Round<'_> {
                 logs.entry(slot.log).or_insert_with(Watched::new).holes.push_back(slot);
             }
         }
-        let mut included = Included::default();
-        let mut walk = Walk::to_end(bucket, &mut included).await?;
         loop {
-            let looks = logs.values_mut().map(|log| log.look(bucket, &walk.head.vector));
+            let head = self.ledger.follow(bucket).await?;
+            let looks = logs.values_mut().map(|log| log.look(bucket, &head.vector));
             futures::future::try_join_all(looks).await?;
             if !logs.values().any(|log| log.is_moving() && log.refilled_at.elapsed() < MAX_WAIT) {
                 let holes = logs.values().flat_map(|log| &log.holes).copied().collect();
                 logs.retain(|_, log| log.is_moving());
-                let (gathered, moving) = (walk.head.vector.clone(), logs.into_keys().collect());
-                let mended_since = Mutex::default();
-                return Ok(Waited { gathered, included, moving, holes, mended_since });
+                let (gathered, moving) = (head.vector.clone(), logs.into_keys().collect());
+                return Ok(Waited { gathered, moving, holes });
             }
             sleep(POLL_INTERVAL).await;
-            walk.resume(bucket, &mut included).await?;
         }
     }
 }

@@ -17,29 +17,22 @@
 //! These seals are marked ([`Seal::BY_REPAIR`]). So the gatherer does not take the first for one that
 //! has landed in a hole, and a later repair does not take the others for evidence.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
+use tidemark_crdt::{Position, Seq};
+use tidemark_log::read_carried;
 
-use futures::StreamExt;
-use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
-use tidemark_crdt::{LogId, Position, Seq};
-use tidemark_log::{
-    FreeSlot, claim_copy, examine_free_slot, read_carried, read_slot, store_from_copies,
-};
-
+use super::flush::flush_gatherer;
+use super::log_rest::{list_from, read_rest};
 use super::segment::{is_intact, is_mended};
 use super::{LostWrites, Outcome, Remedy, Round, replace};
 use crate::verify::Damage;
 use crate::walk::Walk;
 use crate::{Error, Result};
 
-/// Longer than a gatherer that is running keeps a segment, and than the gap between its tides.
-const MAX_GATHERING_TIME: Duration = Duration::from_secs(2);
 /// An owner that wins this many races for its next slot is certainly not paused.
 const MAX_SEAL_ATTEMPTS: usize = 50;
-const MAX_CONCURRENT_READS: usize = 16;
-/// The plan did not show these writes, and another remedy may keep them. So it is made again.
+/// The plan no longer fits the log, and another remedy may keep more. So it is made again.
 pub(super) const HAS_NEW_WRITES: Remedy = Remedy::Blocked("its replica has stored more writes");
 
 impl Round<'_> {
@@ -47,10 +40,11 @@ impl Round<'_> {
     pub(super) async fn retire(&self, slot: Position, damage: &Damage) -> Result<Outcome> {
         let (bucket, key) = (self.bucket, ObjectKey::Segment(slot));
         let is_foreign = *damage == Damage::Foreign;
-        let (planned, _) = self.read_from(slot, slot.seq).await?;
+        let planned = self.read_from(slot, slot.seq).await?;
         if !self.may_give_up(key) {
             return Ok((Remedy::Retire(planned), false));
         }
+        self.ledger.open(self.history, &[slot]);
         if !is_foreign && let Some(outcome) = self.wait_for_owner(&[slot]).await? {
             return Ok(outcome);
         }
@@ -61,13 +55,13 @@ impl Round<'_> {
             }
         };
         if is_carried().await? {
-            return Ok((Remedy::AlreadyRepaired, false));
+            return Ok((HAS_NEW_WRITES, false));
         }
         self.announce(key, &Remedy::Retire(planned.clone())).await?;
         self.seal_end(slot).await?;
 
         let newest = self.flushed().await?;
-        let (lost, _) = self.read_from(slot, planned.last).await?;
+        let lost = self.read_from(slot, planned.last).await?;
         let old = bucket.get_versioned(key).await?;
         let is_repaired = match &old {
             Some(_) if is_foreign => false,
@@ -75,10 +69,9 @@ impl Round<'_> {
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
-        if is_repaired || newest.head.vector.includes(slot) || is_carried().await? {
-            return self.report_behind_seal(slot, lost.last).await;
-        }
-        if lost.writes > planned.writes && !is_foreign {
+        self.ledger.update(slot.log, |facts| facts.last = facts.last.max(lost.last));
+        let has_grown = lost.writes > planned.writes && !is_foreign;
+        if is_repaired || has_grown || newest.head.vector.includes(slot) || is_carried().await? {
             return Ok((HAS_NEW_WRITES, false));
         }
         if lost != planned {
@@ -91,116 +84,23 @@ impl Round<'_> {
                 replace(bucket, next, held, Seal::BY_REPAIR.encode(next)).await?;
             }
         }
-        if !is_carried().await? && replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await? {
-            return match self.last_gathered(slot.log).await? {
-                Some(gathered) if gathered < slot.seq => Ok((Remedy::Retire(lost), true)),
-                _ => self.report_behind_seal(slot, lost.last).await,
-            };
+        let is_sealed =
+            !is_carried().await? && replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await?;
+        // A seal in a slot that has been gathered and swept ends nothing.
+        if !is_sealed || bucket.manifest().await?.value.header.vector.includes(slot) {
+            return Ok((HAS_NEW_WRITES, false));
         }
-        match self.report_behind_seal(slot, lost.last).await? {
-            // Whatever has changed the slot may not have repaired it.
-            (Remedy::AlreadyRepaired, _)
-                if !self.is_readable(slot).await?
-                    && self.last_gathered(slot.log).await?.is_none_or(|last| last < slot.seq) =>
-            {
-                Ok((Remedy::Retire(lost), false))
-            }
-            outcome => Ok(outcome),
-        }
+        self.ledger.update(slot.log, |facts| facts.cut_off = Some(lost.clone()));
+        Ok((Remedy::Retire(lost), true))
     }
 
-    /// The outcome if someone else has repaired `slot` after the log was sealed. The first seal by
-    /// a repair that the tides have not passed still ends the log, which is known to reach the slot
-    /// `last`.
-    async fn report_behind_seal(&self, slot: Position, last: Seq) -> Result<Outcome> {
-        let (LostWrites { last, .. }, seals) = self.read_from(slot, last).await?;
-        let gathered = self.last_gathered(slot.log).await?;
-        let ends_log = |seal: &Seq| (gathered.unwrap_or(0) + 1..=last).contains(seal);
-        let Some(seq) = seals.into_iter().find(ends_log) else {
-            return Ok((Remedy::AlreadyRepaired, false));
-        };
-        let (lost, _) = self.read_from(Position { seq, ..slot }, last).await?;
-        let remedy = Remedy::Retire(LostWrites { may_be_kept: gathered.is_none(), ..lost });
-        self.announce(ObjectKey::Segment(slot), &remedy).await?;
-        Ok((remedy, true))
-    }
-
-    /// The outcome if a gatherer has retired the log, and `slot` is not known to be gathered. The log
-    /// has ended before that slot, unless the segment came back in time. It reached the slot `last`.
-    pub(super) async fn report_retired(&self, slot: Position, last: Seq) -> Result<Outcome> {
-        let (lost, _) = self.read_from(slot, last).await?;
-        let remedy = Remedy::Retire(LostWrites { may_be_kept: true, ..lost });
-        self.announce(ObjectKey::Segment(slot), &remedy).await?;
-        Ok((remedy, true))
-    }
-
-    /// The last slot of `log` that the tides are known to include. A seal that was stored before this
-    /// call, and lies beyond that slot, did not land in a swept one. Returns `None` if the snapshot has
-    /// retired the log, since any slot may then have been swept.
-    async fn last_gathered(&self, log: LogId) -> Result<Option<Seq>> {
-        let walk = Walk::to_end(self.bucket, &mut ()).await?;
-        let covered = &walk.manifest.header.vector;
-        let last = walk.head.vector.logs.get(&log).or(covered.logs.get(&log));
-        Ok((!covered.is_retired(log)).then(|| last.copied().unwrap_or(0)))
-    }
-
-    /// All that a log holds from the slot `first` on, whatever gaps and seals lie between. The log is
-    /// known to reach the slot `last`. Also returns the slots that have a seal by a repair.
-    async fn read_from(&self, first: Position, last: Seq) -> Result<(LostWrites, Vec<Seq>)> {
-        let (bucket, log) = (self.bucket, first.log);
-        let owner = self.history.walk.head.owners.get(&log);
-        let mut lost = LostWrites {
-            log,
-            owner: owner.map(|owner| owner.join.clone()).unwrap_or_default(),
-            first: first.seq,
-            last: last.max(self.history.last_stored_segment(log, first.seq - 1)),
-            unreadable: Vec::new(),
-            writes: 0,
-            rows: Default::default(),
-            may_be_kept: false,
-        };
-        let read = |seq| async move {
-            (seq, read_slot::<Segment>(bucket, ObjectKey::Segment(Position { log, seq })).await)
-        };
-        let listed = self.list_from(first).await?;
-        let mut slots = futures::stream::iter(listed).map(read).buffered(MAX_CONCURRENT_READS);
-        let (mut unread, mut seals) = (first.seq, Vec::new());
-        while let Some((seq, held)) = slots.next().await {
-            let segment = match held {
-                Ok(Some(Slot::Filled(segment))) => segment,
-                Ok(Some(Slot::Sealed(Seal::BY_REPAIR))) => {
-                    seals.push(seq);
-                    continue;
-                }
-                Ok(_) => continue,
-                Err(BucketError::Corrupt { .. }) => {
-                    lost.last = lost.last.max(seq);
-                    continue;
-                }
-                Err(error) => return Err(error.into()),
-            };
-            let carried = (seq > unread).then(|| segment.previous(Position { log, seq }));
-            let carried = carried.and_then(|it| it.ok().flatten());
-            let readable = seq - Seq::from(carried.is_some());
-            lost.unreadable.extend((readable > unread).then(|| unread..=readable - 1));
-            for write in carried.iter().chain([&segment]).flat_map(|it| &it.writes) {
-                lost.writes += 1;
-                lost.rows.extend(write.ops.iter().map(|op| op.row.clone()));
-            }
-            (unread, lost.last) = (seq + 1, lost.last.max(seq));
-        }
-        lost.unreadable.extend((lost.last >= unread).then_some(unread..=lost.last));
-        Ok((lost, seals))
-    }
-
-    /// The slots of a log that hold an object now, from `first` on.
-    async fn list_from(&self, first: Position) -> Result<BTreeSet<Seq>> {
-        let listed = self.bucket.list(Prefix::Log(first.log), usize::MAX).await?;
-        let slots = listed.into_iter().filter_map(|object| match object.key {
-            ObjectKey::Segment(Position { seq, .. }) if seq >= first.seq => Some(seq),
-            _ => None,
-        });
-        Ok(slots.collect())
+    /// All that a log holds from the slot `first` on. The log is known to reach the slot `last`.
+    async fn read_from(&self, first: Position, last: Seq) -> Result<LostWrites> {
+        let Position { log, seq } = first;
+        let owner = self.history.walk.head.owners.get(&log).map(|owner| owner.join.clone());
+        let last = last.max(self.history.last_stored_segment(log, seq - 1));
+        let known = LostWrites::in_slots(log, owner.unwrap_or_default(), seq..=last);
+        Ok(read_rest(self.bucket, known).await?.0)
     }
 
     /// Stops the owner of a log that reaches the slot `known`, with seals behind its last object.
@@ -208,7 +108,7 @@ impl Round<'_> {
         let stored = self.history.last_stored_segment(known.log, known.seq);
         let (mut end, mut sealed) = (Position { seq: stored, ..known }, None);
         for _ in 0..MAX_SEAL_ATTEMPTS {
-            for seq in self.list_from(end.next()).await?.into_iter().rev() {
+            for seq in list_from(self.bucket, end.next()).await?.into_iter().rev() {
                 let key = ObjectKey::Segment(Position { seq, ..end });
                 if self.bucket.get(key).await?.is_some_and(|it| Seal::decode(key, &it).is_err()) {
                     end.seq = seq;
@@ -249,7 +149,7 @@ async fn seal_after(bucket: &Bucket, end: Position) -> Result<Option<Position>> 
         }
         let Some(held) = bucket.get_versioned(key).await? else { return Ok(Some(slot)) };
         let is_sealed = match Seal::decode(key, &held.value) {
-            Ok(Seal::FINAL) if seal == Seal::BY_REPAIR => {
+            Ok(Seal::FINAL | Seal::BY_OWNER) if seal == Seal::BY_REPAIR => {
                 replace(bucket, key, Some(held), seal.encode(key)).await?
             }
             held => held.is_ok(),
@@ -259,47 +159,4 @@ async fn seal_after(bucket: &Bucket, end: Position) -> Result<Option<Position>> 
         }
     }
     Ok(None)
-}
-
-async fn flush_gatherer(bucket: &Bucket) -> Result<Walk> {
-    tokio::time::sleep(MAX_GATHERING_TIME).await;
-    let before = Walk::to_end(bucket, &mut ()).await?;
-    tokio::time::sleep(MAX_GATHERING_TIME).await;
-    let after = Walk::to_end(bucket, &mut ()).await?;
-    if after.head.tide > before.head.tide + 1 {
-        return Ok(after);
-    }
-    // The gatherer is dead, paused or slow. Ending its term costs only a takeover, which the
-    // standbys make when they find the successor silent.
-    let (term, mut walk) = (after.term(), after);
-    for _ in 0..MAX_SEAL_ATTEMPTS {
-        if walk.term() != term {
-            return Ok(walk);
-        }
-        seal_unless_lost(bucket, &walk).await?;
-        walk.resume(bucket, &mut ()).await?;
-    }
-    Err(Error::TooSlow("the gatherer is too slow to wait for, and cannot be stopped; try again"))
-}
-
-/// Seals the slot at which `walk` ended, as a standby does: a tide that the bucket has lost also
-/// leaves a free slot, and is put back instead (rule X2).
-async fn seal_unless_lost(bucket: &Bucket, walk: &Walk) -> Result<()> {
-    let (key, slot) = (walk.end(), TideId { term: walk.term(), tide: walk.head.tide + 1 });
-    if let Some(problem) = walk.problem() {
-        return Err(BucketError::from(&problem).into());
-    }
-    match examine_free_slot(bucket, &walk.head, slot.term).await? {
-        FreeSlot::End => {}
-        FreeSlot::Unconfirmed(tides) => {
-            if store_from_copies(bucket, &tides).await?[0].is_some() {
-                return Ok(());
-            }
-        }
-        FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return Ok(()),
-        FreeSlot::Lost => return Err(BucketError::lost(key).into()),
-    }
-    let seal = Seal { successor: Nonce(bucket.env().random()) }.encode(key);
-    bucket.create(key, claim_copy(bucket, slot, &seal).await?).await?;
-    Ok(())
 }

@@ -1,8 +1,8 @@
 //! Choosing a remedy for a damaged or missing slot of the tide log.
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Seal, Tide, TideId, may_be_seal};
-use tidemark_bucket::{Nonce, ObjectKey};
+use tidemark_bucket::format::{Entry, Seal, Slot, Tide, TideId, may_be_seal};
+use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey, read_confirmed};
 use tidemark_log::{FreeSlot, read_tide_copy, restore_slot};
 
 use super::{Outcome, Remedy, Round, rebuild, replace, reseal};
@@ -73,6 +73,9 @@ impl Round<'_> {
     /// the paused owner that it fences (rule L5 in `docs/protocol.md`).
     pub(super) async fn repair_unneeded(&self, problem: &Problem) -> Result<Outcome> {
         let (bucket, key) = (self.bucket, problem.key);
+        if let Some(&slot) = self.history.bad_copies.get(&key) {
+            return self.restore_copy(slot).await;
+        }
         let old_seal = self.history.old_seals().find(|&(seal, _)| seal == key);
         if problem.damage == Damage::Missing && old_seal.is_none() {
             return Ok((Remedy::Unneeded, false));
@@ -91,6 +94,26 @@ impl Round<'_> {
             }
             _ => return Ok((Remedy::Unneeded, false)),
         };
-        Ok((Remedy::Reseal, self.act && replace(bucket, key, old, seal.encode(key)).await?))
+        let is_replaced = self.act && replace(bucket, key, old, seal.encode(key)).await?;
+        if let (true, Some(_), ObjectKey::Tide(term, tide)) = (is_replaced, old_seal, key) {
+            self.restore_copy(TideId { term, tide }).await?;
+        }
+        Ok((Remedy::Reseal, is_replaced))
+    }
+
+    /// Stores the copy of `slot` again. If the two differ, the slot decides (rule X3).
+    async fn restore_copy(&self, slot: TideId) -> Result<Outcome> {
+        if !self.act {
+            return Ok((Remedy::CopyTide, false));
+        }
+        let decode = |bytes| Slot::<Tide>::decode(slot.key(), bytes);
+        match read_confirmed(self.bucket, slot.key(), decode).await? {
+            Some((_, bytes)) => self.bucket.put(slot.copy_key(), bytes).await?,
+            None if self.bucket.manifest().await?.value.header.tide >= slot.tide => {
+                return Ok((Remedy::Unneeded, false));
+            }
+            None => return Err(BucketError::lost(slot.key()).into()),
+        }
+        Ok((Remedy::CopyTide, true))
     }
 }

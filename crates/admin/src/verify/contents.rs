@@ -37,7 +37,7 @@ pub(crate) enum Content {
     Seal {
         successor: Nonce,
     },
-    /// The mark of a log or of a generation, intact or not.
+    /// The mark of a log or of a generation.
     Mark,
     Damaged(Damage),
 }
@@ -130,7 +130,8 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
             }
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
-        ObjectKey::SavedMark(_) | ObjectKey::GenerationMark(_) => Content::Mark,
+        ObjectKey::SavedMark(_) => SavedMark::decode(key, &bytes).map(|_| Content::Mark)?,
+        ObjectKey::GenerationMark(_) => Content::Mark,
         ObjectKey::Join(nonce) if bytes != WITHDRAWN_JOIN => {
             return JoinRequest::decode(nonce, &bytes).map(|_| None);
         }

@@ -9,13 +9,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidemark_bucket::format::{
-    Manifest, SavedMark, Seal, Tide, TideHeader, invariants, may_be_seal,
+    Manifest, SavedMark, Seal, Tide, TideHeader, TideId, invariants, may_be_seal,
 };
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_log::Log;
 
 use super::contents::{Content, read_all, read_marks};
+use super::tide_copies::find_bad_copies;
 use super::{Damage, Problem, rules};
 use crate::walk::{Ancestry, Visitor, Walk};
 use crate::{Progress, Result};
@@ -35,6 +36,8 @@ pub(crate) struct History {
     pub segments: BTreeMap<ObjectKey, Content>,
     /// The intact marks of the logs.
     pub marks: BTreeMap<LogId, SavedMark>,
+    /// The copies that could not take the place of their intact slots, each with that slot.
+    pub bad_copies: BTreeMap<ObjectKey, TideId>,
     /// Tides first, and each log's slots in order.
     pub problems: Vec<Problem>,
 }
@@ -67,15 +70,29 @@ impl History {
             read_all(bucket, joins, TIDE_CONCURRENCY, progress),
         )?;
 
-        let mut chain = Chain { checked: &tides, included: BTreeMap::new(), problems: Vec::new() };
+        let mut chain = Chain {
+            checked: &tides,
+            walked: Vec::new(),
+            included: BTreeMap::new(),
+            problems: Vec::new(),
+        };
         let walk = match assumed.clone() {
             Some(manifest) => Walk::after(bucket, manifest, &mut chain).await?,
             None => Walk::to_end(bucket, &mut chain).await?,
         };
-        let Chain { included, problems, .. } = chain;
-        let mut history = Self { walk, tides, copies, segments, marks, problems };
+        let Chain { walked, included, problems, .. } = chain;
+        let mut history =
+            Self { walk, tides, copies, segments, marks, bad_copies: BTreeMap::new(), problems };
         history.check_end();
+        let bad_copies =
+            find_bad_copies(bucket, history.copied_slots(&walked), &history.copies).await?;
         let manifest = history.find_missing(bucket, &included, assumed).await?;
+        for (slot, damage) in bad_copies {
+            if slot.tide > manifest.header.tide || history.tides[&slot.key()].is_seal() {
+                history.copies.insert(slot.copy_key(), Content::Damaged(damage));
+                history.bad_copies.insert(slot.copy_key(), slot);
+            }
+        }
         for key in history.sealed_holes() {
             history.segments.insert(key, Content::Damaged(Damage::Missing));
         }
@@ -95,6 +112,19 @@ impl History {
             // Whatever was read there earlier has been repaired, or it would have ended the walk.
             None => self.tides.remove(&end),
         };
+    }
+
+    /// The slots that were read and must have a copy: the `walked` tides, and the seals that lead there.
+    fn copied_slots(&self, walked: &[ObjectKey]) -> Vec<(TideId, &Content)> {
+        let in_chain =
+            BTreeSet::from_iter(self.old_seals().map(|(key, _)| key).chain(walked.iter().copied()));
+        let copied = self.tides.iter().filter_map(|(key, content)| {
+            let &ObjectKey::Tide(term, tide) = key else { return None };
+            let is_walked_seal = matches!(*content, Content::Seal { successor }
+                if self.walk.terms.windows(2).any(|pair| *pair == [term, successor]));
+            (is_walked_seal || in_chain.contains(key)).then_some((TideId { term, tide }, content))
+        });
+        copied.collect()
     }
 
     /// Reads the slots that must have been filled and were not listed. `included` has the last
@@ -197,6 +227,12 @@ impl History {
             {
                 !is_blocked
             }
+            // The log's id was given out again, after the tides that first gave it out were lost.
+            (ObjectKey::SavedMark(log), _) => self
+                .marks
+                .get(&log)
+                .zip(head.nonce_of(log))
+                .is_some_and(|(mark, owner)| mark.owner != owner),
             (_, Content::Segment { applied, .. }) if is_blocked => {
                 head.conflicts_with(*applied) && self.is_needed(key)
             }
@@ -235,7 +271,9 @@ impl History {
     /// Whether the database does not depend on the object of `problem`, even as a seal.
     pub async fn is_harmless(&self, bucket: &Bucket, problem: &Problem) -> Result<bool> {
         let Problem { key, damage, needed, .. } = problem;
-        if *needed || *damage == Damage::Foreign || self.old_seals().any(|(seal, _)| seal == *key) {
+        let is_kept =
+            self.bad_copies.contains_key(key) || self.old_seals().any(|(seal, _)| seal == *key);
+        if *needed || *damage == Damage::Foreign || is_kept {
             return Ok(false);
         }
         let covered = &self.walk.manifest.header;
@@ -294,17 +332,20 @@ impl History {
 /// Checks each tide against the one before.
 struct Chain<'a> {
     checked: &'a BTreeMap<ObjectKey, Content>,
+    walked: Vec<ObjectKey>,
     included: BTreeMap<LogId, Seq>,
     problems: Vec<Problem>,
 }
 
 impl Visitor for Chain<'_> {
     fn restart(&mut self) {
+        self.walked.clear();
         self.included.clear();
     }
 
     async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
         let key = tide.header.id().key();
+        self.walked.push(key);
         self.included.extend(&tide.header.vector.logs);
         if let Err(error) = invariants::check_succession(before, &tide.header) {
             self.problems.push(Problem::of(error)?);

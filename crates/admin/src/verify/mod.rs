@@ -4,7 +4,7 @@
 //! - `contents` reads each object of the logs and the tides, and `history` checks that they are
 //!   continuous with the snapshot. `evidence` says which other objects they show to have been
 //!   stored.
-//! - `manifest_copy` checks that the manifest could be put back.
+//! - `manifest_copy` checks that the manifest could be put back, and `tide_copies` that each tide could.
 //! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names.
 //! - `problem` describes what these checks find.
 
@@ -15,6 +15,7 @@ mod manifest_copy;
 mod problem;
 mod rules;
 mod snapshot;
+mod tide_copies;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -57,7 +57,7 @@ impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let aside = match self.key {
             _ if self.needed => "",
-            ObjectKey::ManifestCopy(_) => " (it is only a copy)",
+            ObjectKey::ManifestCopy(_) | ObjectKey::TideCopy(..) => " (it is only a copy)",
             _ => " (the database no longer depends on it)",
         };
         write!(f, "{} {}{aside}", self.name(), self.damage)

@@ -108,7 +108,7 @@ async fn corrupt_and_lost_segments_cost_only_their_own_writes() {
         Remedy::Retire(lost) if lost.first == 7 => lost.first..=lost.last,
         other => panic!("{other:?}"),
     });
-    assert_eq!(Vec::from_iter(skipped), [2..=2, 4..=4, 5..=5, 7..=7]);
+    assert_eq!(Vec::from_iter(skipped), [2..=2, 4..=5, 7..=7]);
     let text = db.export().await.unwrap();
     assert!(text.matches("kept").count() == 2 && !text.contains("gone"));
 }
@@ -294,7 +294,6 @@ async fn the_loss_of_an_emptied_log_is_named_if_a_later_log_is_admitted_again() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss is not named")]
 async fn the_mark_of_an_emptied_log_is_named_after_its_id_was_given_out_again() {
     let mut db = TestDb::in_use().await;
     // The tides that gave this id to the first owner are lost, and so are its segments.

@@ -1,4 +1,4 @@
-//! `verify` passes a database only if it could survive the loss of its manifest.
+//! `verify` passes a database only if it could survive the loss of its manifest, or of a tide.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,9 +7,9 @@ use object_store::memory::InMemory;
 use tidemark_admin::import::import;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::verify;
-use tidemark_bucket::format::{Manifest, Run, Settings, TideId};
+use tidemark_bucket::format::{Manifest, Run, Seal, Settings, TideId};
 use tidemark_bucket::sst::KeyRange;
-use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey};
 use tidemark_crdt::Span;
 
 use crate::store::{Action, Intercepted, Request};
@@ -84,7 +84,6 @@ async fn an_import_says_if_it_cannot_store_the_copy_and_the_one_from_before_is_n
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy is not named")]
 async fn the_lost_copy_of_a_tide_is_named() {
     let mut db = TestDb::in_use().await;
     db.push(1, vec![incr("a", 1)]).await;
@@ -92,6 +91,28 @@ async fn the_lost_copy_of_a_tide_is_named() {
     let copy = db.copy(tide).await;
     db.lose(&[copy]).await;
     assert!(db.named().await.contains(&copy), "the copy is not named");
+}
+
+#[tokio::test]
+async fn the_bad_copy_of_a_tide_or_of_a_seal_fails_verify_until_it_is_stored_again() {
+    let mut db = TestDb::in_use().await;
+    let old_seal = db.take_over().await;
+    db.tide().await;
+    db.compact().await;
+    for slot in [old_seal, db.take_over().await, db.tide().await] {
+        let other_seal = Seal { successor: Nonce(9) }.encode(slot);
+        for bad in [None, Some("damaged".into()), Some(other_seal)] {
+            let copy = db.copy(slot).await;
+            match bad {
+                Some(bytes) => db.bucket.put(copy, bytes).await.unwrap(),
+                None => db.lose(&[copy]).await,
+            }
+            let report = verify(&db.bucket, Arc::new(())).await.unwrap();
+            assert!(!report.is_harmless && report.problems[0].key == copy, "{report:?}");
+            assert_eq!(db.repaired().await, [Remedy::CopyTide]);
+            assert_eq!(db.bytes(copy).await, db.bytes(slot).await);
+        }
+    }
 }
 
 #[tokio::test]

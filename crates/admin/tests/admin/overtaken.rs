@@ -84,7 +84,7 @@ async fn a_seal_in_a_swept_slot_is_not_reported_as_the_end_of_its_log() {
 #[tokio::test(start_paused = true)]
 async fn a_loss_is_only_possible_if_the_snapshot_no_longer_shows_where_the_log_ended() {
     let text = repair_behind_sweep(true).await;
-    assert!(text.contains("Lost: perhaps slots 3 to 8") && !text.contains("Done"), "{text}");
+    assert!(text.contains("Lost: perhaps slots 2 to 8") && !text.contains("Done"), "{text}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,7 +128,7 @@ async fn a_log_that_is_retired_before_its_lost_segments_is_not_called_repaired()
         };
         let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), gatherer);
         let text = String::from_iter(findings.unwrap().iter().map(ToString::to_string));
-        assert_eq!(text.contains("Lost: perhaps slots 2 to 4"), !is_mended, "{text}");
+        assert_eq!(text.contains("Lost: slots 2 to 4"), !is_mended, "{text}");
         assert_eq!(text.contains("has repaired it"), is_mended, "{text}");
     }
 }
@@ -226,7 +226,7 @@ async fn check_late_mend(tide_delay: Duration) {
     let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), others);
     let text = String::from_iter(findings.unwrap().iter().map(ToString::to_string));
     assert!(!db.export().await.unwrap().contains("gone"));
-    assert!(text.contains("Lost: perhaps slots 2 to 4"), "the loss is not named: {text}");
+    assert!(text.contains("Lost: slots 2 to 4"), "the loss is not named: {text}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -235,7 +235,6 @@ async fn segments_that_are_stored_again_after_their_log_was_retired_are_named() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss is not named")]
 async fn segments_that_are_stored_again_just_before_the_retiring_tide_lands_are_named() {
     check_late_mend(Duration::from_secs(1)).await;
 }
@@ -290,7 +289,6 @@ async fn skip_while_owner_mends(mended: &[u64], is_retired: bool) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "kept slots are named")]
 async fn segments_that_come_back_before_they_are_emptied_are_not_reported_as_lost() {
     let text = skip_while_owner_mends(&[2, 3], false).await;
     assert!(text.contains("Lost: nothing"), "kept slots are named: {text}");
@@ -299,13 +297,54 @@ async fn segments_that_come_back_before_they_are_emptied_are_not_reported_as_los
 #[tokio::test(start_paused = true)]
 async fn segments_that_come_back_in_a_retired_log_are_still_reported_as_lost() {
     let text = skip_while_owner_mends(&[2, 3], true).await;
-    assert!(text.contains("Lost: the unknown writes in slots 2 to 3"), "{text}");
+    assert!(text.contains("Lost: slots 2 to 4"), "{text}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a kept slot is named")]
 async fn only_the_slots_that_were_emptied_are_reported_as_lost() {
     let text = skip_while_owner_mends(&[2], false).await;
     assert!(text.contains("Lost: the unknown writes in slot"), "{text}");
     assert!(text.contains("in slot 3 of"), "a kept slot is named: {text}");
+}
+
+/// Slots 2 and 3 are lost, and slot 4 is stored. `then` runs once the repair has emptied them, and
+/// gets the segment of slot 2. Returns all findings.
+async fn skip_and(then: impl AsyncFnOnce(&mut TestDb, Bytes)) -> String {
+    let mut db = with_ungathered_write(&InMemory::new()).await;
+    let (mut owner, original) = (db.clone(), db.bytes(key(2)).await);
+    for _ in 3..=4 {
+        owner.push(1, vec![incr("behind", 1)]).await;
+    }
+    db.lose(&[key(2), key(3)]).await;
+    let others = async {
+        while db.bucket.head(key(2)).await.unwrap().is_none() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        db.take_over().await;
+        then(&mut db, original).await;
+    };
+    let (findings, ()) = tokio::join!(repair(&owner.bucket, true, Arc::new(())), others);
+    String::from_iter(findings.unwrap().iter().map(ToString::to_string))
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writes_behind_emptied_slots_are_named_if_the_log_ends_before_them() {
+    let text = skip_and(async |db, _| {
+        db.tide().await;
+        db.retire(1);
+        db.tide().await;
+    })
+    .await;
+    assert!(text.contains("in slot 2 of") && text.contains("Lost: slots 3 to 4"), "{text}");
+    assert!(text.contains("t/behind"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_has_held_both_an_empty_segment_and_its_own_is_perhaps_lost() {
+    let text = skip_and(async |db, original| {
+        db.tide().await;
+        db.bucket.put(key(2), original).await.unwrap();
+    })
+    .await;
+    assert!(text.contains("Lost: perhaps slots 2 to 2") && text.contains("in slot 3 of"), "{text}");
 }

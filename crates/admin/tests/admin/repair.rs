@@ -98,7 +98,7 @@ async fn a_segment_that_is_repaired_meanwhile_does_not_hide_a_later_bad_one() {
     let (findings, ()) = tokio::join!(repair(&db.bucket, true, Arc::new(())), put_back);
     let findings = findings.unwrap();
     let outcomes: Vec<_> = findings.iter().map(|it| (it.problem.key, it.applied)).collect();
-    assert_eq!(outcomes, [(repaired, false), (bad, true)]);
+    assert_eq!(outcomes, [(bad, true), (repaired, false)]);
     assert_eq!(db.problems().await, []);
 }
 
@@ -288,7 +288,7 @@ async fn the_mark_of_a_log_that_only_a_lost_history_admitted_is_deleted() {
     let next_log = db.bucket.manifest().await.unwrap().value.header.vector.next_log;
     let [known, lost] = [1, next_log + 5].map(|log| Position { log, seq: 1 });
     for last in [known, lost] {
-        store_saved_mark(&db.bucket, last, Nonce(7)).await.unwrap();
+        store_saved_mark(&db.bucket, last, Nonce(1)).await.unwrap();
     }
     assert_eq!(db.named().await, [ObjectKey::SavedMark(lost.log)]);
     assert!(repair_one(&db, ObjectKey::SavedMark(lost.log)).await.applied);

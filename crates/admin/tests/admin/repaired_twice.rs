@@ -95,7 +95,7 @@ async fn a_deduced_tide_whose_rows_are_damaged_takes_no_dropped_proposal() {
     tide_listing(&mut db, dot).await;
     lose(&db, seen + 1).await;
     assert_eq!(db.repaired().await, [Remedy::Rebuild]);
-    for key in objects_of(&db, seen + 1).await {
+    for key in objects_of(&db, seen + 1).await.into_iter().rev() {
         db.flip(key, |size| size - 1).await;
     }
     assert_eq!(db.repaired().await, [Remedy::Rebuild]);

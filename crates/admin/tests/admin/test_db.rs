@@ -1,6 +1,6 @@
 //! A database whose replicas, gatherer and compactor are simulated by the test.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Cursor};
 use std::sync::Arc;
 
@@ -30,6 +30,8 @@ pub struct TestDb {
     /// The last slot filled in each log.
     pushed: BTreeMap<LogId, u64>,
     waiting: Vec<(LogId, Arc<Write>)>,
+    /// The slots whose copies survive their loss. See [`Self::copy`].
+    spared: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// Every row, as of the last tide.
     rows: BTreeMap<RowKey, Row>,
 }
@@ -50,6 +52,7 @@ impl TestDb {
             pipelined: false,
             pushed: [].into(),
             waiting: vec![],
+            spared: Arc::default(),
             rows: [].into(),
         }
     }
@@ -131,6 +134,7 @@ impl TestDb {
         let timing = Announcements { awaited_homes: vec![2], ..SendTiming::default().into() };
         let bytes = Tide::encode(&self.header, timing, rows.into_iter());
         self.bucket.put(key, bytes).await.unwrap();
+        self.store_copy(key).await;
         self.waiting.clear();
         key
     }
@@ -160,6 +164,7 @@ impl TestDb {
         self.header.term = Nonce(self.bucket.env().random());
         self.header.gatherer.name = "compactor-0".into();
         self.bucket.put(key, Seal { successor: self.header.term }.encode(key)).await.unwrap();
+        self.store_copy(key).await;
         key
     }
 
@@ -180,7 +185,7 @@ impl TestDb {
         for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs] {
             for object in self.bucket.list(folder, usize::MAX).await.unwrap() {
                 if object.size > Seal::SIZE && !name.keys().contains(&object.key) {
-                    self.bucket.delete(&[object.key]).await.unwrap();
+                    self.lose(&[object.key]).await;
                 }
             }
         }
@@ -208,6 +213,7 @@ impl TestDb {
         let at = choose(bytes.len());
         bytes[at] ^= 4;
         self.bucket.put(key, bytes.into()).await.unwrap();
+        self.lose_copy(key).await;
     }
 
     /// As [`Self::flip`], and in the twin too if `key` is a snapshot file.
@@ -218,8 +224,22 @@ impl TestDb {
         }
     }
 
-    /// Stores the second copy of a tide.
+    /// Returns the copy of a tide or a seal, and lets it survive. Otherwise the copy is lost whenever its
+    /// slot is lost or damaged.
     pub async fn copy(&self, key: ObjectKey) -> ObjectKey {
+        self.spared.lock().insert(key);
+        self.store_copy(key).await
+    }
+
+    async fn lose_copy(&self, key: ObjectKey) {
+        if let ObjectKey::Tide(term, tide) = key
+            && !self.spared.lock().contains(&key)
+        {
+            self.bucket.delete(&[ObjectKey::TideCopy(tide, term)]).await.unwrap();
+        }
+    }
+
+    pub async fn store_copy(&self, key: ObjectKey) -> ObjectKey {
         let ObjectKey::Tide(term, tide) = key else { panic!("{key} is not a tide") };
         self.bucket.put(ObjectKey::TideCopy(tide, term), self.bytes(key).await).await.unwrap();
         ObjectKey::TideCopy(tide, term)
@@ -227,6 +247,9 @@ impl TestDb {
 
     pub async fn lose(&self, keys: &[ObjectKey]) {
         self.bucket.delete(keys).await.unwrap();
+        for &key in keys {
+            self.lose_copy(key).await;
+        }
     }
 
     /// Repairs all damage, and returns the remedies. `verify` must find nothing afterwards.
@@ -239,6 +262,7 @@ impl TestDb {
 
     pub async fn truncate(&self, key: ObjectKey, size: usize) {
         self.bucket.put(key, self.bytes(key).await.slice(..size)).await.unwrap();
+        self.lose_copy(key).await;
     }
 
     /// What an export at the last tide must print.

@@ -99,7 +99,7 @@ async fn a_lost_tide_that_a_saved_write_depends_on_fails_the_export() {
         let log = if from_new_log { db.admit("london-3") } else { 1 };
         let tide = db.tide().await;
         db.push(log, vec![incr("a", 1)]).await;
-        db.bucket.delete(&[tide]).await.unwrap();
+        db.lose(&[tide]).await;
         assert_fails_at(&db, tide).await;
     }
 }

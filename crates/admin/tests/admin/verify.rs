@@ -21,10 +21,10 @@ async fn a_flipped_bit_or_a_truncation_in_any_object_is_named() {
     assert_eq!(db.problems().await, []);
 
     let mut keys = vec![ObjectKey::Manifest];
-    for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs, Prefix::Joins] {
+    for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs, Prefix::Joins, Prefix::Copies] {
         keys.extend(db.bucket.list(folder, usize::MAX).await.unwrap().iter().map(|o| o.key));
     }
-    assert_eq!(keys.len(), 10);
+    assert_eq!(keys.len(), 14);
     for key in keys {
         let whole = db.bytes(key).await;
         for at in [0, 5, whole.len() / 2, whole.len() - 1] {
@@ -33,6 +33,9 @@ async fn a_flipped_bit_or_a_truncation_in_any_object_is_named() {
             db.truncate(key, at).await;
             assert_eq!(db.named().await, [key]);
             db.bucket.put(key, whole.clone()).await.unwrap();
+            if let ObjectKey::Tide(..) = key {
+                db.store_copy(key).await;
+            }
         }
     }
 }

@@ -50,6 +50,10 @@ impl Args {
                 say!("Some of the plan was not carried out. To accept it, run the repair again.");
             }
             ensure!(!findings.iter().any(Finding::is_open), "the database is still damaged");
+            ensure!(
+                !findings.iter().any(|it| matches!(it.remedy, Remedy::Unknown(_))),
+                "some writes may be lost; check their rows, and then run `tidemark verify`"
+            );
             if findings.iter().any(|finding| finding.applied) {
                 say!("The database is repaired.");
             } else {

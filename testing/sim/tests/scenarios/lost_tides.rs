@@ -694,3 +694,26 @@ fn a_write_that_waits_behind_a_lost_tide_is_not_refused() {
     };
     check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
+
+#[test]
+fn verify_names_a_lost_copy_and_no_other_while_tides_are_stored_and_swept() {
+    run_scenario(crate::short_timers(), async |world| {
+        all_ready(world).await?;
+        let clients = Workload::default().start(world);
+        let first = world.newest_tide().lineage[0];
+        let copy_of_seal = ObjectKey::TideCopy(first.tide + 1, first.term);
+        for _ in 0..10 {
+            assert_eq!(world.verify().await.unwrap(), []);
+        }
+        // A compactor would store it again.
+        world.compactors.iter().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.lose(copy_of_seal);
+        let named = Vec::from_iter(world.verify().await.unwrap().iter().map(|it| it.key));
+        assert_eq!(named, [copy_of_seal]);
+        world.repair().await.unwrap();
+        assert!(world.is_seal(copy_of_seal));
+        drop(clients);
+        world.quiesce().await
+    });
+}
