@@ -31,6 +31,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [positive-facts](positive-facts.md) | Decision | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
+| [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
 
 ## Latency and the store's client
 
