@@ -67,6 +67,8 @@ class Cluster:
 
     def __init__(self, folder: Path, regions: list[str] = REGIONS) -> None:
         self.folder = folder
+        self.program = PROGRAM
+        """What each process that starts later runs."""
         self.urls: list[str] = []
         """The replicas' URLs."""
         self.members: dict[str, Member] = {}
@@ -92,7 +94,7 @@ class Cluster:
         store_flags = [f"--latency={latency}"] if latency else []
         self._spawn("store", "local", self._store, *store_flags)
         wait_until(lambda: answers(f"{self._store}/_store/healthz"))
-        subprocess.run([PROGRAM, "init", BUCKET], env=self._environment("local.init"), check=True)
+        subprocess.run([PROGRAM, "init", BUCKET], env=self.environment("local.init"), check=True)
         probes = []
         for index in range(compactors):
             name, url = f"compactor-{index}", f"http://{self.free_address()}"
@@ -166,12 +168,12 @@ class Cluster:
     def _spawn(self, name: str, region: str, url: str, *flags: str) -> None:
         # The store tells its clients and their regions apart by access key.
         role, key, address = name.partition("-")[0], f"{region}.{name}", url.partition("://")[2]
-        command = [PROGRAM, role, f"--listen={address}", f"--data={self.folder / key}", *flags]
+        command = [self.program, role, f"--listen={address}", f"--data={self.folder / key}", *flags]
         with (self.folder / f"{key}.log").open("wb") as log:
-            process = subprocess.Popen(command, env=self._environment(key), stdout=log, stderr=log)
+            process = subprocess.Popen(command, env=self.environment(key), stdout=log, stderr=log)
         self.members[name] = Member(url, process)
 
-    def _environment(self, key: str) -> dict[str, str]:
+    def environment(self, key: str) -> dict[str, str]:
         return {
             "AWS_ENDPOINT_URL": self._store,
             "AWS_ACCESS_KEY_ID": key,

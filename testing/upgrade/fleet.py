@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
-from cluster import BUCKET, DATABASE, PROGRAM, REGIONS, ROOT, Cluster, answers, wait_until
+from cluster import BUCKET, DATABASE, REGIONS, ROOT, Cluster, answers, wait_until
 
 Json = dict[str, Any]
 Rows = dict[str, Json]
@@ -142,9 +142,9 @@ class Fleet(Cluster):
             process.wait()
 
     def command(self, *arguments: str, store: str | None = None) -> subprocess.Popen[str]:
-        variables = self._environment("local.admin") | {"AWS_ENDPOINT_URL": store or self.store}
+        variables = self.environment("local.admin") | {"AWS_ENDPOINT_URL": store or self.store}
         pipe = subprocess.PIPE
-        line = [PROGRAM, *arguments, BUCKET]
+        line = [self.program, *arguments, BUCKET]
         return subprocess.Popen(line, env=variables, stdout=pipe, stderr=pipe, encoding="utf-8")
 
     def attempt(self, *arguments: str) -> tuple[int, str, str]:

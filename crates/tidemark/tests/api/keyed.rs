@@ -52,6 +52,22 @@ async fn a_repeat_gets_the_first_answer_from_any_replica() {
 }
 
 #[tokio::test]
+async fn row_deleted_is_final_for_its_key() {
+    const STRONG: &str = "/v1/write?timeout_ms=60000&pull=strong";
+    let (_cluster, client) = start(1, &[]).await;
+    let (keyed, body) = (client.with("Idempotency-Key", "scan"), json!({"ops": [incr(1)]}));
+    client.write(&[incr(1)]).await.ok();
+    let mut waiting = keyed.begin_post(STRONG, body.clone()).await;
+    client.write(&[json!({"op": "delete", "table": "t", "key": "k"})]).await.ok();
+    waiting.send("}").await;
+    waiting.answer().await.refused(422, "row_deleted");
+
+    let again = keyed.post(STRONG, body.to_string()).await;
+    assert_eq!(again.problem(422, "row_deleted")["replayed"], true);
+    assert!(client.keys().await.is_empty());
+}
+
+#[tokio::test]
 async fn any_other_string_of_up_to_255_bytes_is_a_plain_key() {
     let (_cluster, client) = start(1, &[]).await;
     let (longest, uuid_v4) = ("k".repeat(255), "017f22e2-79b0-4cc3-98c4-dc0c0c07398f");

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::waiting_writes::{book, has_tag, status, tag, write_after};
 use crate::{
-    ObjectKey, all_ready, delete, expect, key, millis, regions, run_scenario, secs, set,
+    ObjectKey, all_ready, delete, expect, gatherer, key, millis, regions, run_scenario, secs, set,
     short_timers,
 };
 
@@ -112,6 +112,27 @@ fn a_write_that_waits_holds_the_tidemark_back() {
         futures::join!(client.send(sydney, &write), later).0.result.unwrap();
         assert_eq!(status(world, "S1").await, None);
         world.converge().await
+    });
+}
+
+/// A new gatherer does not know what the tides before its term have touched. The write's past ends
+/// before that term, so only the tide at which it was checked can let it count.
+#[test]
+fn a_proposal_that_arrived_before_a_takeover_counts_after_it() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        let mut client = world.client();
+        client.timeout = secs(20);
+        let write =
+            world.keyed_write(&client, world.new_key(-5, london.home()), set("S1", "late"), false);
+        let takeover = async {
+            write_after(world, 100, us_east, set("other", "booked")).await;
+            sleep(secs(1)).await;
+            gatherer(world).kill();
+        };
+        futures::join!(client.send(sydney, &write), takeover).0.result.unwrap();
+        Ok(())
     });
 }
 
