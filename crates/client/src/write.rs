@@ -41,6 +41,8 @@ struct Attempts {
     may_be_stored: bool,
     /// Whether a key has been replaced because of its time.
     was_redated: bool,
+    /// Whether an attempt of this very call may have been stored.
+    is_in_doubt: bool,
 }
 
 impl Attempts {
@@ -56,6 +58,8 @@ impl Attempts {
             self.was_redated = true;
         }
         self.may_be_stored |= !failure.refused;
+        self.is_in_doubt |= !failure.refused;
+        failure.needs_retry = self.is_in_doubt || may_be_misdated;
     }
 
     fn into_error(self, cause: Error) -> WriteError {
@@ -177,7 +181,8 @@ mod tests {
         let (replica, detail) = Default::default();
         let cause = Error::Answered { replica, code: Code::RowDeleted, detail };
         assert!(!cause.is_transient());
-        let attempts = Attempts { key: Some("k".into()), may_be_stored: true, was_redated: false };
+        let attempts =
+            Attempts { key: Some("k".into()), may_be_stored: true, ..Attempts::default() };
         assert!(matches!(attempts.into_error(cause), WriteError::Refused(_)));
     }
 }

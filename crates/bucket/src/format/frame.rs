@@ -20,7 +20,8 @@ use super::Features;
 use crate::{Error, ObjectKey, Result};
 
 const MAGIC: &[u8; 4] = b"TDMK";
-const VERSION: u8 = 4;
+/// The stored format that this program writes.
+pub const VERSION: u8 = 4;
 /// See [`super::format3`].
 const FORMAT_3: u8 = 3;
 const HEADER_SIZE: usize = 10;

@@ -15,6 +15,6 @@ pub(crate) use self::cached_sst::{CachedSst, IndexAndFilter, SharedFilter};
 pub(crate) use self::key_outline::{KeyOutline, KeyOutlineBuilder};
 pub(crate) use self::key_summary::KeySummary;
 pub(crate) use self::metered::Metered;
-pub(crate) use self::quota::{Quota, open_disk};
-pub(crate) use self::timed_disk::TimedDisk;
+pub(crate) use self::quota::{CACHE_FOLDER, Quota, open_disk};
+pub(crate) use self::timed_disk::{TimedDisk, within};
 pub(crate) use self::view::{LinkedTide, Snapshot, View};

@@ -97,6 +97,7 @@ async fn run_on(options: &mut IndexOptions, cluster: &Cluster) -> Result<()> {
     let load = drive::drive(bench, None, Arc::new(fleet), Some(cluster), &SingleMachine);
     let (mut run, mut figures) = tokio::try_join!(load, measure)?;
 
+    eprintln!("still to be audited: {figures}");
     figures["audit"] = audit::against_scans(&api, &bench.shipments).await?;
     figures["ms_a_page_when_idle"] =
         audit::through_each_client(cluster, &api, &bench.shipments).await?;
@@ -110,6 +111,7 @@ async fn run_on(options: &mut IndexOptions, cluster: &Cluster) -> Result<()> {
     let verdict = checked
         .and_then(|it| Report::new(Label::new(bench), startup, run, it).publish(&bench.json));
     figures.as_object().into_iter().flatten().for_each(|(name, it)| println!("{name}: {it}"));
+    ensure!(bench.allow_failures || figures["query_ms"]["failed"].is_null(), "queries failed");
     verdict
 }
 
