@@ -36,3 +36,21 @@ writes in order, so it gives the old results without any code for the old rule.
 - The tag 2 was an add of a proposal in format 3, and is also the first byte of a large row's directory. The first version accepted it for every kind of metadata,
   so a directory could pass for a row that has only a tombstone, and a scan would have skipped it. The property test of the columns found it.
 - The upgrade first deleted old join requests. An operator's policy does not allow that, and such a request costs no more than that of any process that died while joining.
+
+## How long it takes
+
+[`testing/upgrade/measure.py`](../testing/upgrade/README.md#timing-it) kills an old fleet under load, and times the command. Each line is one run, with debug builds and the standard latency, on 32 shared cores.
+Each replica took about one write a second. After each run, a counter that all of them added to had at least the confirmed writes.
+
+| Rows | Replicas | The command ran in | Load | Seconds | PUTs | GETs | LISTs | Read |
+|--:|--:|---|--:|--:|--:|--:|--:|--:|
+| 1 million | 30 | The bucket's region | 185 | 3.8 | 68 | 1,677 | 92 | 0.3 MB |
+| 1 million | 30 | Sydney | 51 | 13.0 | 68 | 1,641 | 92 | 0.3 MB |
+| 20 million | 120 | Sydney | 15 | 21.6 | 269 | 5,585 | 362 | 0.7 MB |
+| 20 million | 300 | The bucket's region | 104 | 11.7 | | | | |
+
+The last line is of an earlier script, which counted no requests and had all replicas in one region. `measure.py` twice failed to get 300 replicas ready in time, at a load of over 200.
+New processes answered a strong read about 3.4 s after they were started.
+
+The command opens no snapshot file, so the rows matter only through the size of the manifest. **400 million rows were not tried**: they did not fit on the disk.
+The time grows with the live logs, which are sealed 32 at a time, and with the tides since the last snapshot. From Sydney, 32 logs take about 3 s, so 300 should take about 40 s.

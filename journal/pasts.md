@@ -43,3 +43,40 @@ A keyed write stores that refusal in its receipt. Otherwise a duplicate could co
 - **Ties count from 0 in each millisecond.** The first prototype ordered equal timestamps by the number of the arrival, which takes three or four bytes that do not compress.
 - **The hold ends by itself.** A request whose body never comes has arrived, and is never stamped. So the replica lets go of a tide after 30 s, and the stamp compares tide numbers, not times.
 - **A write that arrives while its replica takes none is refused.** The prototype took it for the reaper's, and stamped it with the past of a later moment.
+
+## What it costs
+
+`cargo run --release -p tidemark-experiments --example upkeep -- tides` builds one tide of 1,500 keyed writes from 300 logs. These are its figures for format 3 and for
+format 4 with the pasts, before the changes for wrong clocks. The writes are made up, with pasts like a replica's. No whole fleet was measured.
+
+The bytes are exact, and are those of the rows. The header and the receipts add 12.7 to each write in both formats. The times are the best of 175, without LTO, on 32 shared cores at a load
+of about 24, so differences of under 10% mean little.
+
+| Workload | Bytes a write, 3 → 4 | Without rule D5 | Gather and encode, µs | Decode every row, µs |
+|---|---|--:|---|---|
+| Standard | 16.4 → 16.9 | 18.0 | 2,185 → 2,455 | 376 → 375 |
+| Standard, 15,000 writes from 1,000 logs | 14.9 → 16.2 | 17.3 | 21,906 → 26,726 | 4,079 → 4,178 |
+| Sessions | 177.7 → 179.9 | 181.2 | 2,865 → 3,058 | 674 → 686 |
+| Documents | 611.4 → 616.2 | 618.5 | 11,800 → 12,399 | 4,162 → 4,257 |
+| Many tables | 49.8 → 51.5 | 54.4 | 2,954 → 3,818 | 651 → 730 |
+| Hot rows | 2.8 → 3.9 | 3.9 | 937 → 1,337 | 154 → 169 |
+| Hot counters | 1.9 → 0.3 | 2.5 | 757 → 673 | 217 → 112 |
+| Big sets | 8.9 → 8.5 | 8.6 | 1,300 → 1,424 | 189 → 182 |
+| Deletes | 4.7 → 5.3 | 5.7 | 1,018 → 1,363 | 219 → 224 |
+
+So a whole standard tide grows by 2%, or by 5% at ten times the writes, and one of hot rows by 7%. The gatherer needs 12%, 22% and 43% more time for them, which is
+under 0.5 ms more for 1,500 writes. Decoding, which every replica pays for, changes little.
+
+Rule D5 leaves a write's own segments out of its rows if nothing in them can matter to it. That saves half to two thirds of the growth on the standard workload.
+
+## The earlier client libraries
+
+They know `row_deleted` only as an error that may pass. Both were run against the new replicas, with a delete during a strong write:
+
+| The key | What the earlier library does | The row |
+|---|---|---|
+| Made by the library | It sends the write again under a new key, and that is saved. | Comes back, as it did before |
+| The caller's own | It sends the same key until its time is up, and reports an unknown outcome with the code `row_deleted`. | Stays deleted |
+
+So the libraries must be upgraded to get this fix. A replica could give them `no_such_row`, which they take as final. But it could know them only by the headers that they
+lack, and so would give a wrong code to plain HTTP programs too.

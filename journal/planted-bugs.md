@@ -148,6 +148,9 @@ At `a9de706`, all 185 were caught, in 26 CPU minutes with the build. With no bug
 At `5ab5c7f`, 185 of 186 were caught. `loss_not_stored` passed its scenario, because `repair` now stores a second copy of its report.
 Its recipe now leaves out both, so **all 186 are caught**: 128 by a scenario, 46 by a random run and 12 by a law. The run with no bug on was not repeated.
 
+With [the pasts](pasts.md), their 16 new bugs and 20 older ones in the changed code were tried. `guard_by_seen` passed the random runs,
+so it got a scenario. All 36 are caught. The other bugs were not tried again.
+
 `run` reads the table below, and first tries the scenario that it names. Then come the laws, the random runs and all scenarios, until one
 check fails. So other checks may catch a bug too. The scenarios were chosen by their subject, and are not the first by the alphabet.
 
@@ -191,7 +194,7 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `token_tide_only` | faults seed 1, Session |
 | `miss_behind_seal` | `takeovers::a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_current` |
 | `no_own_log` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
-| `no_hlc` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `no_hlc` | faults seed 6, Stamp |
 | `no_clock_in_manifest` | `gathering::a_write_beats_one_from_a_clock_50_s_ahead_although_the_gatherer_has_changed` |
 | `mark_of_now` | `compactors::a_compactor_is_killed_at_every_one_of_its_requests` |
 | `tomb_at_once` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
@@ -199,7 +202,7 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `tomb_newest_only` | the law `reads_do_not_depend_on_the_order_in_which_logs_are_gathered` |
 | `stop_at_tomb` | faults seed 6, Answer |
 | `dots_at_once` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
-| `dotless_under_mark` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `dotless_under_mark` | faults seed 41, Answer |
 | `removes_go` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
 | `unset_at_once` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
 | `unset_in_upper` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
@@ -209,8 +212,7 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `cache_survives_gap` | faults seed 98, Answer |
 | `cached_while_staging` | `large_tides::a_row_that_is_first_read_while_a_large_tide_is_applied_does_not_miss_that_tide` |
 | `overlay_overlaps` | faults seed 1, Answer |
-| `if_exists_saved_only` | faults seed 5, IfExists |
-| `if_exists_then_stamp` | faults seed 45, IfExists |
+| `if_exists_then_stamp` | faults seed 40, IfExists |
 | `key_list_ends_early` | `scans::pages_of_queues_are_right_while_tides_pile_up_and_are_folded` |
 | `layer_opened_late` | `scans::pages_of_queues_are_right_while_tides_pile_up_and_are_folded` |
 | `summary_misses_block` | faults seed 0, Answer |
@@ -287,8 +289,8 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `trust_new_term` | keyed seed 0, Once |
 | `older_generation_ignored` | keyed seed 0, Once |
 | `show_proposals` | keyed seed 0, Answer |
-| `only_adds_move` | `proposals::a_write_has_not_seen_an_undecided_proposal_of_its_own_replica` |
-| `only_deletes_move` | `proposals::a_write_has_not_seen_an_undecided_proposal_of_its_own_replica` |
+| `only_adds_move` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
+| `only_deletes_move` | the law `reads_match_the_oracle_after_any_gathering_and_merging` |
 | `sees_only_tides` | `proposals::a_proposal_has_seen_its_own_operations_and_the_ordinary_writes_before_it` |
 | `keeps_removed_add` | `proposals::a_proposal_has_seen_its_own_operations_and_the_ordinary_writes_before_it` |
 | `proposal_always_first` | keyed seed 0, Once |
@@ -340,6 +342,22 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `slow_machine_forgets` | `clocks::the_clock_keeps_time_through_many_takeovers_although_a_machine_is_behind` |
 | `trust_wall_clock` | clocks seed 8, Order |
 | `trust_small_skew` | `clocks::a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others` |
+| `past_at_stamp` | keyed seed 0, Stamp |
+| `past_is_one_tide` | keyed seed 0, Stamp |
+| `past_without_token` | keyed seed 0, Session |
+| `own_log_at_stamp` | keyed seed 1, Stamp |
+| `no_hold` | keyed seed 1, Tidemark |
+| `one_floor` | keyed seed 49, Available |
+| `guard_by_seen` | `pasts::a_proposal_that_arrived_before_a_takeover_counts_after_it` |
+| `own_delete_not_needed` | keyed seed 1, Answer |
+| `own_add_not_needed` | keyed seed 6, Answer |
+| `ties_ignored` | `waiting_writes::a_write_that_waits_does_not_undo_later_writes_after_its_replicas_clock_has_gone_back` |
+| `timestamp_ignores_token` | keyed seed 23, Stamp |
+| `timestamp_at_stamp` | keyed seed 1, Order |
+| `strong_sees_delete` | keyed seed 6, Stamp |
+| `strong_forgets_delete` | keyed seed 1, Stamp |
+| `strong_trusts_clock` | keyed seed 0, Stamp |
+| `deletion_leaves_no_receipt` | keyed seed 0, Once |
 | `trust_wall_with_store` | `clocks::a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_order_of_writes` |
 | `no_stamp_floor` | `clocks::a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once` |
 | `stamp_by_tides` | `clocks::a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order` |
