@@ -48,7 +48,7 @@ def test_each_pod_runs_unprivileged_on_nothing_but_the_files_of_the_image(cluste
     urls, processes = {}, []
     for pod in (it["spec"]["template"]["spec"] for it in OBJECTS if it["kind"] == "Deployment"):
         [container], address = pod["containers"], cluster.free_address()
-        variables = variables_of(container) | cluster._environment(f"us-east.{container['name']}")
+        variables = variables_of(container) | cluster.environment(f"us-east.{container['name']}")
         variables |= {"TIDEMARK_LISTEN": address, "TIDEMARK_BUCKET": f"s3://{DATABASE}"}
         endpoint = variables["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
         user = "--userspec={runAsUser}:{runAsGroup}".format(**pod["securityContext"])
