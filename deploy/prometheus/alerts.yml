@@ -66,6 +66,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot delete what the snapshot has absorbed."
 
+      - alert: TidemarkMirrorBehind
+        # Each new file is missing for a moment, and filling a mirror takes minutes.
+        expr: min_over_time(tidemark_place_missing_files[15m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.place }} of {{ $labels.database }} lacks files."
+
+      - alert: TidemarkMirrorUpkeepFailing
+        expr: increase(tidemark_place_heal_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot fill or sweep the mirror {{ $labels.place }}."
+
+      - alert: TidemarkMirrorSilent
+        expr: count by (database, place) (avg_over_time(tidemark_place_silent[5m]) > 0.5)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.place }} of {{ $labels.database }} does not answer {{ $value }} of its users."
+
       - alert: TidemarkExpiryOverdue
         expr: max by (database) (tidemark_expiry_overdue_seconds) > 7200
         for: 30m

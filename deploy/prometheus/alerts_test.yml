@@ -23,6 +23,22 @@ tests:
           - { labels: '{alertname="TidemarkNoCompactor"}', value: 1 }
           - { labels: '{alertname="TidemarkReplicaGathering"}', value: 1 }
 
+  - name: one mirror often lacks a new file for a moment, and another goes down after ten minutes
+    interval: 1m
+    input_series:
+      - series: tidemark_place_missing_files{instance="c", database="d", place="london"}
+        values: 2x9 0 1x9 0 3x9 0 1x9 0 1x9
+      - series: tidemark_place_missing_files{instance="c", database="d", place="sydney"}
+        values: 0x9 5x43
+      - series: tidemark_place_silent{instance="r", database="d", place="sydney"}
+        values: 0x9 1x43
+    promql_expr_test:
+      - expr: count by (alertname, place) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - { labels: '{alertname="TidemarkMirrorBehind", place="sydney"}', value: 1 }
+          - { labels: '{alertname="TidemarkMirrorSilent", place="sydney"}', value: 1 }
+
   - name: tides stop after ten minutes
     interval: 15s
     input_series:

@@ -42,12 +42,13 @@ pub async fn find_home(
     addresses: &[Address],
     connect: impl Fn(&Address) -> Result<Bucket>,
 ) -> Result<Bucket> {
-    let clients: Vec<_> = addresses.iter().map(&connect).collect::<Result<_>>()?;
+    // A process may lack the variables of another region's mirror.
+    let clients = Vec::from_iter(addresses.iter().map(&connect));
     let first = clients.first().ok_or_else(|| Error::Misconfigured("name a bucket".into()))?;
     let found = read_roots(addresses, &clients).await?;
     let at_home = found.iter().find(|(_, root)| matches!(root, Root::Home(_)));
-    let Some((at, root)) = at_home.or(found.first()) else { return Ok(first.clone()) };
-    let (address, client) = (&addresses[*at], clients[*at].clone());
+    let Some((at, root)) = at_home.or(found.first()) else { return first.clone() };
+    let (address, client) = (&addresses[*at], clients[*at].clone()?);
     if let Some((other, _)) = found.iter().find(|(_, other)| other.database() != root.database()) {
         return Err(different_databases(address, &addresses[*other]));
     }
@@ -77,10 +78,13 @@ pub async fn find_home(
 
 /// The roots that name a database, each with the index of its address. Fails if there is none, and
 /// some bucket could not be read.
-async fn read_roots(addresses: &[Address], clients: &[Bucket]) -> Result<Vec<(usize, Root)>> {
+async fn read_roots(
+    addresses: &[Address],
+    clients: &[Result<Bucket>],
+) -> Result<Vec<(usize, Root)>> {
     let mut reads = FuturesUnordered::new();
     for (at, client) in clients.iter().enumerate() {
-        reads.push(async move { (at, Root::read(client).await) });
+        reads.push(async move { (at, async { Root::read(&client.clone()?).await }.await) });
     }
     let (mut found, mut errors) = (Vec::new(), Vec::new());
     while let Some((at, root)) = match found.is_empty() {

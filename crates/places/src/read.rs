@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use tidemark_bucket::sst::{Sst, SstStore};
-use tidemark_bucket::{Bucket, Error, FileName, ObjectKey, Result};
+use tidemark_bucket::{Bucket, DownloadWatch, Error, FileName, ObjectKey, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::mirror::Mirror;
@@ -22,6 +22,8 @@ use crate::silence::TRIAL_INTERVAL;
 /// A mirror's answer is late once the home's would have come, plus this margin.
 const LATE_MARGIN: Duration = Duration::from_millis(50);
 const MIN_PATIENCE: Duration = Duration::from_millis(150);
+/// A large read is late if its bytes come more slowly than this.
+const MIN_BYTES_PER_MS: u64 = 250;
 /// The reads a second that all replicas together may move from throttled mirrors to the home. S3
 /// serves 5,500 from one prefix.
 const MAX_FLEET_SPILL_RATE: f64 = 3000.0;
@@ -112,7 +114,7 @@ impl Places {
         let Some(mirror) = self.local_mirror() else { return };
         let is_missing = async |key| {
             let (sent, ask) = (Instant::now(), async { mirror.bucket()?.head(key).await });
-            let answer = timeout(self.patience(0), ask).await.unwrap_or_else(|_| Err(late()));
+            let answer = timeout(self.patience(), ask).await.unwrap_or_else(|_| Err(late()));
             mirror.record_read(sent, answer.as_ref().err());
             matches!(answer, Ok(None))
         };
@@ -130,9 +132,18 @@ impl Places {
         Some((self.local_mirror()?, file))
     }
 
-    /// How long a mirror may take for `size` bytes, at one megabyte a second.
-    fn patience(&self, size: u64) -> Duration {
-        MIN_PATIENCE.max(self.home().round_trip() + LATE_MARGIN) + Duration::from_micros(size)
+    /// How long a mirror may take to answer.
+    fn patience(&self) -> Duration {
+        MIN_PATIENCE.max(self.home().round_trip() + LATE_MARGIN)
+    }
+
+    /// Returns when the read that `watch` counts is late. A large one is not while its bytes flow.
+    async fn until_late(&self, watch: &DownloadWatch) {
+        let patience = self.patience();
+        sleep(patience).await;
+        while watch.take_received() >= MIN_BYTES_PER_MS * patience.as_millis() as u64 {
+            sleep(patience).await;
+        }
     }
 
     /// The reads a second that this process may move from its throttled mirror to the home.
@@ -175,25 +186,29 @@ impl Places {
         range: &Range<u64>,
         decode: &impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let mut near = pin!(read_mirror(mirror, file, range, decode));
+        let (sent, watch) = (Instant::now(), DownloadWatch::default());
+        let mut near = pin!(watch.watch(read_mirror(mirror, file, range, decode)));
         let far = |reason: Fallback| {
             reason.count(mirror);
             Box::pin(sst.fetch(self.home(), range.clone(), decode))
         };
-        let (sent, patience) = (Instant::now(), self.patience(range.end - range.start));
-        let judge = |result| self.judge(mirror, file, (sent, patience), result);
         let reason = match self.route(mirror, file) {
             Route::Home(reason) => return far(reason).await,
             Route::Trial(reason) => reason,
-            Route::Mirror => match timeout(patience, &mut near).await.map(judge) {
-                Ok(Ok(found)) => return Ok(found),
-                Ok(Err(reason)) => return far(reason).await,
-                Err(_) => {
+            Route::Mirror => tokio::select! {
+                biased;
+                result = &mut near => match self.judge(mirror, file, Some(sent), result) {
+                    Ok(found) => return Ok(found),
+                    Err(reason) => return far(reason).await,
+                },
+                () = self.until_late(&watch) => {
                     mirror.record_read(sent, Some(&late()));
                     Fallback::Slow
                 }
             },
         };
+        let timely = (reason != Fallback::Slow).then_some(sent);
+        let judge = |result| self.judge(mirror, file, timely, result);
         let mut far = far(reason);
         tokio::select! {
             biased;
@@ -208,17 +223,19 @@ impl Places {
         }
     }
 
-    /// Learns from the `result` of a read of `file`, given when it was sent and how long it could take.
+    /// Learns from the `result` of a read of `file`. `sent` is `None` if it has been counted as late.
     fn judge<T>(
         &self,
         mirror: &Mirror,
         file: FileName,
-        (sent, patience): (Instant, Duration),
+        sent: Option<Instant>,
         result: Result<T>,
     ) -> Result<T, Fallback> {
         let reason = result.as_ref().err().map(Fallback::of);
-        let failure = result.as_ref().err().filter(|_| reason == Some(Fallback::Failed));
-        mirror.record_read(sent, failure.or((sent.elapsed() > patience).then(late).as_ref()));
+        if let Some(sent) = sent {
+            let failure = result.as_ref().err().filter(|_| reason == Some(Fallback::Failed));
+            mirror.record_read(sent, failure);
+        }
         let mut health = mirror.health.lock();
         match reason {
             None => drop(health.lacking.remove(&file)),

@@ -30,6 +30,26 @@ const BUSY_LINK: u64 = 500_000;
 /// On a busy link, a body is slow if it gets this many times less than the average.
 const SLOWER_THAN_AVERAGE: u64 = 4;
 
+tokio::task_local! {
+    static WATCHED: DownloadWatch;
+}
+
+/// Counts the bytes that some downloads receive. Clones share the count.
+#[derive(Clone, Default)]
+pub struct DownloadWatch(Arc<AtomicU64>);
+
+impl DownloadWatch {
+    /// Runs `downloads`, and counts their bytes.
+    pub fn watch<F: Future>(&self, downloads: F) -> impl Future<Output = F::Output> + use<F> {
+        WATCHED.scope(self.clone(), downloads)
+    }
+
+    /// The bytes that have come since the last call.
+    pub fn take_received(&self) -> u64 {
+        self.0.swap(0, Relaxed)
+    }
+}
+
 /// The bodies of one client together.
 #[derive(Default)]
 pub(super) struct Downloads {
@@ -52,6 +72,7 @@ impl<'a> Progress<'a> {
     fn add(&self, bytes: usize) {
         self.received.fetch_add(bytes as u64, Relaxed);
         self.all.received.fetch_add(bytes as u64, Relaxed);
+        WATCHED.try_with(|watch| watch.0.fetch_add(bytes as u64, Relaxed)).ok();
     }
 
     fn received(&self) -> u64 {

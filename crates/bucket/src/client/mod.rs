@@ -56,6 +56,7 @@ use self::class::{Direction, RequestClass};
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
 pub use self::date::StoreClock;
+pub use self::download::DownloadWatch;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;

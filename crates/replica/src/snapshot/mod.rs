@@ -107,13 +107,10 @@ impl SnapshotManager {
 
     /// Waits for at most `pause`, until a newer manifest is needed or likely.
     async fn wait_for_manifest(&self, pause: Duration) {
-        let enough = self.shared.lock().layers().bytes_received() + TIDE_BYTES_PER_POLL;
-        let has_enough =
-            |state: &mut State| (state.layers().bytes_received() >= enough).then_some(());
         tokio::select! {
             biased;
             () = self.shared.snapshot_wanted() => {}
-            _ = self.shared.wait_until(Instant::now() + pause, has_enough) => {}
+            () = wait_for_tides(&self.shared, TIDE_BYTES_PER_POLL, pause) => {}
         }
     }
 
@@ -245,8 +242,15 @@ impl SnapshotManager {
     }
 }
 
+/// Waits for at most `limit`, until so many more `bytes` of tides have come.
+async fn wait_for_tides(shared: &Shared, bytes: u64, limit: Duration) {
+    let enough = shared.lock().layers().bytes_received() + bytes;
+    let has_enough = |state: &mut State| (state.layers().bytes_received() >= enough).then_some(());
+    shared.wait_until(Instant::now() + limit, has_enough).await;
+}
+
 /// Waits for a while until this region's mirror has the files that `manifest` adds to `previous`.
-/// Replaced files are kept for longer than that, and a read that finds one gone ends the wait.
+/// The wait ends early if a read finds an old file gone, or if tides are filling the memory.
 async fn wait_for_mirror(shared: &Shared, previous: &Snapshot, manifest: &Manifest) {
     if shared.places.local_mirror().is_none() {
         return;
@@ -257,7 +261,8 @@ async fn wait_for_mirror(shared: &Shared, previous: &Snapshot, manifest: &Manife
     let limit = (shared.settings.snapshot_every / 2).clamp(MIN_MIRROR_TIMEOUT, MAX_MIRROR_TIMEOUT);
     tokio::select! {
         biased;
-        _ = timeout(limit, Box::pin(shared.places.wait_for_files(&new))) => {}
+        () = Box::pin(shared.places.wait_for_files(&new)) => {}
+        () = wait_for_tides(shared, shared.budget.tides as u64 / 3, limit) => {}
         () = shared.snapshot_wanted() => shared.request_snapshot_check(),
     }
 }

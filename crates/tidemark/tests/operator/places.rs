@@ -116,7 +116,7 @@ async fn commands_find_the_home_through_a_mirror_and_check_and_mend_both() {
     assert!(stores.run("export --bucket s3://lab/db").unwrap().starts_with(&rows()));
     assert_has(stores.run("repair --bucket s3://lab/db --accept-loss").unwrap(), "Lost: nothing");
     stores.london.cluster.kill(Node::Store).await.unwrap();
-    let both = "--bucket london=s3://lab/db,s3://lab/db";
+    let both = "--bucket london=s3://lab/db,s3://lab/db,az://has-no-account/db";
     assert_has(stores.run(&format!("verify {both}")).unwrap(), "The database is intact");
     assert_has(stores.run(&format!("status {both}")).unwrap(), "mirror, SILENT");
     assert_has(stores.run("places set us-east=s3://lab/db").unwrap(), "was removed");

@@ -75,3 +75,17 @@ impl Drop for Descriptor {
         self.0.open[self.1 as usize].fetch_sub(1, Ordering::Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mirror_that_has_used_up_its_share_leaves_the_other_places_theirs() {
+        let (hung, class) = (Descriptors::of_mirror(), PoolClass::Other);
+        hung.open[class as usize].fetch_add(share(class, open_file_limit()), Ordering::Relaxed);
+        assert_eq!(hung.available(class), 0);
+        assert!(Descriptors::of_home().available(class) > 0);
+        assert!(Descriptors::of_mirror().available(class) > 0);
+    }
+}
