@@ -18,25 +18,29 @@ pub struct BucketFlag {
     ///
     /// For a database with mirrors, any of its buckets will do, or several with commas between.
     /// Write NAME=URL if a bucket can be reached only with the variables TIDEMARK_PLACE_NAME_*.
-    #[arg(long = "bucket", env = "TIDEMARK_BUCKET", value_name = "URL")]
-    #[arg(required = true, value_delimiter = ',')]
-    pub addresses: Vec<Address>,
+    #[arg(long = "bucket", env = "TIDEMARK_BUCKET", value_name = "URL", required = true)]
+    pub urls: Vec<String>,
 }
 
 impl BucketFlag {
+    /// Each bucket that the flag names.
+    pub fn addresses(&self) -> Result<Vec<Address>> {
+        Ok(Address::parse_list(&self.to_string())?)
+    }
+
     /// The database's home, for a command that runs once: a throttled request waits and does not
     /// fail.
     pub async fn connect_for_command(&self, env: Env) -> Result<Bucket> {
         let connect = |address: &Address| {
             Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
         };
-        Ok(find_home(&self.addresses, connect).await?)
+        Ok(find_home(&self.addresses()?, connect).await?)
     }
 }
 
 impl fmt::Display for BucketFlag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&Vec::from_iter(self.addresses.iter().map(Address::to_string)).join(","))
+        f.write_str(&self.urls.join(","))
     }
 }
 

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use super::variables::Variables;
 use crate::format::PlaceInfo;
+use crate::{Error, Result};
 
 /// A bucket's URL, written as `URL` or as `NAME=URL`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,9 +17,11 @@ pub struct Address {
 }
 
 impl Address {
-    /// Parses addresses that are separated by commas.
-    pub fn parse_list(text: &str) -> Result<Vec<Self>, String> {
-        text.split(',').map(str::parse).collect()
+    /// Parses addresses that are separated by commas. A comma that no URL follows is part of a prefix.
+    pub fn parse_list(text: &str) -> Result<Vec<Self>> {
+        let pieces = Vec::from_iter(text.split(','));
+        let addresses = pieces.chunk_by(|_, next| !next.contains("://"));
+        addresses.map(|pieces| pieces.join(",").parse().map_err(Error::Misconfigured)).collect()
     }
 
     /// Whether this process would send the same requests to the same server for `other`.
@@ -56,5 +59,19 @@ impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.place.iter().try_for_each(|name| write!(f, "{name}="))?;
         f.write_str(&self.url)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_may_have_commas_and_equals_signs() {
+        let parsed = Address::parse_list("s3://a/x,y=z, london=s3://b/x,y,gs://c").unwrap();
+        assert_eq!(
+            Vec::from_iter(parsed.iter().map(|it| (it.place.as_deref(), &*it.url))),
+            [(None, "s3://a/x,y=z"), (Some("london"), "s3://b/x,y"), (None, "gs://c")]
+        );
     }
 }

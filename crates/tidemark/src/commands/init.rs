@@ -52,7 +52,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let Self { bucket, gateway, retire_after, snapshot_every, keep, remember } = self;
         let settings = Settings { retire_after, snapshot_every, keep, remember };
-        let [address] = &bucket.addresses[..] else {
+        let [address] = &bucket.addresses()?[..] else {
             bail!("a database is created in one bucket; add mirrors with `tidemark places set`");
         };
         process::run(1, async {

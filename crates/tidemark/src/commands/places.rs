@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tidemark_admin::places::{Changed, MirrorReport, set};
 use tidemark_bucket::format::PlaceInfo;
-use tidemark_bucket::{Address, Bucket, Env};
+use tidemark_bucket::{Bucket, Env};
 
 use crate::flags::BucketFlag;
 use crate::output::say;
@@ -24,8 +24,8 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct SetArgs {
     /// The database [default: the one that the places hold]
-    #[arg(long, env = "TIDEMARK_BUCKET", value_name = "URL", value_delimiter = ',')]
-    bucket: Vec<Address>,
+    #[arg(long, env = "TIDEMARK_BUCKET", value_name = "URL")]
+    bucket: Vec<String>,
 
     /// A region and its bucket, such as london=s3://acme-london/db
     ///
@@ -42,7 +42,7 @@ impl Command {
             let env = Env::system(1);
             let home = match bucket.is_empty() {
                 true => first_database(&places, env).await?,
-                false => BucketFlag { addresses: bucket }.connect_for_command(env).await?,
+                false => BucketFlag { urls: bucket }.connect_for_command(env).await?,
             };
             let all = home.into();
             report(&bar::with_progress(async |bar| set(&all, &places, &*bar).await).await?);
@@ -54,7 +54,7 @@ impl Command {
 /// The home of the first of `places` that belongs to a database. `set` examines the others.
 async fn first_database(places: &[PlaceInfo], env: Env) -> Result<Bucket> {
     for place in places {
-        let flag = BucketFlag { addresses: vec![place.into()] };
+        let flag = BucketFlag { urls: vec![place.to_string()] };
         let home = flag.connect_for_command(env.clone()).await;
         let home = home.with_context(|| format!("cannot use {place}, so nothing was changed"))?;
         if !matches!(home.manifest().await, Err(tidemark_bucket::Error::NoDatabase)) {
@@ -84,7 +84,10 @@ pub(super) async fn check_mirrors(home: &Bucket, restore: bool) {
         if restored > 0 {
             say!("  {restored} were copied again from the home.");
         } else if !problems.is_empty() {
-            say!("  Reads of these go to the home. `tidemark repair --accept-loss` copies them.");
+            say!(
+                "  Nothing is lost: reads of these go to the home. `tidemark repair --accept-loss` \
+                 copies them again, and gives nothing up for that."
+            );
         }
     }
 }

@@ -113,6 +113,7 @@ async fn commands_find_the_home_through_a_mirror_and_check_and_mend_both() {
     assert_has(stores.run("repair --bucket s3://lab/db --accept-loss").unwrap(), "copied again");
 
     home.delete(&file.name.keys()).await.unwrap();
+    assert_has(stores.run("verify --bucket s3://lab/db").unwrap_err(), "-twin is missing");
     assert!(stores.run("export --bucket s3://lab/db").unwrap().starts_with(&rows()));
     assert_has(stores.run("repair --bucket s3://lab/db --accept-loss").unwrap(), "Lost: nothing");
     stores.london.cluster.kill(Node::Store).await.unwrap();

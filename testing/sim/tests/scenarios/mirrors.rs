@@ -6,15 +6,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_bucket::format::File;
 use tidemark_bucket::{ObjectKey, Task};
-use tidemark_replica::{Error, Pull};
+use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{
-    Damage, Failure, Latency, Node, Partition, Plan, Region, RequestKind, Violation, World,
+    Damage, Failure, Latency, Node, Partition, Plan, Region, ReplicaPlan, RequestKind, Violation,
+    World, large_write,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
-use crate::{expect, millis, run_scenario, secs, set};
+use crate::{expect, key, millis, run_scenario, secs, set};
 
 /// No request from Sydney to the home is answered this soon.
 const OCEAN: Duration = Duration::from_millis(200);
@@ -169,6 +170,31 @@ fn a_mirror_that_hangs_fails_or_is_slow_is_left_out_until_it_recovers() {
 }
 
 #[test]
+fn a_large_download_stays_with_its_mirror_only_while_its_bytes_flow() {
+    let mut plan = mirrored();
+    plan.replicas[2] = ReplicaPlan::roomy(Sydney, Hold::All);
+    run_scenario(plan, async |world| {
+        three_places(world).await?;
+        let large = large_write(&key("large"), 2_000_000, world.rng());
+        world.client().write(&world.replicas[0], large).await.unwrap();
+        sleep(secs(15)).await;
+        let replica = &world.replicas[2];
+        for (bytes_per_second, falls_back) in [(700_000, false), (20_000, true)] {
+            let before = file_reads(world, UsEast);
+            replica.kill();
+            replica.wipe_disk();
+            replica.link_to(Sydney).set_bandwidth(Some(bytes_per_second));
+            replica.start();
+            sleep(secs(10)).await;
+            assert_eq!(file_reads(world, UsEast) > before, falls_back);
+            let read = world.client().read(replica, vec![cold_row(1)], Pull::None).await;
+            assert!(!read.unwrap().cold, "the download is not complete");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_mirror_that_cannot_be_listed_or_swept_still_gets_new_files() {
     for kind in [RequestKind::List, RequestKind::Delete] {
         run_scenario(mirrored(), async |world| {
@@ -209,6 +235,7 @@ fn a_damaged_file_in_a_mirror_is_read_at_home_and_restored_by_its_reader() {
     run_scenario(mirrored(), async |world| {
         three_places(world).await?;
         world.compactors.iter().for_each(Node::kill);
+        world.bucket(London).empty();
         for damage in [Damage::ZeroedBlock, Damage::Truncation] {
             world.bucket(Sydney).damage(bottom_file(world).key(), damage);
             cold_reads(world, 10).await;
