@@ -345,3 +345,18 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `stamp_by_tides` | `clocks::a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order` |
 | `stamp_by_timer` | `clocks::a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock` |
 | `note_tide_clock` | `expiry::an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead` |
+| `mirror_404_is_final` | `mirrors::a_mirror_that_is_emptied_or_rolled_back_fails_no_read_and_is_filled_again` |
+| `mirror_damage_is_final` | `mirrors::a_damaged_file_in_a_mirror_is_read_at_home_and_restored_by_its_reader` |
+| `mirror_is_never_late` | `mirrors::a_mirror_that_hangs_fails_or_is_slow_is_left_out_until_it_recovers` |
+| `mirror_is_never_silent` | `mirrors::a_mirror_that_hangs_fails_or_is_slow_is_left_out_until_it_recovers` |
+| `large_read_is_late` | `mirrors::a_large_download_stays_with_its_mirror_only_while_its_bytes_flow` |
+| `throttled_readers_all_move` | `mirrors::the_readers_of_a_throttled_mirror_move_only_their_share_to_the_home` |
+| `snapshot_before_mirror` | `mirrors::cold_reads_stay_in_their_region_while_the_snapshot_changes` |
+| `mirror_listed_once` | `mirrors::what_a_mirror_loses_or_damages_is_restored_although_nobody_reads_it` |
+| `mirror_manifest_before_files` | `mirrors::a_mirror_that_falls_behind_keeps_a_whole_snapshot` |
+| `mirror_snapshot_swept` | `mirrors::a_mirror_that_falls_behind_keeps_a_whole_snapshot` |
+| `removed_mirror_is_claimed` | `changing_places::a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` |
+| `mirror_keeps_lost_history` | `mirrors::the_mirrors_follow_a_home_that_is_restored_from_a_backup` |
+| `mirror_keeps_later_epochs` | `mirrors::the_mirrors_follow_a_home_that_is_restored_from_a_backup` |
+| `home_not_restored_from_mirror` | `mirrors::a_file_that_the_home_loses_with_its_twin_comes_back_from_a_mirror` |
+| `one_bucket_twice` | `changing_places::a_bad_list_changes_nothing` |

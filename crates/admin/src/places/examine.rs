@@ -17,6 +17,9 @@ use crate::{Error, Result};
 /// A mirror that stays in the list may be down, and must not prevent a change to another.
 const KEPT_MIRROR_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Emptying a mirror must be harmless, so nothing else may lie below it, or around it.
+const NEEDS_OWN_PREFIX: &str = "a mirror needs an empty prefix of its own";
+
 /// A list that has passed every test.
 pub(super) struct Examined {
     pub list: PlaceList,
@@ -79,6 +82,10 @@ fn check_list(wanted: &[PlaceInfo]) -> Result<(), String> {
         if wanted[..at].iter().any(|other| other.name == place.name) {
             return Err(format!("two places are named {}", place.name));
         }
+        if let Some(outer) = wanted.iter().find(|it| place.url.starts_with(&format!("{}/", it.url)))
+        {
+            return Err(format!("{place} lies inside {outer}; {NEEDS_OWN_PREFIX}"));
+        }
     }
     Ok(())
 }
@@ -112,8 +119,32 @@ async fn check_distinct(
         None => Some(home),
     }
     .map_or(Ok(()), |copy| {
-        Err(unfit(copy.place, "it holds a copy of the home; a mirror needs an empty prefix"))
+        Err(unfit(copy.place, format!("it holds a copy of the home; {NEEDS_OWN_PREFIX}")))
     })
+}
+
+/// The URL of a home or a mirror that `place` lies inside. A policy may forbid a look there.
+async fn enclosing_place(places: &Places, place: &PlaceInfo) -> Option<String> {
+    let mut url = place.url.as_str();
+    while let Some((parent, _)) = url.rsplit_once('/').filter(|(it, _)| it.contains("://")) {
+        url = parent;
+        let outer = PlaceInfo { name: place.name.clone(), url: url.into() };
+        let root = Root::read(&places.connect(&outer).ok()?).await;
+        if root.is_ok_and(|root| root.database().is_some()) {
+            return Some(outer.url);
+        }
+    }
+    None
+}
+
+/// Describes an object in `bucket` that a mirror of `database` would not have.
+async fn foreign_object(bucket: &Bucket, database: Nonce) -> Result<Option<String>, BucketError> {
+    let is_foreign = |name: &str| match ObjectKey::parse_stored(name) {
+        Some((Some(id), ObjectKey::File(_) | ObjectKey::FileTwin(_))) => id != database,
+        Some((_, ObjectKey::Scratch(_))) => false,
+        _ => true,
+    };
+    Ok(bucket.find_object(is_foreign).await?.map(|name| format!("it has the object {name:?}")))
 }
 
 impl<'a> Candidate<'a> {
@@ -126,22 +157,17 @@ impl<'a> Candidate<'a> {
         };
         let bucket = places.connect(place).map_err(|error| unfit(place, error))?;
         let root = Root::read(&bucket).await.map_err(failed)?;
-        let is_taken = match &root {
-            Root::Unreadable(..) => {
-                return Err(unfit(
-                    place,
-                    "its object `manifest` cannot be read; use an empty prefix",
-                ));
-            }
-            Root::Missing => {
-                let stored = bucket.stored_databases().await.map_err(failed)?;
-                stored.iter().any(|&id| id != database)
-                    || !bucket.databases_with_manifest_copy().await.map_err(failed)?.is_empty()
-            }
-            Root::Home(_) | Root::Mirror(_) => root.database() != Some(database),
+        let obstacle = match &root {
+            Root::Unreadable(..) => Some("its object `manifest` cannot be read".into()),
+            Root::Missing => match enclosing_place(places, place).await {
+                Some(url) => Some(format!("it lies inside {url}, which belongs to a database")),
+                None => foreign_object(&bucket, database).await.map_err(failed)?,
+            },
+            _ if root.database() != Some(database) => Some("it belongs to another database".into()),
+            Root::Home(_) | Root::Mirror(_) => None,
         };
-        if is_taken {
-            return Err(unfit(place, "it belongs to another database; use an empty prefix"));
+        if let Some(why) = obstacle {
+            return Err(unfit(place, format!("{why}; {NEEDS_OWN_PREFIX}")));
         }
         let scratch = ObjectKey::Scratch(places.env().random());
         Ok(Self { place, bucket, is_home: matches!(root, Root::Home(_)), scratch })

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use futures::TryStreamExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -90,6 +91,20 @@ impl Bucket {
         };
         let ids = futures::future::try_join_all(Prefix::OF_DATABASE.map(list)).await?;
         Ok(ids.into_iter().flatten().collect())
+    }
+
+    /// The name of the first object below the URL that `matches`, whether or not it is Tidemark's.
+    pub async fn find_object(&self, matches: impl Fn(&str) -> bool) -> Result<Option<String>> {
+        let attempt = || async {
+            let mut objects = self.shared.store.list(None);
+            while let Some(found) = self.shared.sender.with_timeout(0, objects.try_next()).await?? {
+                if matches(found.location.as_ref()) {
+                    return Ok(Some(found.location.into()));
+                }
+            }
+            Ok(None)
+        };
+        self.shared.sender.retry(RequestClass::List, attempt).await
     }
 
     /// The [stored databases](Self::stored_databases) that have a copy of their manifest, as every

@@ -102,7 +102,7 @@ fn report(Changed { before, after }: &Changed) {
     let is_kept =
         |old: &PlaceInfo| after.mirrors.contains(old) || added().any(|it| it.url == old.url);
     for old in before.mirrors.iter().filter(|old| !is_kept(old)) {
-        say!("The mirror {old} was removed. Nothing needs its objects; you can delete them.");
+        say!("The mirror {old} was removed. You can delete its `manifest` and `snapshots/`.");
     }
     if !after.mirrors.is_empty() {
         say!("Mirrors make reads local. They cannot replace a lost home, so keep making backups.");

@@ -71,12 +71,17 @@ fn assert_has(text: String, part: &str) {
 async fn a_bad_place_is_refused_and_changes_nothing() {
     let stores = Stores::start().await;
     stores.run("init --bucket s3://lab/other").unwrap();
+    stores.run("init --bucket s3://lab/outer/inner").unwrap();
     stores.run("places set a=s3://lab/other b=s3://lab/its-mirror").unwrap();
     let manifest = async || stores.home.bucket().get(ObjectKey::Manifest).await.unwrap();
     let before = manifest().await;
     for (place, why) in [
         ("paris=s3://lab/other", "belongs to another database"),
         ("paris=s3://lab/its-mirror", "belongs to another database"),
+        ("paris=s3://lab/db/snapshots", "lies inside us-east="),
+        ("paris=s3://lab", "lies inside paris="),
+        ("paris=s3://lab/other/a/b", "lies inside s3://lab/other,"),
+        ("paris=s3://lab/outer", "it has the object \"inner/"),
         ("paris=s3://lab/%64b", "the same bucket as us-east"),
         ("paris=https://paris.invalid/db", "must look like s3://"),
         ("Paris=s3://lab/paris", "lower-case"),

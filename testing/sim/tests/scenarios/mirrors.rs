@@ -110,7 +110,9 @@ fn cold_reads_stay_in_their_region_while_the_snapshot_changes() {
         let writing = keep_writing(world);
         // Each file then arrives well after the manifest that names it.
         world.bucket(Sydney).fail_requests(RequestKind::Put, Failure::Delay(millis(400)));
+        let before = file_reads(world, UsEast);
         reads_are_local(world).await;
+        assert!(file_reads(world, UsEast) <= before + 3, "new files are read before they arrive");
         assert_eq!(world.bucket(London).traffic_from(Sydney).requests, 0);
         drop(writing);
         is_exact(world, Sydney).await?;
@@ -212,19 +214,19 @@ fn a_mirror_that_cannot_be_listed_or_swept_still_gets_new_files() {
 
 #[test]
 fn the_readers_of_a_throttled_mirror_move_only_their_share_to_the_home() {
-    // Each of thirty replicas may move a hundred reads a second.
+    // Each of sixty replicas may move fifty reads a second.
     let mut plan = mirrored();
-    plan.replicas.resize(30, plan.replicas[0]);
+    plan.replicas.resize(60, plan.replicas[0]);
     run_scenario(plan, async |world| {
         three_places(world).await?;
         world.bucket(Sydney).throttle(Partition { writes: 1000, reads: 30 });
-        let few = try_cold_reads(world, 60, 8).await;
+        let few = try_cold_reads(world, 45, 8).await;
         assert!(few.iter().all(Result::is_ok), "{few:?}");
 
         let before = file_reads(world, UsEast);
         let many = try_cold_reads(world, 600, 8).await;
         let moved = (file_reads(world, UsEast) - before) / 8;
-        assert!((60..200).contains(&moved), "{moved} reads a second have moved");
+        assert!((30..120).contains(&moved), "{moved} reads a second have moved");
         assert!(many.iter().all(|it| matches!(it, Ok(_) | Err(Error::Overloaded))), "{many:?}");
         Ok(())
     });
@@ -235,7 +237,6 @@ fn a_damaged_file_in_a_mirror_is_read_at_home_and_restored_by_its_reader() {
     run_scenario(mirrored(), async |world| {
         three_places(world).await?;
         world.compactors.iter().for_each(Node::kill);
-        world.bucket(London).empty();
         for damage in [Damage::ZeroedBlock, Damage::Truncation] {
             world.bucket(Sydney).damage(bottom_file(world).key(), damage);
             cold_reads(world, 10).await;
