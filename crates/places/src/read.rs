@@ -218,7 +218,10 @@ impl Places {
             },
             result = &mut far => match result {
                 Err(error @ Error::Unreachable(_)) => judge(near.await).or(Err(error)),
-                result => result,
+                result => {
+                    timely.inspect(|&sent| mirror.record_read(sent, Some(&late())));
+                    result
+                }
             },
         }
     }

@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cold_reads::hundred_blocks;
 use crate::mirrors::{
-    cold_reads, converges, files_in, is_exact, keep_writing, mirrored, reads_are_local,
+    cold_reads, compacting, converges, files_in, is_exact, keep_writing, mirrored, reads_are_local,
     three_places,
 };
 use crate::{millis, run_scenario, secs};
@@ -111,8 +111,7 @@ fn a_bad_list_changes_nothing() {
 fn a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again() {
     run_scenario(mirrored(), async |world| {
         three_places(world).await?;
-        let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
-        let old = world.compactors.iter().find(is_compacting).unwrap();
+        let old = compacting(world);
         world.bucket(Sydney).empty();
         // It has found the mirror empty, and is looking for other databases there.
         old.pause_at(

@@ -9,10 +9,10 @@ use tidemark_bucket::{ObjectKey, Task};
 use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{
-    Damage, Failure, Latency, Node, Partition, Plan, Region, ReplicaPlan, RequestKind, Violation,
-    World, large_write,
+    Damage, Failure, Latency, Node, Partition, Plan, Region, ReplicaPlan, Request, RequestKind,
+    Violation, World, large_write,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
 use crate::{expect, key, millis, run_scenario, secs, set};
@@ -97,6 +97,12 @@ pub async fn is_exact(world: &World, region: Region) -> Result<(), Violation> {
 pub async fn converges(world: &World) -> Result<(), Violation> {
     world.heal();
     world.converge().await
+}
+
+/// The compactor that holds the epoch.
+pub fn compacting(world: &World) -> &Node {
+    let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
+    world.compactors.iter().find(is_compacting).unwrap()
 }
 
 fn bottom_file(world: &World) -> File {
@@ -256,13 +262,11 @@ fn what_a_mirror_loses_or_damages_is_restored_although_nobody_reads_it() {
         sleep(secs(10)).await;
         mirror.lose(file);
         is_exact(world, Sydney).await?;
-        let sent = || mirror.traffic_from(UsEast).bytes_up;
-        let before = sent();
-        sleep(secs(15)).await;
-        let (usual, before) = (sent() - before, sent());
         mirror.damage(file, Damage::FlippedBit);
-        sleep(secs(15)).await;
-        assert!(sent() - before > usual + bottom_file(world).size() / 2, "it was not copied again");
+        let is_copy = move |it: &Request| matches!(it, Request::Put { key, .. } if *key == file);
+        timeout(secs(15), compacting(world).pause_at(true, is_copy)).await.expect("a new copy");
+        compacting(world).resume();
+        sleep(secs(1)).await;
         reads_are_local(world).await;
         converges(world).await
     });
