@@ -3,10 +3,11 @@
 use serde::Serialize;
 use tidemark_crdt::{RowValue, Text, limits};
 use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Page, RangeScan, Replica, RequestKind, Scan};
+use tidemark_replica::{Page, RangeScan, RequestKind, Scan};
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, reply};
+use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::route::Route;
 use crate::api::schema;
@@ -48,7 +49,7 @@ impl<'a> PageAnswer<'a> {
     responses((status = 200, description = "A page", body = PageAnswer), schema::Failures),
 )]
 pub async fn scan(
-    replica: &Replica,
+    replica: Guarded<'_>,
     route: Route<'_>,
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
@@ -59,6 +60,7 @@ pub async fn scan(
         limit: params.limit(limits::ROWS)?,
     };
     let before = params.before.as_deref().map(|key| route.prefix(key)).transpose()?;
+    let replica = replica.for_rows(scan.after.iter().chain(&before).chain([&scan.prefix]))?;
     let scan = RangeScan { scan, before, reverse: params.reverse };
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let answer = replica.scan_range(&scan, &options).await?;
