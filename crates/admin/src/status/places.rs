@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, PlaceInfo, TideHeader};
 use tidemark_places::{Mirror, Places};
 use tokio::time::timeout;
@@ -60,7 +61,12 @@ async fn look_at_mirror(mirror: &Mirror, manifest: &Manifest, head: &TideHeader)
     let mut status = PlaceStatus::of(mirror.info());
     let is_local = |region: &str| region.eq_ignore_ascii_case(mirror.name());
     status.replicas = head.owners.values().filter(|owner| is_local(&owner.join.region)).count();
-    match timeout(MIRROR_TIMEOUT, Contents::read(mirror)).await {
+    let read = async {
+        let contents = Contents::read(mirror).await?;
+        // The time of the first request includes a new connection.
+        mirror.bucket()?.head(ObjectKey::Manifest).await.map(|_| contents)
+    };
+    match timeout(MIRROR_TIMEOUT, read).await {
         Ok(Ok(contents)) => {
             status.round_trip_ms = mirror.bucket().ok().map(|it| it.min_rtt().as_millis() as u64);
             status.missing_files = Some(contents.missing_of(manifest).count());

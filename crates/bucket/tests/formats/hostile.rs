@@ -3,7 +3,7 @@
 //! The envelope, the compression and the checksums are written again here from their descriptions,
 //! which also shows that those descriptions are enough.
 
-use tidemark_bucket::format::{File, Manifest, Tide};
+use tidemark_bucket::format::{File, Manifest, MirrorManifest, Tide};
 use tidemark_bucket::sst::SstMeta;
 use tidemark_bucket::{ObjectKey, Result};
 
@@ -22,6 +22,7 @@ pub const VERSION: u8 = 4;
 pub enum Decoder {
     /// The manifest, which is then used to read a real file.
     Manifest,
+    MirrorManifest,
     Join,
     Segment,
     /// A tide's header and description, in front of real rows.
@@ -42,8 +43,9 @@ pub enum Decoder {
 }
 
 impl Decoder {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Manifest,
+        Self::MirrorManifest,
         Self::Join,
         Self::Segment,
         Self::Tide,
@@ -63,6 +65,7 @@ impl Decoder {
         let without_checksum = |part: &[u8]| part[..part.len() - CHECKSUM_SIZE].to_vec();
         match self {
             Self::Manifest => decompress(payload(MANIFEST)),
+            Self::MirrorManifest => decompress(payload(objects::MIRROR_MANIFEST)),
             Self::Join => decompress(payload(JOIN)),
             Self::Segment => decompress(payload(SEGMENT)),
             Self::Tide => decompress(payload(TIDE)),
@@ -88,6 +91,10 @@ impl Decoder {
             Self::Manifest => {
                 let (_, manifest) = rewrap(MANIFEST, &deflate(input));
                 return objects::read_with(&manifest, key(UPPER_FILE.0), UPPER_FILE.1).map(drop);
+            }
+            Self::MirrorManifest => {
+                let (_, bytes) = rewrap(objects::MIRROR_MANIFEST, &deflate(input));
+                return MirrorManifest::decode(&bytes).map(drop);
             }
             Self::Join => rewrap(JOIN, &deflate(input)),
             Self::Segment => rewrap(SEGMENT, &deflate(input)),

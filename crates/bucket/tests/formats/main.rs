@@ -11,6 +11,7 @@ mod format3;
 mod hostile;
 mod keyed;
 mod objects;
+mod places;
 mod samples;
 
 use proptest::prelude::*;

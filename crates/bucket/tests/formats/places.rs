@@ -1,0 +1,18 @@
+//! A mirror's manifest, and the list of places in the manifest that it holds.
+
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceList};
+
+use crate::objects::{MANIFEST, MIRROR_MANIFEST};
+
+#[test]
+fn the_fixture_of_a_mirror_still_means_what_it_did() {
+    let mirrors = ["london=az://b/db", "sydney=gs://c"].map(|it| it.parse().unwrap()).into();
+    let places = PlaceList { home: "us-east=s3://a/db".parse().ok(), mirrors };
+    let manifest = Manifest { places: places.clone(), ..Manifest::decode(MANIFEST.1).unwrap() };
+    let (database, name) = (manifest.database, "london".into());
+    let sample = MirrorManifest { database, name, places, snapshot: Some(manifest) };
+    if let Some(folder) = std::env::var_os("SAMPLES_TO").map(std::path::PathBuf::from) {
+        std::fs::write(folder.join("mirror-manifest"), sample.encode()).unwrap();
+    }
+    assert_eq!(MirrorManifest::decode(MIRROR_MANIFEST.1).unwrap(), sample);
+}
