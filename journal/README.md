@@ -30,6 +30,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
+| [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
 
 ## Latency and the store's client
 
@@ -49,6 +50,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | Entry | Kind | Subject |
 |---|---|---|
 | [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
+| [mirrors](mirrors.md) | Decision | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
 | [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |
 | [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |

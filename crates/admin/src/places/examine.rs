@@ -140,7 +140,7 @@ async fn enclosing_place(places: &Places, place: &PlaceInfo) -> Option<String> {
 /// Describes an object in `bucket` that a mirror of `database` would not have.
 async fn foreign_object(bucket: &Bucket, database: Nonce) -> Result<Option<String>, BucketError> {
     let is_foreign = |name: &str| match ObjectKey::parse_stored(name) {
-        Some((Some(id), ObjectKey::File(_) | ObjectKey::FileTwin(_))) => id != database,
+        Some((Some(id), ObjectKey::File(_))) => id != database,
         Some((_, ObjectKey::Scratch(_))) => false,
         _ => true,
     };

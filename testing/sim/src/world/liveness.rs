@@ -131,14 +131,31 @@ impl World {
         };
         self.within(limit, Promise::Bounded, is_clean).await?;
 
-        let plan = ReplicaPlan::roomy(Region::UsEast, Hold::Hot);
-        let newcomer = Node::new(&self.context, "newcomer".into(), Some(plan));
+        self.newcomer_shows_everything(Region::UsEast).await?;
+        if self.plan().mirrors {
+            self.mirrors_recover_within(limit + CLEANUP_TIME_PER_FILE * self.files()).await?;
+        }
+        self.context.oracle.lock().check_alarms(&trace::alarmed_keys())
+    }
+
+    /// Checks that a new replica in `region` starts in time, and shows every write. Then kills it.
+    pub(super) async fn newcomer_shows_everything(
+        &self,
+        region: Region,
+    ) -> Result<Node, Violation> {
+        let plan = ReplicaPlan::roomy(region, Hold::Hot);
+        let newcomer = Node::new_replica(&self.context, "newcomer".into(), plan);
         newcomer.start();
-        let is_up = || newcomer.replica_status().map(drop).ok_or("a newcomer is not up".into());
+        // If the gatherer must give way first, a standby in London needs longer than a read waits.
+        let is_up = || match self.compactors.iter().any(|it| it.region() != Region::UsEast) {
+            true => newcomer.is_ready(),
+            false => newcomer.replica_status().is_some(),
+        };
+        let is_up = || is_up().then_some(()).ok_or("a newcomer is not up".into());
         self.within(CONVERGENCE_TIMEOUT, Promise::Convergence, is_up).await?;
         self.shows_everything(&newcomer, Pull::Recent).await?;
         newcomer.kill();
-        self.context.oracle.lock().check_alarms(&trace::alarmed_keys())
+        Ok(newcomer)
     }
 
     /// Many files earn more time than `limit`, but only for as long as merges keep replacing them.
@@ -206,6 +223,8 @@ impl World {
             ObjectKey::GenerationMark(mark) => {
                 tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().generation)
             }
+            // A command that was interrupted while it tested the store.
+            ObjectKey::Scratch(_) => true,
             ObjectKey::SavedMark(log) => !oracle.newest_tide().vector.is_retired(log),
             _ => false,
         }
