@@ -12,6 +12,8 @@ use metrics::{
 };
 use tidemark_bucket::prices;
 
+use super::visible::VisibleTimes;
+
 /// The totals that the store charges for.
 #[derive(Default)]
 pub struct StoreUsage {
@@ -62,10 +64,11 @@ impl StoreUsage {
     }
 }
 
-/// Passes every metric on to `inner`, and keeps `usage` up to date.
+/// Passes every metric but `visible` on to `inner`, and keeps `usage` up to date.
 pub struct UsageRecorder<R> {
     pub inner: R,
     pub usage: Arc<StoreUsage>,
+    pub visible: Arc<VisibleTimes>,
 }
 
 impl<R: Recorder> Recorder for UsageRecorder<R> {
@@ -84,7 +87,7 @@ impl<R: Recorder> Recorder for UsageRecorder<R> {
     }
 
     fn register_histogram(&self, key: &Key, metadata: &Metadata<'_>) -> Histogram {
-        self.inner.register_histogram(key, metadata)
+        self.visible.histogram(key).unwrap_or_else(|| self.inner.register_histogram(key, metadata))
     }
 
     fn describe_counter(&self, key: KeyName, unit: Option<Unit>, description: SharedString) {
@@ -126,8 +129,11 @@ mod tests {
 
     #[test]
     fn requests_and_bytes_are_priced() {
-        let recorder =
-            UsageRecorder { inner: NoopRecorder, usage: StoreUsage::in_region("Sydney").into() };
+        let recorder = UsageRecorder {
+            inner: NoopRecorder,
+            usage: StoreUsage::in_region("Sydney").into(),
+            visible: Arc::default(),
+        };
         with_local_recorder(&recorder, || {
             counter!("tidemark_store_requests_total", "kind" => "put").increment(2000);
             counter!("tidemark_store_bytes_total", "kind" => "get").increment(3_000_000_000);
