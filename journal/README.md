@@ -50,6 +50,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | Entry | Kind | Subject |
 |---|---|---|
 | [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
+| [mirrors](mirrors.md) | Decision | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
 | [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |
 | [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |

@@ -82,7 +82,7 @@ impl Args {
         let answer_memory = self.server.max_bytes;
         let config = Config {
             name,
-            region,
+            region: region.clone(),
             hold,
             indexes,
             memory,
@@ -98,6 +98,6 @@ impl Args {
             let replica = Replica::open(url, &self.data, config).await;
             replica.map(Node::Replica).with_context(|| format!("cannot open {url}"))
         };
-        process::run(self.threads.get(), self.server.serve(self.service, open))
+        process::run(self.threads.get(), self.server.serve(self.service, &region, open))
     }
 }

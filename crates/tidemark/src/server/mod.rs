@@ -30,7 +30,8 @@ pub struct ServerFlags {
     #[arg(long, env = "TIDEMARK_LISTEN", value_name = "ADDR", value_parser = flags::address)]
     pub listen: SocketAddr,
 
-    /// What a GB to or from the bucket costs from here, for the metrics; 0.02 between AWS regions
+    /// What a GB to or from the bucket costs from here, for the metrics; 0.02 between AWS regions.
+    /// A place that is named after --region costs nothing
     #[arg(long, env = "TIDEMARK_DOLLARS_PER_GB", value_name = "PRICE", default_value_t = 0.0)]
     dollars_per_gb: f64,
 
@@ -113,6 +114,7 @@ impl ServerFlags {
     pub async fn serve(
         &self,
         service: ServiceFlags,
+        region: &str,
         open: impl Future<Output = Result<Node>>,
     ) -> Result<()> {
         let (mut stop, hangups) = (pin!(process::shutdown_signal()?), process::hangups()?);
@@ -128,7 +130,7 @@ impl ServerFlags {
         let limits = self.limits();
         let connections = limits.connections.clone();
         tracing::info!(url = %listener.url(), tokens = access.tokens.is_some(), "listening");
-        let telemetry = Telemetry::install(self.dollars_per_gb)?;
+        let telemetry = Telemetry::install(self.dollars_per_gb, region)?;
         let api = Arc::new(Api::new(access.clone(), limits, telemetry));
         tokio::spawn(Reloadable { access: access.clone(), certificate }.run_reloads(hangups));
         // Room for as many watches as HTTP/1.1 allows, beside the requests that are being answered.

@@ -34,9 +34,10 @@ pub struct Telemetry {
 
 impl Telemetry {
     /// Starts collecting. A metric handle that is created before this call records nothing.
-    pub fn install(dollars_per_gb: f64) -> Result<Self> {
+    pub fn install(dollars_per_gb: f64, region: &str) -> Result<Self> {
         let prometheus = PrometheusBuilder::new().set_buckets(SECONDS)?.build_recorder();
-        let (prometheus_handle, usage) = (prometheus.handle(), Arc::<StoreUsage>::default());
+        let (prometheus_handle, usage) =
+            (prometheus.handle(), Arc::new(StoreUsage::in_region(region)));
         let visible = Arc::<VisibleTimes>::default();
         let recorder =
             UsageRecorder { inner: prometheus, usage: usage.clone(), visible: visible.clone() };
