@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
@@ -10,6 +11,7 @@ use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
+use super::clocks::LogClock;
 use super::{Oracle, Promise, Violation, WriteId, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
@@ -290,12 +292,13 @@ impl Oracle {
     fn record_tide(&mut self, header: Arc<TideHeader>, dropped: &[Dot]) -> Result<(), Violation> {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
-        ensure!(header.clock_ms >= last.clock_ms, Tides, "tide {tide} sets the clock back");
         let (keys, before) = (header.keys, last.keys);
-        ensure!(keys.uptime >= before.uptime, Tides, "tide {tide} sets the uptime back");
+        let runs_on =
+            keys.uptime >= before.uptime && keys.confirmed_uptime >= before.confirmed_uptime;
+        ensure!(runs_on, Tides, "tide {tide} sets the uptime back");
         ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
         self.tally.remember_changes += u64::from(keys.remember != before.remember);
-        self.clocks.check_tide(&self.tides[0].header, &last, &header)?;
+        self.check_times(&header)?;
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),
@@ -313,13 +316,30 @@ impl Oracle {
             let upto = header.vector.logs.get(&id).map_or(log.end() - 1, |&seq| seq) as usize;
             ensure!(upto <= log.segments.len(), Tides, "tide {tide} passes a gap in log {id}");
             for write in log.segments[from..upto].concat() {
-                self.gathered(write, &last, &header)?;
+                self.gathered(write, &last)?;
             }
             self.decide_proposals(id, dropped, &last, &header)?;
         }
         self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;
         Ok(())
+    }
+
+    /// Checks the times in the `header` of the next tide.
+    fn check_times(&mut self, header: &TideHeader) -> Result<(), Violation> {
+        let stored = |tide| self.tide(tide).unwrap_or(&self.tides[0]).stored;
+        let live = header.owners.iter().map(|(&log, owner)| {
+            let process = self.logs.get(&log).and_then(|log| log.owner.as_ref());
+            let machine = process.map_or(owner.join.name.as_str(), |it| &it.name);
+            // The reading in a join request may be of any age.
+            let is_new = header.vector.logs[&log] == 0;
+            let max_age = if is_new { Duration::MAX } else { stored(owner.floor).elapsed() };
+            LogClock { log, machine, max_age }
+        });
+        // A damaged join request has no name, so its machine is known only from its first segment.
+        let live = Vec::from_iter(live.filter(|it| !it.machine.is_empty()));
+        let cut_after = stored(header.acknowledged);
+        self.clocks.check_tide(&self.tides[0].header, header, &live, cut_after)
     }
 
     /// Checks and records that `tide` retires a log, of which the earlier tides have all before `end`.
