@@ -89,7 +89,7 @@ pub struct ServiceFlags {
     #[arg(long, env = "TIDEMARK_DRAIN", value_name = "DURATION", value_parser = flags::duration)]
     drain: Option<Duration>,
 
-    /// Let the web pages of this origin, such as https://app.example.com, call the API. Repeatable
+    /// Let the web pages of this origin, such as `https://app.example.com`, call the API. Repeatable
     #[arg(long, env = "TIDEMARK_ALLOW_ORIGIN", value_name = "URL", help_heading = "Security")]
     #[arg(value_delimiter = ',')]
     allow_origin: Vec<Origin>,
