@@ -29,6 +29,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
 | [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
 | [positive-facts](positive-facts.md) | Decision | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
+| [clock](clock.md) | Decision, superseded by [no-clock](no-clock.md) | The database's clock: first a vote, then two witnesses. |
+| [no-clock](no-clock.md) | Decision | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
 | [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
@@ -51,6 +53,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | Entry | Kind | Subject |
 |---|---|---|
 | [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
+| [mirrors](mirrors.md) | Decision | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
 | [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |
 | [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |
@@ -77,6 +80,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
 | [access](access.md) | Decision | Tokens with limits, revoking them, and the audit log. |
+| [load-balancer](load-balancer.md) | Decision | Draining, readiness for reads, and keeping a client on one replica. |
+| [visible-metric](visible-metric.md) | Decision | How a replica learns how long writes took to show. |
 | [clients](clients.md) | Decision | Two wrong answers from the client libraries, and their fixes. |
 | [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
 | [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |

@@ -1,6 +1,6 @@
 //! Making idempotency keys. No I/O.
 //!
-//! A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log
+//! A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log
 //! of the replica that gets the first attempt. Both are learned from `/readyz` or from earlier
 //! writes. A key with no home, or with a wrong one, is just as safe, and its write takes longer.
 //! See rule K4 in `docs/protocol.md`.
@@ -28,7 +28,7 @@ pub(crate) struct Keys(Mutex<State>);
 struct State {
     nonce: u64,
     counter: u64,
-    /// The database's clock, and when that reading arrived.
+    /// A replica's `clock`, and when that reading arrived.
     clock: Option<(Duration, Instant)>,
     homes: Vec<Home>,
 }
@@ -93,6 +93,9 @@ impl Keys {
             let mut state = self.state();
             state.clock = Some((clock, Instant::now()));
             state.homes[replica].observe(home);
+        } else if clock.is_some() {
+            // The replica is starting or stopping.
+            self.forget_home(replica);
         }
     }
 
@@ -117,5 +120,7 @@ mod tests {
         assert!(names_home_after(7) && keys.make(0).ends_with("@7"));
         assert_eq!([8, 8, 9, 9, 9, 8, 8].map(names_home_after).iter().filter(|&&it| it).count(), 1);
         assert!([8; 7].map(names_home_after)[6]);
+        keys.record_hints(0, Hints { clock: Some(1_800_000_001.0), home: None });
+        assert!(!keys.make(0).contains('@'), "a replica that drains is no home");
     }
 }

@@ -4,6 +4,7 @@
 //! [`Error::Corrupt`](crate::Error::Corrupt) for anything malformed, and never panics.
 //! `tests/fixtures` holds one of each object, so a change to a format fails a test.
 
+mod clocks;
 pub(crate) mod column;
 mod features;
 mod format3;
@@ -21,8 +22,11 @@ mod signal;
 mod slot;
 mod tide;
 mod tide_encoder;
+mod write_times;
 
+pub use clocks::{Clocks, Reading};
 pub use features::Features;
+pub use frame::VERSION;
 pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};
 pub use manifest::{Ages, File, Manifest, Run, Settings};
 pub use owners::Owners;
@@ -34,3 +38,4 @@ pub use signal::Signal;
 pub use slot::{Entry, Seal, SendTiming, Slot, may_be_seal};
 pub use tide::{Announcements, Tide};
 pub use tide_encoder::TideEncoder;
+pub use write_times::WriteTimes;

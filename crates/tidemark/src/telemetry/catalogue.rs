@@ -8,12 +8,16 @@ const HISTOGRAMS: &[(&str, &str)] = &[
 ];
 
 const GAUGES: &[(&str, &str)] = &[
-    ("build_info", "Always 1. Its label is the version."),
+    ("build_info", "Always 1. Its labels are the version and the commit."),
     ("ready", "Whether /readyz succeeds."),
     ("pull_age_seconds", "The time since the replica's last successful pull."),
     (
         "clock_skew_seconds",
         "How far this machine's wall clock is at least ahead of the store's. Negative if it is behind.",
+    ),
+    (
+        "slowest_clock_lag_seconds",
+        "How far the slowest clock, by which rows and keys expire, is behind the store's.",
     ),
     ("tide", "The last tide that the replica has applied."),
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
@@ -38,6 +42,8 @@ const GAUGES: &[(&str, &str)] = &[
         "expiry_overdue_seconds",
         "How long ago the earliest deadline passed that this compactor has not yet handled.",
     ),
+    ("place_silent", "Whether a mirror fails, or answers later than the home would."),
+    ("place_missing_files", "Files of the snapshot that a mirror is not known to have."),
     ("snapshot_bytes", "The size of the snapshot."),
     ("snapshot_files", "Files in the snapshot."),
     ("snapshot_runs", "Runs in the snapshot. A cold read may have to ask each."),
@@ -60,6 +66,8 @@ const COUNTERS: &[(&str, &str)] = &[
     ("store_extra_requests_total", "Requests sent to warm up a connection, or after one closed."),
     ("store_connections_opened_total", "Connections opened to the bucket, by class of request."),
     ("store_connection_waits_total", "Requests that found no warm connection, by class and cause."),
+    ("place_fallbacks_total", "Reads sent to the home in place of a mirror, by reason."),
+    ("place_heal_failures_total", "Failed attempts to fill, list or sweep a mirror."),
     ("tides_total", "Tides that this process has gathered."),
     ("gathered_writes_total", "Writes in those tides."),
     ("proposals_total", "Keyed writes and purges that this gatherer has accepted or dropped."),

@@ -12,25 +12,34 @@ use metrics::{
 };
 use tidemark_bucket::prices;
 
+use super::visible::VisibleTimes;
+
 /// The totals that the store charges for.
 #[derive(Default)]
 pub struct StoreUsage {
     puts: Arc<AtomicU64>,
     lists: Arc<AtomicU64>,
     gets: Arc<AtomicU64>,
-    /// In both directions.
+    /// In both directions, except to the place in `region`.
     bytes: Arc<AtomicU64>,
+    region: String,
 }
 
 impl StoreUsage {
+    /// The totals of a process in `region`.
+    pub fn in_region(region: &str) -> Self {
+        Self { region: region.to_ascii_lowercase(), ..Self::default() }
+    }
+
     /// The total that the counter `key` adds to, if any.
     fn total_of(&self, key: &Key) -> Option<&Arc<AtomicU64>> {
         let kind = key.labels().find(|label| label.key() == "kind")?;
+        let is_local = key.labels().any(|it| it.key() == "place" && it.value() == self.region);
         match (key.name(), kind.value()) {
             ("tidemark_store_requests_total", "put") => Some(&self.puts),
             ("tidemark_store_requests_total", "list") => Some(&self.lists),
             ("tidemark_store_requests_total", "get") => Some(&self.gets),
-            ("tidemark_store_bytes_total", "get" | "put") => Some(&self.bytes),
+            ("tidemark_store_bytes_total", "get" | "put") if !is_local => Some(&self.bytes),
             _ => None,
         }
     }
@@ -55,10 +64,11 @@ impl StoreUsage {
     }
 }
 
-/// Passes every metric on to `inner`, and keeps `usage` up to date.
+/// Passes every metric but `visible` on to `inner`, and keeps `usage` up to date.
 pub struct UsageRecorder<R> {
     pub inner: R,
     pub usage: Arc<StoreUsage>,
+    pub visible: Arc<VisibleTimes>,
 }
 
 impl<R: Recorder> Recorder for UsageRecorder<R> {
@@ -77,7 +87,7 @@ impl<R: Recorder> Recorder for UsageRecorder<R> {
     }
 
     fn register_histogram(&self, key: &Key, metadata: &Metadata<'_>) -> Histogram {
-        self.inner.register_histogram(key, metadata)
+        self.visible.histogram(key).unwrap_or_else(|| self.inner.register_histogram(key, metadata))
     }
 
     fn describe_counter(&self, key: KeyName, unit: Option<Unit>, description: SharedString) {
@@ -119,10 +129,16 @@ mod tests {
 
     #[test]
     fn requests_and_bytes_are_priced() {
-        let recorder = UsageRecorder { inner: NoopRecorder, usage: Arc::default() };
+        let recorder = UsageRecorder {
+            inner: NoopRecorder,
+            usage: StoreUsage::in_region("Sydney").into(),
+            visible: Arc::default(),
+        };
         with_local_recorder(&recorder, || {
             counter!("tidemark_store_requests_total", "kind" => "put").increment(2000);
             counter!("tidemark_store_bytes_total", "kind" => "get").increment(3_000_000_000);
+            counter!("tidemark_store_bytes_total", "kind" => "get", "place" => "sydney")
+                .increment(1_000_000_000);
         });
         let cost = recorder.usage.render_cost(0.02);
         assert!(cost.contains("{kind=\"put\"} 0.010000000\n"), "{cost}");

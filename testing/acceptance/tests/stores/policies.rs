@@ -12,33 +12,49 @@ use tidemark_lab::torture::{scenarios, short_intervals};
 use crate::acquire_permit;
 
 const PREFIX: &str = "db";
+const MIRROR_PREFIX: &str = "mirror";
 
-/// A store with one access key for each policy, named after it.
+/// A store with one access key for each role, named after it.
 async fn store_with_policies() -> Result<Store> {
     let (mut identities, mut policies) = (Vec::new(), Vec::new());
     for role in ["reader", "replica", "compactor", "operator"] {
-        let policy = std::fs::read_to_string(repository(&format!("deploy/policies/{role}.json")))?;
-        let policy = policy.replace("BUCKET", Store::BUCKET).replace("PREFIX", PREFIX);
-        policies.push(json!({"name": role, "content": policy}));
+        let mut names = vec![(role.to_owned(), PREFIX)];
+        let for_mirror = matches!(role, "replica" | "compactor").then(|| format!("mirror-{role}"));
+        names.push((for_mirror.unwrap_or(role.into()), MIRROR_PREFIX));
+        let mut attached = Vec::new();
+        for (file, prefix) in names {
+            let policy =
+                std::fs::read_to_string(repository(&format!("deploy/policies/{file}.json")))?;
+            let policy = policy.replace("BUCKET", Store::BUCKET).replace("PREFIX", prefix);
+            attached.push(format!("{role}-{prefix}"));
+            policies.push(json!({"name": attached.last(), "content": policy}));
+        }
         let credentials = json!([{"accessKey": role, "secretKey": Store::SECRET}]);
-        identities.push(json!({"name": role, "credentials": credentials, "policyNames": [role]}));
+        identities.push(json!({"name": role, "credentials": credentials, "policyNames": attached}));
     }
     let config = tempfile::NamedTempFile::new()?;
     serde_json::to_writer(&config, &json!({"identities": identities, "policies": policies}))?;
     Store::start_with(Kind::SeaweedFs, &[format!("-s3.config={}", config.path().display())]).await
 }
 
+fn acting_as(store: &Store, role: &str) -> Extras {
+    Extras { env: store.database_as(role, PREFIX).env, args: Vec::new() }
+}
+
+fn under_policies(store: &Store) -> ClusterConfig {
+    ClusterConfig {
+        external: Some(store.database_as("operator", PREFIX)),
+        replica: acting_as(store, "replica"),
+        compactor: acting_as(store, "compactor"),
+        ..short_intervals()
+    }
+}
+
 #[tokio::test]
 async fn every_role_can_do_its_work() -> Result<()> {
     let _turn = acquire_permit().await;
     let store = store_with_policies().await?;
-    let acting_as = |role| Extras { env: store.database_as(role, PREFIX).env, args: Vec::new() };
-    let cluster = Cluster::new(ClusterConfig {
-        external: Some(store.database_as("operator", PREFIX)),
-        replica: acting_as("replica"),
-        compactor: acting_as("compactor"),
-        ..short_intervals()
-    })?;
+    let cluster = Cluster::new(under_policies(&store))?;
     cluster.init().await?;
     // Replicas first, so that they have to open the database, gather, and then hand over.
     cluster.start_all(cluster.replicas()).await?;
@@ -48,7 +64,7 @@ async fn every_role_can_do_its_work() -> Result<()> {
 
     for tool in ["status", "verify", "export"] {
         let mut command = cluster.tool(tool);
-        command.envs(acting_as("reader").env);
+        command.envs(acting_as(&store, "reader").env);
         succeed(command).await?;
     }
 
@@ -94,5 +110,37 @@ async fn no_role_can_do_more() -> Result<()> {
         let elsewhere = store.connect_as(role, "other")?.get(ObjectKey::Manifest).await;
         ensure!(elsewhere.is_err(), "a {role} can read another database");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_mirror_is_filled_read_and_swept_under_its_policies() -> Result<()> {
+    let _turn = acquire_permit().await;
+    let store = store_with_policies().await?;
+    let cluster = Cluster::start(under_policies(&store)).await?;
+    let mut set = cluster.command("places");
+    set.arg("set").envs(acting_as(&store, "operator").env);
+    set.arg(format!("us-east={}", store.database(PREFIX).url));
+    set.arg(format!("london={}", store.database(MIRROR_PREFIX).url));
+    succeed(set).await?;
+    scenarios::end_to_end(&cluster).await?;
+    for node in cluster.nodes() {
+        ensure!(
+            !cluster.log(node).contains("refuses these credentials"),
+            "{}",
+            cluster.log_tail(node)
+        );
+    }
+
+    let database = store.connect(PREFIX)?.database().await?;
+    let mirror_as =
+        |role| store.connect_as(role, MIRROR_PREFIX).map(|it| it.for_database(database));
+    let (replica, compactor) = (mirror_as("replica")?, mirror_as("compactor")?);
+    ensure!(!replica.list(Prefix::Snapshots, 1).await?.is_empty(), "the mirror has no files");
+    let file = ObjectKey::File(FileName { epoch: 0, id: Nonce(1) });
+    replica.put(file, "restored".into()).await?;
+    compactor.delete(&[file]).await?;
+    ensure!(replica.get(file).await?.is_none(), "a compactor cannot sweep the mirror");
+    ensure!(replica.put(ObjectKey::Manifest, "junk".into()).await.is_err());
     Ok(())
 }
