@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use futures::TryStreamExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -37,6 +38,8 @@ pub(super) struct Database {
     pub copies_check: tokio::sync::Mutex<()>,
     /// The pointer to the newest copy as it was last seen, which saves a read before it is raised.
     pub pointer: Mutex<Option<Pointer>>,
+    /// When the last look at that pointer began that found no newer copy.
+    pub pointer_checked_at: Mutex<Option<Instant>>,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub pending_listing: PendingListing,
@@ -111,6 +114,20 @@ impl Bucket {
         };
         let ids = futures::future::try_join_all(Prefix::OF_DATABASE.map(list)).await?;
         Ok(ids.into_iter().flatten().collect())
+    }
+
+    /// The name of the first object below the URL that `matches`, whether or not it is Tidemark's.
+    pub async fn find_object(&self, matches: impl Fn(&str) -> bool) -> Result<Option<String>> {
+        let attempt = || async {
+            let mut objects = self.shared.store.list(None);
+            while let Some(found) = self.shared.sender.with_timeout(0, objects.try_next()).await?? {
+                if matches(found.location.as_ref()) {
+                    return Ok(Some(found.location.into()));
+                }
+            }
+            Ok(None)
+        };
+        self.shared.sender.retry(RequestClass::List, attempt).await
     }
 
     /// The [stored databases](Self::stored_databases) that have a copy of their manifest, as every
