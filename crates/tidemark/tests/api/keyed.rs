@@ -139,6 +139,16 @@ async fn a_key_that_only_looks_dated_is_plain_and_no_two_spellings_are_one_key()
 }
 
 #[tokio::test]
+async fn a_duration_that_waits_long_for_its_key_is_not_taken_for_a_wrong_clock() {
+    let (_cluster, first, second) = two_replicas().await;
+    let home = &send(&first, "hints", json!({"ops": [incr(1)]})).await.ok()["home"];
+    let key = format!("tidemark:{}.late@{home}", now() + 18);
+    let body = json!({"ops": [{"op": "expire", "table": "t", "key": "k", "after_s": 600}]});
+    let keyed = second.with("Idempotency-Key", &key);
+    keyed.post("/v1/write?timeout_ms=60000", body.to_string()).await.ok();
+}
+
+#[tokio::test]
 async fn a_dated_key_must_carry_a_time_that_the_database_remembers() {
     let (_cluster, client) = start(1, &[]).await;
     let write = async |key: &str| send(&client, key, json!({"ops": [incr(1)]})).await;
