@@ -1,6 +1,8 @@
 //! The policies in `deploy/policies`, enforced by SeaweedFS: they allow enough, and not much more.
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_acceptance::{Kind, Store, repository, succeed};
 use tidemark_bucket::format::Seal;
@@ -8,6 +10,7 @@ use tidemark_bucket::{FileName, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::Position;
 use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
 use tidemark_lab::torture::{scenarios, short_intervals};
+use tokio::time::{sleep, timeout};
 
 use crate::acquire_permit;
 
@@ -123,7 +126,21 @@ async fn a_mirror_is_filled_read_and_swept_under_its_policies() -> Result<()> {
     set.arg(format!("us-east={}", store.database(PREFIX).url));
     set.arg(format!("london={}", store.database(MIRROR_PREFIX).url));
     succeed(set).await?;
-    scenarios::end_to_end(&cluster).await?;
+
+    let database = store.connect(PREFIX)?.database().await?;
+    let mirror_as =
+        |role| store.connect_as(role, MIRROR_PREFIX).map(|it| it.for_database(database));
+    let (replica, compactor) = (mirror_as("replica")?, mirror_as("compactor")?);
+    // The scenario ends by deleting every row, which may leave no file.
+    let filled = timeout(Duration::from_secs(120), async {
+        while replica.list(Prefix::Snapshots, 1).await?.is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        anyhow::Ok(())
+    });
+    let (scenario, filled) = tokio::join!(scenarios::end_to_end(&cluster), filled);
+    scenario?;
+    filled.context("the mirror gets no files")??;
     for node in cluster.nodes() {
         ensure!(
             !cluster.log(node).contains("refuses these credentials"),
@@ -132,11 +149,6 @@ async fn a_mirror_is_filled_read_and_swept_under_its_policies() -> Result<()> {
         );
     }
 
-    let database = store.connect(PREFIX)?.database().await?;
-    let mirror_as =
-        |role| store.connect_as(role, MIRROR_PREFIX).map(|it| it.for_database(database));
-    let (replica, compactor) = (mirror_as("replica")?, mirror_as("compactor")?);
-    ensure!(!replica.list(Prefix::Snapshots, 1).await?.is_empty(), "the mirror has no files");
     let file = ObjectKey::File(FileName { epoch: 0, id: Nonce(1) });
     replica.put(file, "restored".into()).await?;
     compactor.delete(&[file]).await?;
