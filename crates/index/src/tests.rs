@@ -7,7 +7,8 @@ use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use tidemark_api::Query;
-use tidemark_bucket::{Bucket, Env, Prefix};
+use tidemark_bucket::format::TideId;
+use tidemark_bucket::{Bucket, Env, Nonce, Prefix};
 use tidemark_crdt::{Json, Row, RowKey, RowValue};
 
 use crate::compaction::{Compaction, Policy};
@@ -15,7 +16,7 @@ use crate::entries::EntryRange;
 use crate::files::Files;
 use crate::search::Search;
 use crate::tree::{Tree, write_run};
-use crate::{Entries, IndexDefinition, Selection};
+use crate::{Entries, IndexDefinition, IndexState, Indexes, Options, RowsState, Selection};
 
 /// An index on one number, and the rows that it should have.
 struct Rig {
@@ -166,4 +167,23 @@ async fn any_damaged_byte_of_a_file_is_an_error() {
         disk.put(key, damaged.into()).await.unwrap();
         assert!(rig.search(&all).first(1000).await.is_err(), "byte {at}");
     }
+}
+
+#[tokio::test]
+async fn a_restart_takes_over_an_index_only_if_its_build_was_complete() {
+    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
+    let options = Options { database: Nonce(1), memory: 1 << 20, file_size: 1000 };
+    let open = || Arc::new(Indexes::new(&["t.i=n".parse().unwrap()], disk.clone(), options));
+    let (indexes, tide) = (open(), TideId { term: Nonce(2), tide: 3 });
+    indexes.align(RowsState { tide, is_on_disk: true, may_be_replaying: false });
+    let (targets, _) = indexes.claim(|_| None).unwrap();
+    let after_restart = async || {
+        indexes.save_through(u64::MAX).await;
+        let next = open();
+        next.recover().await;
+        next.status()[0].state
+    };
+    assert_eq!(after_restart().await, IndexState::Waiting);
+    indexes.finish_scan(&targets[0], 1.0);
+    assert_eq!(after_restart().await, IndexState::Ready);
 }

@@ -1,6 +1,7 @@
 //! A node's disk.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::Nonce;
@@ -15,13 +16,21 @@ pub(crate) struct Disk {
     rng: SimRng,
     pub files: Mutex<Objects>,
     full: AtomicBool,
+    /// Added to the time of every request.
+    pub delay: Mutex<Duration>,
     /// The bytes that the node's program is allowed to store.
     allowance: u64,
 }
 
 impl Disk {
     pub fn new(rng: SimRng, allowance: u64) -> Self {
-        Self { rng, files: Mutex::default(), full: AtomicBool::new(false), allowance }
+        Self {
+            rng,
+            files: Mutex::default(),
+            full: AtomicBool::new(false),
+            delay: Mutex::default(),
+            allowance,
+        }
     }
 
     pub fn set_full(&self, full: bool) {
@@ -44,7 +53,8 @@ impl Disk {
 impl Backend for Disk {
     async fn send(&self, _: Option<Nonce>, request: Request) -> Response {
         let slowest = if self.rng.chance(0.02) { 100 } else { 3 };
-        sleep(self.rng.millis(1..=slowest)).await;
+        let delay = *self.delay.lock();
+        sleep(delay + self.rng.millis(1..=slowest)).await;
         let response = match request {
             Request::Put { .. } if self.full.load(Ordering::Relaxed) => {
                 Response::Failed("no space left on device")

@@ -288,3 +288,33 @@ fn deleted_rows_hide_neither_the_end_of_a_table_nor_the_next_table() {
         Ok(())
     });
 }
+
+#[test]
+fn a_disk_that_crawls_or_is_full_costs_the_index_and_not_the_tides() {
+    for is_full in [false, true] {
+        let mut plan = indexed(Plan::default());
+        (plan.settings.snapshot_every, plan.replicas[2].memory) = (secs(1), 400);
+        run_scenario(plan, async |world| {
+            let ([us_east, _, sydney], client) = (regions(world), &mut world.client());
+            index_ready(world).await?;
+            client.write(us_east, book(0..20, "booked")).await.unwrap();
+            sleep(secs(3)).await;
+            if is_full {
+                sydney.set_disk_full(true)
+            } else {
+                sydney.slow_down_disk(millis(2_500))
+            }
+            for round in 0..40 {
+                client.write(us_east, book(0..20, &format!("{round}"))).await.unwrap();
+                sleep(millis(200)).await;
+            }
+            world.catches_up_within(secs(2)).await?;
+            sydney.slow_down_disk(millis(0));
+            world.heal();
+            index_ready(world).await?;
+            assert_eq!(found(world, client, "39", Pull::Recent).await, Ok(20));
+            assert!(index(world).unwrap().builds > 1);
+            Ok(())
+        });
+    }
+}
