@@ -88,7 +88,7 @@ impl<'a> Call<'a> {
         let keys: Vec<_> = wanted.iter().filter_map(|it| self.selection.row_of(it)).collect();
 
         let mut collector = Collector::new(self.limit, self.shared.config.max_row_size);
-        let fetch = rows.visit(&keys, &mut collector);
+        let fetch = rows.visit(self.shared, &keys, &mut collector);
         let Some(has_all) = read_view(self.shared, &rows.view, self.deadline, fetch).await? else {
             return Ok(None);
         };

@@ -13,6 +13,7 @@ use tidemark_crdt::RowKey;
 use super::pinned::PinnedRows;
 use super::walk::Visitor;
 use crate::admission::memory::cooperate;
+use crate::shared::Shared;
 
 /// The keys that are first taken from each layer. Most layers are tides, and contribute a few.
 const MIN_KEYS: usize = 32;
@@ -24,6 +25,7 @@ const KEYS_PER_BLOCK: usize = 100;
 /// Shows the rows within `keys` to `visitor` from the last to the first, until it says to stop. It
 /// is expected to want `expected` rows.
 pub(super) async fn walk_backward(
+    shared: &Shared,
     rows: &PinnedRows,
     keys: &KeyRange,
     expected: usize,
@@ -45,12 +47,14 @@ pub(super) async fn walk_backward(
         if previous.replace(key.clone()).as_ref() != Some(&key) && !is_deleted {
             batch.push(key);
         }
-        if batch.len() >= expected && !rows.visit(&std::mem::take(&mut batch), visitor).await? {
+        if batch.len() >= expected
+            && !rows.visit(shared, &std::mem::take(&mut batch), visitor).await?
+        {
             return Ok(());
         }
         heap.extend(numbered((layer, tails[layer].pop().await?)));
     }
-    rows.visit(&batch, visitor).await.map(drop)
+    rows.visit(shared, &batch, visitor).await.map(drop)
 }
 
 /// The keys of one layer, to be taken from the end.

@@ -84,7 +84,7 @@ impl Replica {
                 (PinnedRows::new(&state, &keys), answer(shared, &state, options, empty()))
             };
             let Some(mut answer) = answer else { return Ok(None) };
-            let walk = walk_backward(&rows, &keys, scan.limit + 1, &mut answer.value);
+            let walk = walk_backward(shared, &rows, &keys, scan.limit + 1, &mut answer.value);
             let walked = read_view(shared, &rows.view, deadline, Box::pin(walk)).await?;
             Ok(walked.map(|()| answer.map(Collector::into_page)))
         };
