@@ -12,6 +12,15 @@ groups:
         annotations:
           summary: "Nobody is gathering {{ $labels.database }}, so no write reaches another replica."
 
+      - alert: TidemarkSlowToShow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (database, from_region, le) (rate(tidemark_visible_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One write in a hundred from {{ $labels.from_region }} takes over 2 s to show in {{ $labels.database }}."
+
       - alert: TidemarkCorruptObject
         expr: increase(tidemark_corrupt_objects_total[15m]) > 0
         labels: { severity: page }
@@ -65,6 +74,28 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot delete what the snapshot has absorbed."
+
+      - alert: TidemarkMirrorBehind
+        # Each new file is missing for a moment, and filling a mirror takes minutes.
+        expr: min_over_time(tidemark_place_missing_files[15m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.place }} of {{ $labels.database }} lacks files."
+
+      - alert: TidemarkMirrorUpkeepFailing
+        expr: increase(tidemark_place_heal_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot fill or sweep the mirror {{ $labels.place }}."
+
+      - alert: TidemarkMirrorSilent
+        expr: count by (database, place) (avg_over_time(tidemark_place_silent[5m]) > 0.5)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.place }} of {{ $labels.database }} does not answer {{ $value }} of its users."
 
       - alert: TidemarkExpiryOverdue
         expr: max by (database) (tidemark_expiry_overdue_seconds) > 7200
@@ -166,6 +197,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the store's."
+
+      - alert: TidemarkClockHoldsExpiry
+        expr: max by (database) (tidemark_slowest_clock_lag_seconds) > 300
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A clock that is behind delays the expiry of rows and keys by {{ $value | humanizeDuration }}."
 
       - alert: TidemarkStoreErrors
         expr: |

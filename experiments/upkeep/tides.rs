@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_bucket::format::{Entry, JoinRequest, Owner, SendTiming, Tide, TideHeader};
+use tidemark_bucket::format::{Entry, JoinRequest, Owner, Reading, SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Nonce, Result};
 use tidemark_crdt::{
     Change, CommitMode, Decision, Json, LogId, Op, Position, Receipt, RowKey, Write, WriteKey,
@@ -101,12 +101,18 @@ fn best_time<T>(work: impl Fn() -> T) -> Duration {
 }
 
 fn header(logs: LogId, random: &mut SmallRng) -> TideHeader {
-    let mut header = TideHeader { tide: TIDE, clock_ms: NOW_MS, ..TideHeader::first(Nonce(7)) };
+    let mut header = TideHeader { tide: TIDE, ..TideHeader::first(Nonce(7)) };
     for log in 1..=logs {
         let region = ["us-east", "eu-west", "ap-south"][random.random_range(0..3)];
         let join = JoinRequest::new(&format!("replica-{}", random.random_range(0..logs)), region);
         let floor = TIDE - random.random_range(2..10);
-        header.owners.insert(log, Owner::new(floor, Nonce(random.random()), join));
+        let read_at_ms = NOW_MS + 300 - 50 * (TIDE - floor);
+        let time_s = read_at_ms / 1000;
+        let clock = Reading { time_s, uptime_s: time_s + TIDE / 20 - NOW_MS / 1000 };
+        let owner = Owner::new(floor, Nonce(random.random()), join);
+        header
+            .owners
+            .insert(log, Owner { clock, open_from: WriteKey::open_from(read_at_ms), ..owner });
         header.vector.logs.insert(log, 60_000 + random.random_range(0..6000));
     }
     header
@@ -147,7 +153,7 @@ fn stamp(writes: &mut [(LogId, Write)], header: &TideHeader, earlier: &[Op]) {
     let (half, mut arrivals) = (writes.len() / 2, BTreeMap::new());
     for (index, (log, write)) in writes.iter_mut().enumerate() {
         write.seq = header.vector.logs[log];
-        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 2).or_insert(0);
+        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 1).or_insert(0);
         let saved = Position { log: *log, seq: write.seq - 2 - u64::from(index < half) };
         write.past = write.past.clone().with(saved);
         let is_affected = |op: &Op| {

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
-from cluster import BUCKET, DATABASE, PROGRAM, REGIONS, ROOT, Cluster, answers, wait_until
+from cluster import BUCKET, DATABASE, REGIONS, ROOT, Cluster, answers, wait_until
 
 Json = dict[str, Any]
 Rows = dict[str, Json]
@@ -88,11 +88,11 @@ def open_archive(name: str) -> tuple[dict[str, bytes], Json]:
 
 
 def libfaketime() -> Path:
-    """The installed library, or else the one that `testing/known-bugs/prepare` unpacks."""
-    for root in (Path("/"), ROOT / "target/known-bugs/debian"):
+    """The installed library, or else the one that `scripts/install-debian` unpacks."""
+    for root in (Path("/"), ROOT / "target/tools/debian"):
         for library in root.glob("usr/lib/*/faketime/libfaketimeMT.so.1"):
             return library
-    raise RuntimeError("install libfaketime, or run testing/known-bugs/prepare")
+    raise RuntimeError("install libfaketime, or run scripts/install-debian")
 
 
 class Fleet(Cluster):
@@ -142,9 +142,9 @@ class Fleet(Cluster):
             process.wait()
 
     def command(self, *arguments: str, store: str | None = None) -> subprocess.Popen[str]:
-        variables = self._environment("local.admin") | {"AWS_ENDPOINT_URL": store or self.store}
+        variables = self.environment("local.admin") | {"AWS_ENDPOINT_URL": store or self.store}
         pipe = subprocess.PIPE
-        line = [PROGRAM, *arguments, BUCKET]
+        line = [self.program, *arguments, BUCKET]
         return subprocess.Popen(line, env=variables, stdout=pipe, stderr=pipe, encoding="utf-8")
 
     def attempt(self, *arguments: str) -> tuple[int, str, str]:

@@ -7,7 +7,7 @@ use anyhow::Result;
 use regex_lite::Regex;
 use tidemark_acceptance::repository;
 use tidemark_client::{Pull, RowId};
-use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
+use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node, Places};
 
 use crate::{REPLICA, client, small};
 
@@ -26,8 +26,12 @@ async fn every_metric_in_an_alert_or_in_the_runbook_is_exported() -> Result<()> 
     let mut missing = names(r"\b(tidemark_[a-z_]+)", &text);
     assert!(missing.len() > 10, "{missing:?}");
 
-    let cluster =
-        Cluster::start(ClusterConfig { compactor: Extras::args(["--expire"]), ..small() }).await?;
+    let cluster = Cluster::start(ClusterConfig {
+        compactor: Extras::args(["--expire"]),
+        places: Places::Three,
+        ..small()
+    })
+    .await?;
     let (mut db, row) = (client(&cluster)?, RowId::new("shipments", "S1"));
     let http = reqwest::Client::builder().no_proxy().build()?;
     // Some metrics appear only with the first compaction or sweep.
