@@ -23,6 +23,56 @@ These options were reasoned, and only the last was built.
 The replica's own saved writes are not stored in the index, since a tide may overrule them. Each query computes their changes, from rows that the
 cache of recent rows nearly always has.
 
+## The engine
+
+[`experiments/index-engines`](../experiments/index-engines/src/main.rs) gives each engine only the entries of two indexes: 20 million rows, and then five minutes of the peak's changes.
+One run each at `4fe9098f`, on a 32-core machine at a load of 40 to 100, so CPU time and sizes are firmer than the other times.
+
+| Engine | Build, CPU s | Keeping up, cores | 100 entries, p50 / p99 | A count of 834,000 | Disk | Peak memory |
+|---|---|---|---|---|---|---|
+| **Runs of weighted entries** (`crates/index`) | 41 | 0.10 | 0.9 / 6.3 ms | 1.6 ms | 217 MiB | 614 MiB |
+| The snapshot's tree (`crates/lsm`), an entry as a row | 121 | stopped, unfinished, after 140 s | | | | |
+| fjall 3, without filters | 60 | 0.37 | 0.2 / 1.3 ms | 409 ms | 1,095 MiB with its journal | 304 MiB |
+| redb 3, on a quarter of the rows for 100 s | 32 | 1.27 | 0.06 / 0.16 ms | 33 ms for a quarter | 2,056 MiB | 104 MiB |
+
+The weighted runs were written first and compared afterwards, and neither library was tuned further.
+
+- **fjall** finds a page faster and took less memory, and would have saved about 800 lines. But the whole replica is already at 1.8 of its 2 cores, and fjall adds 0.27. Its count is linear: one port's
+  17 million rows would take 8 s, which is beyond the default timeout. And it has its own threads and files, so the simulator could not run it, and the limits on the disk's size and time would not cover it.
+- **The snapshot's tree** decodes and joins a CRDT row for each entry, and needs three times the CPU to build. Its keys have at most 1,089 bytes, where one value may have 64 KiB.
+  Only its compression and checksums are shared (`bucket::section`). Its block format was not reused, which leaves prefix compression written twice.
+- **redb** rewrites a page for each change, which is too much CPU and disk.
+- The 614 MiB were put down to the heaps of the many threads that read at once. Merges now open four runs at a time, and read from the page cache. The experiment was not repeated, but a whole replica now builds in 162 MiB.
+
+## Against the roofline
+
+`bench-index` with 50 million rows, 60 replicas and the default 256 MiB, three runs at `a2c3e42b` on a quiet 32-core AMD EPYC. The floors are worked out from [the 22 µs that a block takes to decode](snapshot-format.md).
+
+| | Floor | Measured | Target |
+|---|---|---|---|
+| Build | About 0.5 µs of CPU a row, to decompress it and to sort and compress two entries | 3.0 to 3.3 µs, or 38 to 43 s | 20 minutes for eight times the rows |
+| CPU of the replica | About 0.7 core: 9,000 cold lookups a second of two blocks each, and 0.3 for a replica that holds every row | 1.72 to 2.03 | 2 |
+| Added lag | 5 ms, for the lookups of one tide on four threads | p50 30 ms, p99 78 to 97 | 100 ms |
+| A page of 100 rows | 2.2 ms, for one block for each row | 4.8 ms when idle. Under load p50 15 ms, p99 62 to 85 | 20 ms: **missed** |
+
+Two of five CPU samples of the lookups are in zstd. With this much memory the cache of recent rows is smaller than the rows that change between two folds, so lookups also decode tides.
+The next things to try are smaller blocks in the local snapshot, and a larger share of memory for that cache.
+
+## What failed, and wrong guesses
+
+- **The first version collapsed on a starved machine.** A replica that is behind has more of its own writes on top, each query then took longer, and the tides got one turn for each round of queries.
+  It applied 3 tides a second of 20. Queries now yield, and blocks in the page cache are read without another thread. Together those left it 1.4 s behind at a load of 70. They were not measured apart.
+- Sorting by radix, with a slightly cheaper decoding of rows, took a build of 10 million rows from 30 to 25 CPU seconds. Comparing bytes had been 27% of it.
+- Tides at first waited for the index without limit, and for its checkpoints. On a disk that took 2.5 s for each request, the replica then fell behind for good. Now the index is discarded instead.
+- The index was expected to dominate a page. It takes under 1 ms. The rest is fetching the rows, which kept the one request thread so busy that pages queued.
+  So a page now takes busy rows from the row cache, and looks the others up on the background threads. The figures above are from before that change.
+
+## Planted bugs
+
+Of the 13 in `indexes.bugs`, ten broke a random run within 35 seeds. `index_repeats_tides` and `index_not_saved_first` failed the scenario of kills, and `index_stalls_tides` that of the slow disk.
+A checkpoint of a half-built index escaped the simulator, even with a scenario written for it, and has a unit test instead.
+Of 1,200 random runs, one failed. In seed 1017 a lone replica in Sydney, with no compactor and a bucket that had been rolled back, took no writes within 10 s.
+
 ## Scans in reverse
 
 The merging iterator reads ahead, skips deleted ranges and opens tides lazily, all forward only. A second one for the other direction would have doubled that code.
