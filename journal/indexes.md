@@ -65,7 +65,8 @@ The next things to try are smaller blocks in the local snapshot, and a larger sh
 - Sorting by radix, with a slightly cheaper decoding of rows, took a build of 10 million rows from 30 to 25 CPU seconds. Comparing bytes had been 27% of it.
 - Tides at first waited for the index without limit, and for its checkpoints. On a disk that took 2.5 s for each request, the replica then fell behind for good. Now the index is discarded instead.
 - The index was expected to dominate a page. It takes under 1 ms. The rest is fetching the rows, which kept the one request thread so busy that pages queued.
-  So a page now takes busy rows from the row cache, and looks the others up on the background threads. The figures above are from before that change.
+  So a page now takes busy rows from the row cache, and looks the others up on the background threads. The table above is from before that change.
+  By itself (`c6eddb4f`, three runs) it took the p50 from 15 ms to 7, and the p99 from between 62 and 85 ms to between 27 and 38. That still misses the target. The p99 of the lag fell to between 48 and 64 ms.
 
 ## Planted bugs
 
