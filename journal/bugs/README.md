@@ -285,6 +285,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [waiting_proposal_beats_later_proposal](waiting_proposal_beats_later_proposal.md) | A keyed write that waited beat a later keyed write that no tide had decided |
 | [waiting_remove_takes_out_later_keyed_add](waiting_remove_takes_out_later_keyed_add.md) | A remove that waited took out a later add with a plain key |
 | [waiting_write_gets_429_for_old_tides](waiting_write_gets_429_for_old_tides.md) | A replica with little memory refused a small write that waited |
+| [made_up_token_splits_register](made_up_token_splits_register.md) | A made-up session token made replicas disagree |
 | [waiting_write_overwrites_later_value](waiting_write_overwrites_later_value.md) | A write that waited overwrote a later value that its replica already showed |
 | [waiting_write_revives_row_at_equal_timestamp](waiting_write_revives_row_at_equal_timestamp.md) | A write that waited brought back a row whose later delete had the same timestamp |
 | [waiting_write_undoes_later_changes](waiting_write_undoes_later_changes.md) | A write that waited for its session undid later changes |

@@ -2,6 +2,7 @@
 //! writes, and writes follow reads (rule R4 in `docs/protocol.md`).
 
 use std::fmt;
+use std::hash::Hasher;
 use std::str::FromStr;
 
 use base64::Engine;
@@ -31,6 +32,39 @@ pub struct Session {
     /// The last segment shown that the tide does not cover. It is in the own log of the replica
     /// that gave out the token, which need not be the replica that receives it.
     pub(crate) own_segment: Option<Position>,
+    /// Shows that the owner of that log gave out the tide and the segment together.
+    tag: Option<Tag>,
+}
+
+type Tag = [u8; 4];
+
+impl Session {
+    /// `owner` is the nonce of the log of `own_segment`.
+    pub(crate) fn new(
+        database: Nonce,
+        tide: TideId,
+        own_segment: Option<Position>,
+        owner: Option<Nonce>,
+    ) -> Self {
+        let tag = own_segment.zip(owner).map(|(segment, owner)| tag(tide, segment, owner));
+        Self { database, tide, own_segment, tag }
+    }
+
+    /// Whether the log with the nonce `owner` gave out this token. Only then is its tide known to
+    /// include all that its segment has seen of other logs.
+    pub(crate) fn is_from(&self, owner: Nonce) -> bool {
+        self.own_segment.is_some_and(|segment| self.tag == Some(tag(self.tide, segment, owner)))
+    }
+}
+
+/// A message authentication code. Its key is in the bucket, and is never shown to a client.
+fn tag(tide: TideId, segment: Position, owner: Nonce) -> Tag {
+    #[expect(deprecated, reason = "its replacement takes no key, and may change between releases")]
+    let mut hasher = std::hash::SipHasher::new_with_keys(owner.0, 0);
+    for number in [tide.tide, segment.log.into(), segment.seq] {
+        hasher.write(&number.to_le_bytes());
+    }
+    (hasher.finish() as u32).to_le_bytes()
 }
 
 impl Replica {
@@ -49,7 +83,11 @@ impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [0; MAX_BYTES];
         let fields = (self.database, self.tide, self.own_segment);
-        let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
+        let mut length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
+        if let Some(tag) = self.tag {
+            bytes[length..][..tag.len()].copy_from_slice(&tag);
+            length += tag.len();
+        }
         let checksum = crc32fast::hash(&bytes[..length]);
         bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
         let mut text = [0; MAX_TEXT];
@@ -66,10 +104,11 @@ impl FromStr for Session {
             let mut bytes = [0; MAX_BYTES];
             let length = URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
             let (fields, checksum) = bytes[..length].split_last_chunk()?;
-            // Any further bytes are ignored. A token of format 3 has a timestamp there.
-            let (database, tide, own_segment) = postcard::from_bytes(fields).ok()?;
+            let ((database, tide, own_segment), rest) = postcard::take_from_bytes(fields).ok()?;
+            // A token of format 3 has a longer timestamp there.
+            let tag = rest.try_into().ok();
             let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
-            intact.then_some(Self { database, tide, own_segment })
+            intact.then_some(Self { database, tide, own_segment, tag })
         };
         let advice =
             "this is not a session token; send the `session` of the latest answer, unchanged";
@@ -93,15 +132,24 @@ mod tests {
         let (database, tide) = (Nonce(u64::MAX), TideId { term: Nonce(u64::MAX), tide: u64::MAX });
         let mut bytes = postcard::to_stdvec(&(database, tide, Some((at, u64::MAX)))).unwrap();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let session = Session { database, tide, own_segment: Some(at) };
+        let session = Session::new(database, tide, Some(at), None);
         assert_eq!(URL_SAFE_NO_PAD.encode(bytes).parse(), Ok(session));
+    }
+
+    #[test]
+    fn a_tag_fits_only_its_own_tide_segment_and_owner() {
+        let (tide, at) = (TideId { term: Nonce(2), tide: 9 }, Position { log: 3, seq: 4 });
+        let session = Session::new(Nonce(1), tide, Some(at), Some(Nonce(7)));
+        assert!(session.is_from(Nonce(7)) && !session.is_from(Nonce(8)));
+        assert!(!Session { tide: TideId { tide: 8, ..tide }, ..session }.is_from(Nonce(7)));
+        assert!(!Session { own_segment: Some(at.next()), ..session }.is_from(Nonce(7)));
     }
 
     #[test]
     fn a_token_survives_a_round_trip_and_notices_tampering() {
         let own_segment = Some(Position { log: u32::MAX, seq: u64::MAX });
         let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };
-        let session = Session { database: Nonce(u64::MAX), tide, own_segment };
+        let session = Session::new(Nonce(u64::MAX), tide, own_segment, Some(Nonce(7)));
         let text = session.to_string();
         assert_eq!(text.parse(), Ok(session));
         for at in 0..text.len() {

@@ -24,6 +24,7 @@ mod queries;
 mod reload;
 mod rows;
 mod security;
+mod sessions;
 mod visibility;
 mod watch;
 

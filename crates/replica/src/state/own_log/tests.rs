@@ -49,7 +49,7 @@ fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
 
 #[test]
 fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
-    let mut log = OwnLog::new(1);
+    let mut log = OwnLog::new(1, Nonce(1));
     let sizes_and_tides = [(10, 3), (10, 4), (1, 4), (80, 5), (1, 6), (1, 7)];
     let seqs = sizes_and_tides
         .map(|(values, seen)| append(&mut log, batch(values), seen).dot.position.seq);
@@ -66,7 +66,7 @@ fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
 
 #[test]
 fn every_unsent_segment_is_refused_when_the_log_ends() {
-    let mut log = OwnLog::new(1);
+    let mut log = OwnLog::new(1, Nonce(1));
     let [mut sent, mut full, mut open] = [(); 3].map(|()| append(&mut log, batch(20), 1).outcome);
     cut(&mut log, 1);
     drop(log);
@@ -81,7 +81,7 @@ fn every_unsent_segment_is_refused_when_the_log_ends() {
 #[test]
 fn each_of_many_overruled_writes_is_reported_once() {
     const WRITES: u64 = 500_000;
-    let mut log = OwnLog::new(1);
+    let mut log = OwnLog::new(1, Nonce(1));
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for write in 0..WRITES {
         append(&mut log, vec![op.clone(); 2], 1);
@@ -101,7 +101,7 @@ fn a_write_is_overruled_only_if_neither_it_nor_the_delete_has_seen_the_others_se
     for (log_id, seq, seen, overruled) in
         [(2, 9, 0, 3), (2, 9, 3, 1), (1, 3, 1, 1), (1, 3, 0, 2), (1, 7, 5, 0)]
     {
-        let mut log = OwnLog::new(1);
+        let mut log = OwnLog::new(1, Nonce(1));
         for _ in 0..3 {
             append(&mut log, batch(1), 1);
             save(&mut log);
@@ -123,7 +123,7 @@ fn a_write_needs_its_own_segments_only_if_they_can_affect_it() {
         (&unset, "k", &unset, false),
         (&incr, "k", &Change::Delete, false),
     ] {
-        let mut log = OwnLog::new(1);
+        let mut log = OwnLog::new(1, Nonce(1));
         append(&mut log, vec![Op { row: row(), change: earlier.clone() }], 1);
         save(&mut log);
         let op = Op { row: RowKey::new("t", key).unwrap(), change: change.clone() };
@@ -142,7 +142,7 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
     const BUDGET: usize = 1 << 20;
     let incr = |row| Op { row, change: Change::Incr { field: "n".into(), by: 1 } };
     let other = |tide, n| RowKey::new("t", &format!("{tide}-{n}")).unwrap();
-    let (mut log, mut next) = (OwnLog::new(1), TideHeader::clone(&header(1)));
+    let (mut log, mut next) = (OwnLog::new(1, Nonce(1)), TideHeader::clone(&header(1)));
     for tide in 2..100 {
         if tide < 5 {
             append(&mut log, vec![incr(row())], tide - 1);
@@ -178,7 +178,7 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
 fn a_row_that_is_read_after_each_of_many_writes() {
     const WRITES: i128 = 100_000;
     let count = |layer: Option<Row>| layer.map_or(0, |it| it.value(&row()).unwrap().counters["n"]);
-    let mut log = OwnLog::new(1);
+    let mut log = OwnLog::new(1, Nonce(1));
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for written in 1..=WRITES {
         append(&mut log, vec![op.clone()], 1);

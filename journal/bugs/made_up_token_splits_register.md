@@ -1,0 +1,28 @@
+# A made-up session token made replicas disagree
+
+**How it showed.** A write had a token that was made by hand, with an old tide and a segment that was not written yet. Afterwards two replicas gave different values for one register at strong reads.
+
+**Cause.** The write W had seen the value V in that segment, but not the value X that V had seen. Joined from the bottom, V removes X. Joined from the top, W removes V, and X stays.
+So the join is associative only if [pasts](../pasts.md) are transitive. A real token ensures that, but only a checksum protected it.
+
+**What was considered.**
+
+| Idea | Why not |
+|---|---|
+| Refuse a segment of the own log that was not saved at the arrival | The same token works at any other replica. |
+| Always take the tide that brings the segment | That tide brings later deletes too (`past_is_one_tide`). |
+| Refuse a token without a right tag | Tokens of format 3 have none. |
+
+**Fix.** A token with a segment has a tag of 4 bytes: SipHash of its tide and segment, keyed by the nonce of that log. If the tag cannot be confirmed, the write has seen all tides up to its stamp.
+
+**Tests.** `a_write_whose_token_names_a_future_segment_has_seen_all_that_this_has` and `a_tag_fits_only_its_own_tide_segment_and_owner`.
+
+**Cost.** Such a token is 5 or 6 characters longer. The time for the hash was not measured.
+
+**Found by** a review.
+
+## What remains
+
+- A real token cannot be confirmed if it is of format 3, or if the replica sees its log both admitted and retired while the write waits. That write has then seen the deletes that came meanwhile.
+- `repair` lowers the `seen` of writes from a lost history, and keeps their `plus`. So V may still have seen X through a token, while W no longer has. That shows only if X has a later timestamp than W.
+  Dropping `plus` would restore transitivity, but would lose a write that followed its own session's delete. This case was not reproduced.
