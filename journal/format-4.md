@@ -35,6 +35,8 @@ writes in order, so it gives the old results without any code for the old rule.
 
 - The tag 2 was an add of a proposal in format 3, and is also the first byte of a large row's directory. The first version accepted it for every kind of metadata,
   so a directory could pass for a row that has only a tombstone, and a scan would have skipped it. The property test of the columns found it.
+- The upgrade first swapped the manifest before it read the tides. With one tide lost, the old `repair` lost nothing, but the new one could not rebuild that tide, and planned to give up as many as 88 writes.
+  A review found that. The tides are now checked first, so they are read twice. The times below are from before that.
 - The upgrade first deleted old join requests. An operator's policy does not allow that, and such a request costs no more than that of any process that died while joining.
 
 ## How long it takes

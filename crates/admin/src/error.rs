@@ -41,6 +41,11 @@ pub enum Error {
     /// An import was sent, and whether it took effect cannot be told.
     #[error("the import may or may not have taken effect, since {0}; look with `tidemark status`")]
     Unknown(String),
+    /// An upgrade found this damage before it changed the format.
+    #[error(
+        "the database still has format 3, and must first be repaired with the old program: {0}"
+    )]
+    NeedsOldRepair(tidemark_bucket::Error),
     /// An upgrade has changed the format, and then failed for this reason.
     #[error(
         "the database has format 4, but not every old process is fenced: {0}. Once that is \

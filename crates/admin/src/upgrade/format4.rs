@@ -29,6 +29,8 @@ use crate::walk::Walk;
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_LOGS: usize = 32;
+/// How often the check of the tides follows a log that has grown meanwhile.
+const MAX_CHASES: usize = 2;
 /// [`seal_term`] retries for as long as the bucket fails, so it is given up after this long.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -40,7 +42,9 @@ pub async fn has_format_3(bucket: &Bucket) -> Result<bool> {
 
 /// Gives the database format 4, unless it has that, and fences every process of format 3.
 pub async fn migrate(bucket: &Bucket) -> Result<()> {
-    bucket.accept_format_3();
+    if has_format_3(bucket).await? {
+        check_tides(bucket).await?;
+    }
     // No process has run on a database that is not opened, and a seal would keep an import out.
     if !swap_manifest(bucket).await?.opened {
         return Ok(());
@@ -68,6 +72,27 @@ pub async fn accept_manifest_from_before_upgrade(bucket: &Bucket) -> Result<()> 
 
 fn is_old(features: Features) -> bool {
     !features.contains(Features::FORMAT_4)
+}
+
+/// Fails if a tide is lost or damaged. Only the old program can rebuild every tide of format 3, and
+/// the swap of the manifest would lock it out.
+async fn check_tides(bucket: &Bucket) -> Result<()> {
+    let mut walk = Walk::to_end(bucket, &mut ()).await?;
+    let mut grown = 0;
+    // An old gatherer that still runs may keep ahead of this for ever.
+    while grown < MAX_CHASES {
+        if let Some(problem) = walk.problem() {
+            return Err(Error::NeedsOldRepair(BucketError::from(&problem)));
+        }
+        match examine_free_slot(bucket, &walk.head, walk.term()).await? {
+            FreeSlot::End | FreeSlot::Unconfirmed(_) => break,
+            FreeSlot::Filled | FreeSlot::Covered(_) => grown += 1,
+            FreeSlot::Restored => {}
+            FreeSlot::Lost => return Err(Error::NeedsOldRepair(BucketError::lost(walk.end()))),
+        }
+        walk.resume(bucket, &mut ()).await?;
+    }
+    Ok(())
 }
 
 async fn swap_manifest(bucket: &Bucket) -> Result<Arc<Manifest>> {

@@ -6,6 +6,7 @@ use object_store::memory::InMemory;
 use tidemark_admin::Error;
 use tidemark_admin::upgrade::{accept_manifest_from_before_upgrade, migrate};
 use tidemark_bucket::format::{Features, Manifest, Seal, Segment, TideId};
+use tidemark_bucket::timing::MAX_TIDES_IN_FLIGHT;
 use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
 use tidemark_crdt::Position;
 
@@ -109,6 +110,26 @@ async fn an_upgrade_seals_no_hole_and_names_it() {
     let error = migrate(&connect()).await.unwrap_err();
     assert!(matches!(error, Error::NotFenced(_)) && error.to_string().contains(&lost.to_string()));
     assert_eq!([seals_of(&db, 1).await, seals_of(&db, 2).await], [vec![], vec![2, 3]]);
+}
+
+#[tokio::test]
+async fn an_upgrade_leaves_a_lost_or_damaged_tide_to_the_old_program() {
+    for is_lost in [true, false] {
+        let (mut db, connect) = old_database().await;
+        let tide = db.tide().await;
+        for _ in 0..2 * MAX_TIDES_IN_FLIGHT {
+            db.tide().await;
+        }
+        db.bucket.delete(&[tide]).await.unwrap();
+        if !is_lost {
+            db.bucket.put(tide, "damaged".into()).await.unwrap();
+        }
+        let before = (all_keys(&db).await, db.bytes(ObjectKey::Manifest).await);
+
+        let error = migrate(&connect()).await.unwrap_err();
+        assert!(matches!(error, Error::NeedsOldRepair(_)), "{error}");
+        assert_eq!((all_keys(&db).await, db.bytes(ObjectKey::Manifest).await), before);
+    }
 }
 
 #[tokio::test]
