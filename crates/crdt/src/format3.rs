@@ -16,6 +16,8 @@ use crate::{
 
 /// Stands for every segment of a log.
 const SEGMENT: Seq = 1;
+/// The tie of every write of format 3, by which a register knows one.
+pub(crate) const TIE: u32 = u32::MAX;
 
 fn whole(log: LogId) -> Position {
     Position { log, seq: if log == GATHERER_LOG { 0 } else { SEGMENT } }
@@ -28,7 +30,13 @@ fn past(log: LogId, seen: TideNo) -> Past {
 impl Write {
     /// A write that a segment of format 3 holds in `log`.
     pub fn of_format_3(log: LogId, seen: TideNo, timestamp: Timestamp, ops: Vec<Op>) -> Self {
-        Self { past: past(log, seen), seq: SEGMENT, ops, ..Self::new(seen, timestamp, Vec::new()) }
+        Self {
+            past: past(log, seen),
+            seq: SEGMENT,
+            tie: TIE,
+            ops,
+            ..Self::new(seen, timestamp, Vec::new())
+        }
     }
 }
 
@@ -69,7 +77,7 @@ pub(crate) struct OldStamp(OldOrigin, Timestamp);
 
 impl From<OldStamp> for Stamp {
     fn from(OldStamp(origin, timestamp): OldStamp) -> Self {
-        Self { origin: origin.at(SEGMENT), timestamp, tie: 0 }
+        Self { origin: origin.at(SEGMENT), timestamp, tie: TIE }
     }
 }
 
@@ -116,4 +124,27 @@ impl From<OldTombstone> for Tombstone {
 
 impl Metadata for Tombstone {
     type Format3 = OldTombstone;
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Row;
+
+    /// A row of format 3 with one register of log 7, which has seen tide 5.
+    fn stored(tide: u8, timestamp: u8, value: u8) -> Row {
+        Row::decode(&[0, 1, 1, b'v', 1, 1, 7, 1, 5, tide, timestamp, 1, 1, value, 0, 0]).unwrap()
+    }
+
+    #[test]
+    fn the_values_of_one_log_rank_by_timestamp_and_then_by_tide() {
+        for (timestamp, winner) in [(99, "1"), (100, "2"), (101, "2")] {
+            let mut row = Row::default();
+            row.join(stored(8, 100, b'1'), 0);
+            row.join(stored(9, timestamp, b'2'), 0);
+            assert_eq!(row.register(&"v".into()).unwrap().as_str(), winner);
+            row.drop_stable_metadata(9, true);
+            assert_eq!(row.register(&"v".into()).unwrap().as_str(), winner);
+            assert!(row.is_value_only());
+        }
+    }
 }
