@@ -116,11 +116,11 @@ async fn an_upgrade_seals_no_hole_and_names_it() {
 async fn an_upgrade_leaves_a_lost_or_damaged_tide_to_the_old_program() {
     for is_lost in [true, false] {
         let (mut db, connect) = old_database().await;
-        let tide = db.tide().await;
+        let (tide, copy) = (db.tide().await, db.header.id().copy_key());
         for _ in 0..2 * MAX_TIDES_IN_FLIGHT {
             db.tide().await;
         }
-        db.bucket.delete(&[tide]).await.unwrap();
+        db.bucket.delete(&[tide, copy]).await.unwrap();
         if !is_lost {
             db.bucket.put(tide, "damaged".into()).await.unwrap();
         }
