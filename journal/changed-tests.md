@@ -987,6 +987,9 @@ A second reader found them as strict as the new rules allow. The bound on an arr
 Two tests in `api/dev.rs` expect three stores among the processes, where they expected one.
 
 The simulator's liveness phase lets `scratch/` objects stay. No run stored any before `places set`, which leaves some if it is interrupted.
+
+A second reader found these changes and the new price sound. With a compactor outside US-East, which no earlier run had, the last new replica gets 10 s to become ready before it is read. That is the limit of L2.
+
 ## A write in flight at a shutdown
 
 `a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
