@@ -536,7 +536,7 @@ def a_stream_falls_silent(h, lines):
     next(
         s
         for s in h.all["stream"]
-        if s.status == 200 and s.t0 > 6 and s.t1 - s.t0 > 7 and s.node not in ("r1", "r3")
+        if s.status == 200 and s.t0 > 6 and s.t1 - s.t0 > 7 and not h.faults_on(s.node, s.t0, s.t1)
     ).heard.clear()
 
 
