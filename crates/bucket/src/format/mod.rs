@@ -4,6 +4,7 @@
 //! [`Error::Corrupt`](crate::Error::Corrupt) for anything malformed, and never panics.
 //! `tests/fixtures` holds one of each object, so a change to a format fails a test.
 
+mod clocks;
 pub(crate) mod column;
 mod features;
 mod format3;
@@ -23,6 +24,7 @@ mod tide;
 mod tide_encoder;
 mod write_times;
 
+pub use clocks::{Clocks, Reading};
 pub use features::Features;
 pub use frame::VERSION;
 pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};

@@ -71,12 +71,17 @@ fn assert_has(text: String, part: &str) {
 async fn a_bad_place_is_refused_and_changes_nothing() {
     let stores = Stores::start().await;
     stores.run("init --bucket s3://lab/other").unwrap();
+    stores.run("init --bucket s3://lab/outer/inner").unwrap();
     stores.run("places set a=s3://lab/other b=s3://lab/its-mirror").unwrap();
     let manifest = async || stores.home.bucket().get(ObjectKey::Manifest).await.unwrap();
     let before = manifest().await;
     for (place, why) in [
         ("paris=s3://lab/other", "belongs to another database"),
         ("paris=s3://lab/its-mirror", "belongs to another database"),
+        ("paris=s3://lab/db/snapshots", "lies inside us-east="),
+        ("paris=s3://lab", "lies inside paris="),
+        ("paris=s3://lab/other/a/b", "lies inside s3://lab/other,"),
+        ("paris=s3://lab/outer", "it has the object \"inner/"),
         ("paris=s3://lab/%64b", "the same bucket as us-east"),
         ("paris=https://paris.invalid/db", "must look like s3://"),
         ("Paris=s3://lab/paris", "lower-case"),
@@ -113,10 +118,11 @@ async fn commands_find_the_home_through_a_mirror_and_check_and_mend_both() {
     assert_has(stores.run("repair --bucket s3://lab/db --accept-loss").unwrap(), "copied again");
 
     home.delete(&file.name.keys()).await.unwrap();
+    assert_has(stores.run("verify --bucket s3://lab/db").unwrap_err(), "-twin is missing");
     assert!(stores.run("export --bucket s3://lab/db").unwrap().starts_with(&rows()));
     assert_has(stores.run("repair --bucket s3://lab/db --accept-loss").unwrap(), "Lost: nothing");
     stores.london.cluster.kill(Node::Store).await.unwrap();
-    let both = "--bucket london=s3://lab/db,s3://lab/db";
+    let both = "--bucket london=s3://lab/db,s3://lab/db,az://has-no-account/db";
     assert_has(stores.run(&format!("verify {both}")).unwrap(), "The database is intact");
     assert_has(stores.run(&format!("status {both}")).unwrap(), "mirror, SILENT");
     assert_has(stores.run("places set us-east=s3://lab/db").unwrap(), "was removed");

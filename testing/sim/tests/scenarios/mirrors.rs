@@ -6,15 +6,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_bucket::format::File;
 use tidemark_bucket::{ObjectKey, Task};
-use tidemark_replica::{Error, Pull};
+use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{
-    Damage, Failure, Latency, Node, Partition, Plan, Region, RequestKind, Violation, World,
+    Damage, Failure, Latency, Node, Partition, Plan, Region, ReplicaPlan, Request, RequestKind,
+    Violation, World, large_write,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
-use crate::{expect, millis, run_scenario, secs, set};
+use crate::{expect, key, millis, run_scenario, secs, set};
 
 /// No request from Sydney to the home is answered this soon.
 const OCEAN: Duration = Duration::from_millis(200);
@@ -98,6 +99,12 @@ pub async fn converges(world: &World) -> Result<(), Violation> {
     world.converge().await
 }
 
+/// The compactor that holds the epoch.
+pub fn compacting(world: &World) -> &Node {
+    let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
+    world.compactors.iter().find(is_compacting).unwrap()
+}
+
 fn bottom_file(world: &World) -> File {
     world.manifest().files().next().unwrap().clone()
 }
@@ -109,7 +116,9 @@ fn cold_reads_stay_in_their_region_while_the_snapshot_changes() {
         let writing = keep_writing(world);
         // Each file then arrives well after the manifest that names it.
         world.bucket(Sydney).fail_requests(RequestKind::Put, Failure::Delay(millis(400)));
+        let before = file_reads(world, UsEast);
         reads_are_local(world).await;
+        assert!(file_reads(world, UsEast) <= before + 3, "new files are read before they arrive");
         assert_eq!(world.bucket(London).traffic_from(Sydney).requests, 0);
         drop(writing);
         is_exact(world, Sydney).await?;
@@ -169,6 +178,31 @@ fn a_mirror_that_hangs_fails_or_is_slow_is_left_out_until_it_recovers() {
 }
 
 #[test]
+fn a_large_download_stays_with_its_mirror_only_while_its_bytes_flow() {
+    let mut plan = mirrored();
+    plan.replicas[2] = ReplicaPlan::roomy(Sydney, Hold::All);
+    run_scenario(plan, async |world| {
+        three_places(world).await?;
+        let large = large_write(&key("large"), 2_000_000, world.rng());
+        world.client().write(&world.replicas[0], large).await.unwrap();
+        sleep(secs(15)).await;
+        let replica = &world.replicas[2];
+        for (bytes_per_second, falls_back) in [(700_000, false), (20_000, true)] {
+            let before = file_reads(world, UsEast);
+            replica.kill();
+            replica.wipe_disk();
+            replica.link_to(Sydney).set_bandwidth(Some(bytes_per_second));
+            replica.start();
+            sleep(secs(10)).await;
+            assert_eq!(file_reads(world, UsEast) > before, falls_back);
+            let read = world.client().read(replica, vec![cold_row(1)], Pull::None).await;
+            assert!(!read.unwrap().cold, "the download is not complete");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_mirror_that_cannot_be_listed_or_swept_still_gets_new_files() {
     for kind in [RequestKind::List, RequestKind::Delete] {
         run_scenario(mirrored(), async |world| {
@@ -186,19 +220,19 @@ fn a_mirror_that_cannot_be_listed_or_swept_still_gets_new_files() {
 
 #[test]
 fn the_readers_of_a_throttled_mirror_move_only_their_share_to_the_home() {
-    // Each of thirty replicas may move a hundred reads a second.
+    // Each of sixty replicas may move fifty reads a second.
     let mut plan = mirrored();
-    plan.replicas.resize(30, plan.replicas[0]);
+    plan.replicas.resize(60, plan.replicas[0]);
     run_scenario(plan, async |world| {
         three_places(world).await?;
         world.bucket(Sydney).throttle(Partition { writes: 1000, reads: 30 });
-        let few = try_cold_reads(world, 60, 8).await;
+        let few = try_cold_reads(world, 45, 8).await;
         assert!(few.iter().all(Result::is_ok), "{few:?}");
 
         let before = file_reads(world, UsEast);
         let many = try_cold_reads(world, 600, 8).await;
         let moved = (file_reads(world, UsEast) - before) / 8;
-        assert!((60..200).contains(&moved), "{moved} reads a second have moved");
+        assert!((30..120).contains(&moved), "{moved} reads a second have moved");
         assert!(many.iter().all(|it| matches!(it, Ok(_) | Err(Error::Overloaded))), "{many:?}");
         Ok(())
     });
@@ -228,13 +262,11 @@ fn what_a_mirror_loses_or_damages_is_restored_although_nobody_reads_it() {
         sleep(secs(10)).await;
         mirror.lose(file);
         is_exact(world, Sydney).await?;
-        let sent = || mirror.traffic_from(UsEast).bytes_up;
-        let before = sent();
-        sleep(secs(15)).await;
-        let (usual, before) = (sent() - before, sent());
         mirror.damage(file, Damage::FlippedBit);
-        sleep(secs(15)).await;
-        assert!(sent() - before > usual + bottom_file(world).size() / 2, "it was not copied again");
+        let is_copy = move |it: &Request| matches!(it, Request::Put { key, .. } if *key == file);
+        timeout(secs(15), compacting(world).pause_at(true, is_copy)).await.expect("a new copy");
+        compacting(world).resume();
+        sleep(secs(1)).await;
         reads_are_local(world).await;
         converges(world).await
     });

@@ -266,7 +266,7 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_in_the_log_that_its_token_n
     }
 }
 
-/// Every machine's clock is slow, so the database's clock does not make up the outage.
+/// Every machine's clock is slow, so only the store shows the true time.
 #[test]
 fn a_resent_write_is_not_called_misdated_if_the_store_has_reached_its_time() {
     run_scenario(Plan::default(), async |world| {
@@ -277,12 +277,13 @@ fn a_resent_write_is_not_called_misdated_if_the_store_has_reached_its_time() {
         sleep(secs(50)).await;
         world.nodes().for_each(Node::reconnect);
         all_ready(world).await?;
-        let behind_s = (world.true_time_ms() - world.newest_tide().clock_ms) as i64 / 1000;
+        let behind_s =
+            (world.true_time_ms() - world.newest_tide().clocks.slowest_ms()) as i64 / 1000;
         assert!(behind_s > 35, "the clock is only {behind_s} s behind");
 
         let mut client = world.client();
         client.timeout = secs(10);
-        let key = world.new_key(-behind_s, london.home());
+        let key = world.new_key(0, london.home());
         let write = world.keyed_write(&client, key, set("S1", "booked"), false);
         london.pause();
         client.send(sydney, &write).await.result.unwrap();
@@ -323,7 +324,6 @@ fn a_token_does_not_cover_a_later_delete_of_its_log_while_timestamps_are_ahead()
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
-        // That is further than the database's clock may follow.
         world.skew_store_clock(20_000);
         london.skew_clock(20_000);
         sleep(secs(10)).await;
@@ -613,14 +613,24 @@ fn a_write_that_waits_need_not_know_whether_a_later_value_counts() {
     });
 }
 
-/// Puts the highest timestamp 20 s ahead, so that the writes between two tides share one.
+/// Sets all clocks back by a few seconds, just after a write at each replica. The writes of those
+/// seconds then share one timestamp.
 async fn put_timestamps_ahead(world: &World) {
-    let [_, london, _] = regions(world);
-    world.skew_store_clock(20_000);
-    london.skew_clock(20_000);
+    let skew_all = |skew_ms| {
+        world.skew_store_clock(skew_ms);
+        world.nodes().for_each(|node| node.skew_clock(skew_ms));
+    };
+    let write = |replica| write_after(world, 0, replica, set("ahead", "booked"));
+    skew_all(4_900);
     sleep(secs(10)).await;
-    world.client().write(london, set("ahead", "booked")).await.unwrap();
-    sleep(secs(2)).await;
+    let shared_ms = world.true_time_ms() + 4_900;
+    futures::future::join_all(world.replicas.iter().map(write)).await;
+    skew_all(0);
+    sleep(secs(1)).await;
+    for replica in &world.replicas {
+        write(replica).await;
+        assert_eq!(world.last_timestamp(), shared_ms);
+    }
 }
 
 #[test]
@@ -1031,7 +1041,6 @@ fn three_writes_with_one_timestamp_are_in_one_order() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         put_timestamps_ahead(world).await;
-        world.replicas[1].skew_clock(0);
         let mut nodes = regions(world).each_ref();
         nodes.sort_by_key(|it| it.home());
         let [lowest, middle, highest] = nodes;
