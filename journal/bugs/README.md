@@ -14,6 +14,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [announced_step_overshoots](announced_step_overshoots.md) | While the store's clock was ahead, a write was stamped over a second ahead |
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
+| [bare_parameter_is_ignored](bare_parameter_is_ignored.md) | `?strong` gave an ordinary read |
 | [benchmark_checker_blames_waiting_write](benchmark_checker_blames_waiting_write.md) | The benchmark's checker called right answers wrong |
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
@@ -88,6 +89,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
 | [import_accepts_blank_input](import_accepts_blank_input.md) | `import` accepted input that had only blank lines |
 | [import_collides_with_itself](import_collides_with_itself.md) | `import` always failed on a store with quick rejections |
+| [import_drops_data_silently](import_drops_data_silently.md) | `import` dropped rows and values without a word |
 | [imported_counter_wraps](imported_counter_wraps.md) | An imported counter could wrap |
 | [init_hides_database_without_manifest](init_hides_database_without_manifest.md) | `init` put an empty database over one that had lost its manifest |
 | [init_misreads_conflict](init_misreads_conflict.md) | `init` called a sound store unsafe after one 409 |
@@ -147,6 +149,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
+| [read_only_disk_stops_replica](read_only_disk_stops_replica.md) | A replica did not start on a read-only disk |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
 | [reads_fetch_from_every_tide](reads_fetch_from_every_tide.md) | With little memory and no compactor, a read fetched from every tide |
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
@@ -154,22 +157,22 @@ script that first showed them on real processes. Such a script gives way to a re
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [repair_drops_new_writes_of_returned_replica](repair_drops_new_writes_of_returned_replica.md) | `repair` gave up writes that a returned replica had just saved |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
-| [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | Open: `repair` calls segments repaired just before a tide retires their log without them |
+| [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
 | [repair_gives_up_segments_of_mending_replica](repair_gives_up_segments_of_mending_replica.md) | `repair` saw a returned replica mend one segment, and at once gave up the next |
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
-| [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | Open: the mark of an emptied log shows no loss once its id has been given out again |
+| [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | The mark of an emptied log shows no loss once its id has been given out again |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
-| [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | Open: `repair` names a whole run of slots as lost, although some of them came back |
+| [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |
 | [repair_never_ends_at_listed_lost_segment](repair_never_ends_at_listed_lost_segment.md) | `repair` planned again for ever, if a lost segment was still listed |
 | [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` did not name a lost segment whose carrier was damaged |
 | [repair_overlooks_mark_below_admitted_log](repair_overlooks_mark_below_admitted_log.md) | `repair` named no loss for an emptied log whose id was below one that it admitted again |
 | [repair_plan_hides_its_deletes](repair_plan_hides_its_deletes.md) | A repair failed halfway on deletes that its plan had not named |
 | [repair_plan_omits_carried_rows](repair_plan_omits_carried_rows.md) | The plan of `repair` left out a segment that only its carrier had |
 | [repair_reports_kept_writes_as_lost](repair_reports_kept_writes_as_lost.md) | `repair` reported writes as lost that were kept |
-| [repair_reports_mended_segments_as_emptied](repair_reports_mended_segments_as_emptied.md) | Open: `repair` reports segments as lost and emptied, although it has emptied none |
+| [repair_reports_mended_segments_as_emptied](repair_reports_mended_segments_as_emptied.md) | `repair` reports segments as lost and emptied, although it has emptied none |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_behind_live_replica](repair_seals_behind_live_replica.md) | After `repair`, a returning replica saved new writes behind the seals |
 | [repair_seals_below_a_returning_replica](repair_seals_below_a_returning_replica.md) | `repair` could seal a log beneath writes that a returning replica had just saved |
@@ -229,6 +232,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
 | [stand_in_stops_at_lost_tide](stand_in_stops_at_lost_tide.md) | With no compactor, one lost tide stopped the folding for good |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
+| [standby_swaps_old_manifest](standby_swaps_old_manifest.md) | A process that never read the newer manifest went on with an old one |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
@@ -240,6 +244,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stranger_exhausts_memory](stranger_exhausts_memory.md) | Someone with no token made a replica take gigabytes |
 | [stranger_floods_the_log](stranger_floods_the_log.md) | Someone with no token could fill a replica's log |
 | [stranger_stops_writes](stranger_stops_writes.md) | Someone with no token made most writes fail |
+| [stray_key_stops_backups](stray_key_stops_backups.md) | One foreign object stopped every export and sweep |
 | [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [strong_read_misses_behind_long_hole](strong_read_misses_behind_long_hole.md) | A strong read missed the saved writes behind several lost segments |
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
@@ -275,8 +280,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
+| [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |
 | [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` went on failing after `repair` had succeeded |
+| [verify_overlooks_copy_of_tide](verify_overlooks_copy_of_tide.md) | `verify` passed a database in which the copy of a tide or seal was lost |
 | [verify_passes_without_manifest_copy](verify_passes_without_manifest_copy.md) | `verify` passed a database whose manifest had no copy |
 | [waiting_batch_has_two_timestamps](waiting_batch_has_two_timestamps.md) | A batch that waited won one register and lost another against the same write |
 | [waiting_extension_loses_to_reaper](waiting_extension_loses_to_reaper.md) | An extension that arrived in time lost to the reaper while it waited |
