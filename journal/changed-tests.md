@@ -1017,6 +1017,7 @@ Those are as strict as the new rules allow, after one correction: the oracle had
 ## Positive facts
 
 A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at its end.
+The author of the outside checkers read the changes to the simulator, its scenarios and the tests of `repair` and `verify`, and found them as strict as the new rules allow.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1034,6 +1035,7 @@ A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at
 ## No clock of the database's own
 
 [The rules changed](no-clock.md), and so did these tests. The author of the outside checkers read the changes, and had two excuses of the oracle limited in time.
+The oracle now also demands, while all clocks are right, that a timestamp is above all that its write has seen. With that, they are as strict as the new rules allow.
 
 | Test | Looser | Stricter |
 |---|---|---|
