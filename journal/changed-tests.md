@@ -1054,3 +1054,8 @@ The oracle now also demands, while all clocks are right, that a timestamp is abo
 | The laws of the join, and the model of waiting writes | Two switches about raised timestamps are gone. | Writes may have lower timestamps than those that they have seen. |
 | Five known issues | | They must pass. |
 | Planted bugs | Those in deleted code are gone. | Each new rule has one. |
+
+## A mirror under its policies
+
+`a_mirror_is_filled_read_and_swept_under_its_policies` looked for the mirror's files after every row had been deleted, when a snapshot may have none. It now looks during the scenario.
+A second reader found it as strict.
