@@ -27,6 +27,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [keyed-writes](keyed-writes.md) | Decision | Writes that take effect once: receipts, proposals and homes. |
 | [plain-keys](plain-keys.md) | Decision | Any string as an idempotency key. |
 | [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
+| [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
+| [positive-facts](positive-facts.md) | Decision | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
 | [clock](clock.md) | Decision, superseded by [no-clock](no-clock.md) | The database's clock: first a vote, then two witnesses. |
 | [no-clock](no-clock.md) | Decision | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
@@ -102,6 +104,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [planted-bugs](planted-bugs.md) | Record | Known bugs put into the code, and which checks caught them. |
 | [rare-failures](rare-failures.md) | Record | The last random runs that failed, each with its cause. |
 | [audit](audit.md) | Record | Runs of the independent black-box checker. |
+| [checking-format-4](checking-format-4.md) | Record | Independent checks of the new rules, the upgrade, mirrors, queries and access. |
 | [reviews](reviews.md) | Record | Defects found by reading the code. |
 | [changed-tests](changed-tests.md) | Record | Each fault test that was changed, and whether it is still as strict. |
 

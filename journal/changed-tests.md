@@ -987,6 +987,9 @@ A second reader found them as strict as the new rules allow. The bound on an arr
 Two tests in `api/dev.rs` expect three stores among the processes, where they expected one.
 
 The simulator's liveness phase lets `scratch/` objects stay. No run stored any before `places set`, which leaves some if it is interrupted.
+
+A second reader found these changes and the new price sound. With a compactor outside US-East, which no earlier run had, the last new replica gets 10 s to become ready before it is read. That is the limit of L2.
+
 ## A write in flight at a shutdown
 
 `a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
@@ -1011,9 +1014,28 @@ Those are as strict as the new rules allow, after one correction: the oracle had
 | `keyed_writes_begin_when_their_feature_is_switched_on`, `…the_value_timestamp_of_each_write` | Removed. | Format 4 has neither that switch nor a second timestamp. |
 | The fixtures | Format 4 has its own. Those of format 3 are checked in `formats/format3.rs`, and are still fuzzed. | |
 
+## Positive facts
+
+A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at its end.
+The author of the outside checkers read the changes to the simulator, its scenarios and the tests of `repair` and `verify`, and found them as strict as the new rules allow.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's `converge` | If LIST fails and a log has no running owner, ordinary reads must converge first, and a strong read may fail. LIST then comes back, and 4 s later all is demanded as before. | The new rule. With no such log nothing changes. |
+| Three scenarios in `holes` | With an outage, the alarm is due within 6 s of its end. Long holes have one segment behind them, and not four. One also loses the mark. | No probes replace LIST. The rest is stricter. |
+| `a_whole_fleet_restarts_without_list_and_delete`, `…asks_for_another_before_it_lists_the_seals` | LIST works while the log is retired. | The new rule. |
+| `a_slot_that_is_filled_again_during_the_gatherers_check…` | It pauses after the probe at distance 32, and not 256. | That probe is gone. |
+| Five tests in `overtaken`, `lost` and `manifest_copy`, and `…never_read_the_newer_manifest…` | They are no longer expected to fail. | Fixed. |
+| Five tests in `overtaken` | Four expect "Lost: slots 2 to 4", where three had "perhaps" and one had slots 2 to 3. One expects "perhaps" from slot 2, and not 3. | The log is known to have ended there. Nothing showed that slot 2 was kept. |
+| `corrupt_and_lost_segments…`, `…does_not_hide_a_later_bad_one` | Neighbouring slots are one finding, and losses come first. | The same slots are named. |
+| `the_mark_of_a_log_that_only_a_lost_history_admitted…` | Its innocent mark has the owner's nonce. | Any other is now named. |
+| `TestDb` | It stores copies, and by default loses a copy with its slot. Three tests follow that, and one now damages the copies too. | It stored none, which `verify` now names. |
+| `strong_read_misses_behind_hole_and_mark` | Replaced by `a_hole_that_no_probe_crosses…` without its mark. | Fixed. |
+| The long lines of `large_rows` | They repeat members, and no fields. | A repeated field is refused. |
 ## No clock of the database's own
 
 [The rules changed](no-clock.md), and so did these tests. The author of the outside checkers read the changes, and had two excuses of the oracle limited in time.
+The oracle now also demands, while all clocks are right, that a timestamp is above all that its write has seen. With that, they are as strict as the new rules allow.
 
 | Test | Looser | Stricter |
 |---|---|---|
@@ -1028,7 +1050,12 @@ Those are as strict as the new rules allow, after one correction: the oracle had
 | `…wall_clock_stands_still…` in `expiry` | It stops expiry. | The status must name it, and expiry must resume. |
 | `the_dead_logs_of_many_takeovers…`, `…from_creeping_ahead` | Expiry may be 20 s later than the tidemark allows. | |
 | `one_clock_that_is_ahead_admits_no_key…` | A store that is ahead admits a key with its time. | A gatherer that is ahead does not. |
-| Four scenarios in which writes share a timestamp | They get it by setting all clocks back, since none is inherited. | They assert that it is shared. |
+| Five scenarios in which writes share a timestamp | They get it by setting all clocks back, since none is inherited. | They assert that it is shared. |
 | The laws of the join, and the model of waiting writes | Two switches about raised timestamps are gone. | Writes may have lower timestamps than those that they have seen. |
 | Five known issues | | They must pass. |
 | Planted bugs | Those in deleted code are gone. | Each new rule has one. |
+
+## A mirror under its policies
+
+`a_mirror_is_filled_read_and_swept_under_its_policies` looked for the mirror's files after every row had been deleted, when a snapshot may have none. It now looks during the scenario.
+A second reader found it as strict.
