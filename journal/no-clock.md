@@ -61,6 +61,9 @@ A register keeps one concurrent value for each segment, where the winner of each
 
 The header of three logs grew from 238 to 244 bytes. That of 300 stayed at 2.8 bytes for each write, since readings are whole seconds. The crates lost 620 lines.
 
+The values of one log's segment, or its proposals in one tide, become one once their pasts are dropped. So 1,728 concurrent sets of 64 KB, at eight real replicas, left 1.5 MB in the snapshot.
+A register of 1,100 such values is stored as one part of its row, and reads back. A part may have 1 GiB, so about 16,000 concurrent segments with such a value would be too many. Nothing prevents that.
+
 - Keys expire up to 10 s later, and rows about when they did, since they no longer wait 10 s for extensions. Both are 20 s later after a replica has stopped, and keys `retire-after` more after one has died.
 - A machine that is far behind delays expiry by its whole lag. Before, it was ignored from 24 s on. There is an alert.
 - While the store is wrong, timestamps are its lower bound, which is a one-way trip old. A write in Sydney then lost to one in US-East that had been answered just before.

@@ -9,6 +9,7 @@
 
 mod format3;
 mod hostile;
+mod hot_register;
 mod keyed;
 mod objects;
 mod places;
