@@ -64,6 +64,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
 | [fast_joiner_makes_correct_replicas_refuse](fast_joiner_makes_correct_replicas_refuse.md) | Correct replicas refuse writes while another joins a gatherer that is ahead with the store |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
+| [flowing_download_leaves_mirror](flowing_download_leaves_mirror.md) | A large download left its mirror although its bytes flowed |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
 | [forked_client_hangs_for_ever](forked_client_hangs_for_ever.md) | The Python client hung for ever in a forked child |
 | [free_slot_beyond_seal_lowers_age](free_slot_beyond_seal_lowers_age.md) | A replica that caught up across a takeover called old answers fresh |

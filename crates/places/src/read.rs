@@ -140,9 +140,14 @@ impl Places {
     /// Returns when the read that `watch` counts is late. A large one is not while its bytes flow.
     async fn until_late(&self, watch: &DownloadWatch) {
         let patience = self.patience();
-        sleep(patience).await;
-        while watch.take_received() >= MIN_BYTES_PER_MS * patience.as_millis() as u64 {
+        let per_interval = MIN_BYTES_PER_MS * patience.as_millis() as u64;
+        // The first interval includes the wait for the first byte. Bytes come in bursts, so a surplus
+        // counts toward the next interval.
+        let (mut needed, mut surplus) = (1, 0);
+        loop {
             sleep(patience).await;
+            let Some(left) = (surplus + watch.take_received()).checked_sub(needed) else { return };
+            (needed, surplus) = (per_interval, left.min(per_interval));
         }
     }
 
