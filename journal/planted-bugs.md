@@ -236,9 +236,7 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `takeover_forgets_strong_read` | `holes::a_strong_read_does_not_pass_over_a_hole_after_a_takeover` |
 | `drain_never_lists` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
 | `any_seal_ends_log` | `holes::a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark` |
-| `sealed_without_listing` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
 | `mark_needs_failed_list` | `holes::a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark` |
-| `few_probes_without_list` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
 | `seal_stays_in_hole` | `holes::the_owner_replaces_a_seal_that_has_landed_in_a_hole` |
 | `verify_trusts_any_seal` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
 | `loss_not_stored` | `holes::an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed` |
