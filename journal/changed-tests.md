@@ -987,6 +987,9 @@ A second reader found them as strict as the new rules allow. The bound on an arr
 Two tests in `api/dev.rs` expect three stores among the processes, where they expected one.
 
 The simulator's liveness phase lets `scratch/` objects stay. No run stored any before `places set`, which leaves some if it is interrupted.
+
+A second reader found these changes and the new price sound. With a compactor outside US-East, which no earlier run had, the last new replica gets 10 s to become ready before it is read. That is the limit of L2.
+
 ## A write in flight at a shutdown
 
 `a_write_in_flight_is_saved_and_answered_before_a_shutdown` took the answer to a later request as proof that the replica had accepted the write. But new connections are not served in order,
@@ -1014,6 +1017,7 @@ Those are as strict as the new rules allow, after one correction: the oracle had
 ## Positive facts
 
 A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at its end.
+The author of the outside checkers read the changes to the simulator, its scenarios and the tests of `repair` and `verify`, and found them as strict as the new rules allow.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1033,6 +1037,7 @@ A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at
 ## No clock of the database's own
 
 [The rules changed](no-clock.md), and so did these tests. The author of the outside checkers read the changes, and had two excuses of the oracle limited in time.
+The oracle now also demands, while all clocks are right, that a timestamp is above all that its write has seen. With that, they are as strict as the new rules allow.
 
 | Test | Looser | Stricter |
 |---|---|---|
@@ -1051,3 +1056,8 @@ A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at
 | The laws of the join, and the model of waiting writes | Two switches about raised timestamps are gone. | Writes may have lower timestamps than those that they have seen. |
 | Five known issues | | They must pass. |
 | Planted bugs | Those in deleted code are gone. | Each new rule has one. |
+
+## A mirror under its policies
+
+`a_mirror_is_filled_read_and_swept_under_its_policies` looked for the mirror's files after every row had been deleted, when a snapshot may have none. It now looks during the scenario.
+A second reader found it as strict.
