@@ -237,6 +237,13 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `drain_never_lists` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
 | `any_seal_ends_log` | `holes::a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark` |
 | `mark_needs_failed_list` | `holes::a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark` |
+| `ends_without_listing` | `holes::a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails` |
+| `any_seal_is_the_owners` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
+| `owner_is_not_asked` | `strong_reads::strong_reads_go_on_without_list_while_no_replica_has_died` |
+| `start_waits_for_listing` | `strong_reads::only_strong_reads_wait_for_the_listing_of_a_dead_log` |
+| `swap_trusts_recent_read` | `histories::a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one` |
+| `verify_skips_copies` | `lost_tides::verify_names_a_lost_copy_and_no_other_while_tides_are_stored_and_swept` |
+| `emptied_is_kept` | `lost_segments::a_hole_in_a_dead_owners_log_is_not_sealed_but_waits_for_repair` |
 | `seal_stays_in_hole` | `holes::the_owner_replaces_a_seal_that_has_landed_in_a_hole` |
 | `verify_trusts_any_seal` | `holes::a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair` |
 | `loss_not_stored` | `holes::an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed` |

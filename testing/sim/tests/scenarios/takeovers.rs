@@ -168,7 +168,7 @@ fn gatherers_die_during_a_long_upload(download: u64) {
             let terms = world.tally().terms;
             let victim = world.compactors.iter().find(is_gathering).expect("a compactor gathers");
             let standby = world.compactors.iter().find(|it| it.name() != victim.name()).unwrap();
-            let read = standby.compactor_status().expect("the standby runs").tide;
+            let read_at_kill = standby.compactor_status().expect("the standby runs").tide;
             victim.restart();
             let is_sealed = || world.tally().terms > terms;
             // No seal may take a slot that has a copy. So if a large copy is stored already, a standby
@@ -179,7 +179,11 @@ fn gatherers_die_during_a_long_upload(download: u64) {
             let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
             let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
             // If the upload had just ended, the standby must download that tide to find the end.
+            let read = standby.compactor_status().expect("the standby runs").tide;
             let size = |tide| world.size_of(ObjectKey::Tide(last.term, tide));
+            // A download that has ended since the kill took at most the time since then.
+            let has_downloaded = (read_at_kill + 1..=read).filter_map(size).any(|it| it > 1 << 20);
+            let limit = if has_downloaded { secs(2) } else { limit };
             let unread: u64 =
                 (read + 1..=last.tide).filter_map(size).filter(|&it| it > 1 << 20).sum();
             let transfers = millis((large + unread) / download + large / 1_500);

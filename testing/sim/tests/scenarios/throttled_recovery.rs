@@ -273,7 +273,7 @@ fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
 #[test]
 #[should_panic(expected = "all are ready")]
 fn replicas_whose_start_makes_the_store_throttle_are_always_ready_in_time() {
-    check_each(600..2600, |seed| {
+    check_each(0..2600, |seed| {
         simulate(seed, nine_replicas(), Level::INFO, async |world: &World| {
             all_ready(world).await?;
             with_writes(world, millis(100), sleep(millis(18_000))).await;
