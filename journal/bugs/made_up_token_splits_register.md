@@ -21,8 +21,11 @@ So the join is associative only if [pasts](../pasts.md) are transitive. A real t
 
 **Found by** a review.
 
+## The same cause in `repair`
+
+It lowered the `seen` of writes from a lost history, and kept their `plus`. So V could still have seen X through a token, while W no longer had. Such a write now keeps only its own log in `plus`,
+and so loses the same causal order as in format 3. The test is `writes_from_a_lost_history_give_one_value_in_any_order_of_joins`.
+
 ## What remains
 
-- A real token cannot be confirmed if it is of format 3, or if the replica sees its log both admitted and retired while the write waits. That write has then seen the deletes that came meanwhile.
-- `repair` lowers the `seen` of writes from a lost history, and keeps their `plus`. So V may still have seen X through a token, while W no longer has. That shows only if X has a later timestamp than W.
-  Dropping `plus` would restore transitivity, but would lose a write that followed its own session's delete. This case was not reproduced.
+A real token cannot be confirmed if it is of format 3, or if the replica sees its log both admitted and retired while the write waits. That write has then seen the deletes that came meanwhile.

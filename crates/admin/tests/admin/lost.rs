@@ -11,7 +11,9 @@ use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
 use tidemark_bucket::format::{Entry, Manifest, Seal, Segment};
 use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
-use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
+use tidemark_crdt::{
+    Change, CommitMode, Decision, Json, Op, Position, Receipt, Row, Write, WriteKey, gather,
+};
 use tidemark_log::store_saved_mark;
 use tokio::time::sleep;
 
@@ -743,4 +745,57 @@ async fn a_repair_that_may_not_delete_the_old_tides_fails_before_it_changes_anyt
     assert_eq!(db.named().await, lost);
     assert!(plan.to_string().contains("delete"), "{plan}");
     assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
+}
+
+/// Saves a write in `log` that sets a register to its own `timestamp`.
+async fn push_set(
+    db: &mut TestDb,
+    log: u32,
+    timestamp: u64,
+    seen: u64,
+    plus: Option<Position>,
+) -> Position {
+    let change = Change::Set { field: "v".into(), value: Json::of(&timestamp).unwrap() };
+    let key = db.push(log, vec![Op { row: row("a"), change }]).await;
+    let ObjectKey::Segment(at) = key else { unreachable!() };
+    let mut segment = Segment::decode(key, db.bytes(key).await).unwrap();
+    segment.oldest_seen = seen;
+    let write = Arc::make_mut(&mut segment.writes[0]);
+    (write.timestamp, write.seq, write.needs_only_tides) = (timestamp, at.seq, false);
+    write.past.seen = seen;
+    write.past = plus.into_iter().fold(write.past.clone(), |past, upto| past.with(upto));
+    db.bucket.put(key, segment.encode(at)).await.unwrap();
+    at
+}
+
+/// The second write saw the first through a token, and the third saw it only through a lost tide.
+#[tokio::test(start_paused = true)]
+async fn writes_from_a_lost_history_give_one_value_in_any_order_of_joins() {
+    let mut db = TestDb::in_use().await;
+    let after = db.header.tide;
+    let first = push_set(&mut db, 1, 900, after, None).await;
+    let joined = db.admit("london-3");
+    let mut lost = vec![db.tide().await];
+    let second = push_set(&mut db, 2, 100, after, Some(first)).await;
+    let third = push_set(&mut db, 2, 200, after + 1, Some(second)).await;
+    db.push(joined, vec![incr("b", 1)]).await;
+    lost.extend([db.tide().await, db.take_over().await]);
+    db.tide().await;
+    db.lose(&lost).await;
+    assert!(matches!(db.repaired().await[0], Remedy::Truncate { .. }));
+
+    let mut layers = Vec::new();
+    for (tide, at) in (after + 1..).zip([first, second, third]) {
+        let key = ObjectKey::Segment(at);
+        let segment = Segment::decode(key, db.bytes(key).await).unwrap();
+        layers.extend(gather(tide, [(at.log, &*segment.writes[0])]).map(|(_, delta)| delta));
+    }
+    let join = |mut lower: Row, upper, after| {
+        lower.join(upper, after);
+        lower
+    };
+    let [low, middle, high] = <[Row; 3]>::try_from(layers).unwrap();
+    let upwards = join(join(low.clone(), middle.clone(), after), high.clone(), after);
+    let downwards = join(low, join(middle, high, after + 1), after);
+    assert_eq!(upwards.register(&"v".into()), downwards.register(&"v".into()));
 }
