@@ -1018,6 +1018,7 @@ Those are as strict as the new rules allow, after one correction: the oracle had
 
 A dead replica's log [now needs LIST](positive-facts.md), and `repair` judges at its end.
 The author of the outside checkers read the changes to the simulator, its scenarios and the tests of `repair` and `verify`, and found them as strict as the new rules allow.
+That includes the 0.3 s in `gatherers_die_during_a_long_upload`, and the wider range of seeds.
 
 | Test | Change | Why |
 |---|---|---|

@@ -24,6 +24,15 @@ Wrong guesses:
 | Wrong lists for `places set` | A mirror could lie inside the home. On its removal, the command said that its objects could be deleted. |
 | The upgrade of a live fleet, and the archived databases | A UUIDv7 that had counted before the upgrade counted again, until the lookup of old receipts was added. |
 
+## The last runs
+
+24 recorded runs and `contract` were made at `bde1c12f`, `ed3691e9` and `593ae12e`, with seeds from 7101 and 93,000 saved writes. Eight had three buckets. Not every mix was run.
+All held but `repair-gap` 7104, in which two strong reads missed a write that the store had lost with its carrier. That is [a limit](../docs/lost-objects.md#limits).
+
+The audit's round `expiry` **fails for lack of work**, in all three runs (seeds 7130 and 7131). No row expired early, and all went within the minute after the faults.
+But while both compactors and the replicas kept failing, no client could book a row anew, where an earlier audit had 67. Rows were up to 57 s overdue.
+Probably the 20 s for which each ended log's clock counts leave the reaper no turn. That was not traced, and the round is unchanged. The other parts of the audit that were run passed.
+
 ## The separate checkers
 
 These are short scripts, and are not in the repository. None found anything else.
@@ -31,7 +40,7 @@ These are short scripts, and are not in the repository. None found anything else
 | Subject | Cases |
 |---|---|
 | Queries and scans | 760, over 72 awkward values and keys with zero bytes, against a filtered scan |
-| `verify`, `export`, `repair` and strong reads | 48 killed databases with several lost or damaged objects each. No loss that left a trace was hidden, and no kept write was named. |
+| `verify`, `export`, `repair` and strong reads | 60 killed databases with several lost or damaged objects each. No loss that left a trace was hidden, and no kept write was named. |
 | The upgrade | 8 old fleets that ran on or woke up. Six of the upgrades were killed after 1 to 7 PUTs. |
 | Limited tokens | Every call, cursors, counts, the scopes of keys also after a restore, bad files, and open watches |
 | Draining | 6 restarts under 40 clients. Those that followed `/readyz` lost none of 1,538 writes. |
