@@ -30,6 +30,9 @@ The tests on real processes mostly wait: each program needs two or three cores.
 First, all that compiles or installs runs at once. Cargo locks a build folder, so the lints and the race tests have their own. Then come the tests on real processes, in four queues.
 The simulator runs beside them at the lowest priority, since virtual time has no deadline to miss. Below 16 cores, one part runs at a time.
 
+The priority alone was not enough. With every core busy, the load reached 120, and `servers_say_that_the_clock_is_wrong_and_recover_with_it` failed: a background thread had checked the clock, and the test
+set it to 1927 before that thread signed its request. That window is microseconds long unless the thread loses its core. So the simulator now gets only half of the cores. The window remains, since the library reads the clock itself.
+
 `cargo test -p` would choose other features and compile the dependencies again. So `scripts/test-crates` asks cargo for the test programs, and runs them itself. A new one is found without being listed.
 
 The first whole run took 208 CPU-minutes, so 32 cores cannot do it in under 6.5 minutes. It shared the machine with a load of 115 to 205, and took 26 minutes. Two of Azurite's tests failed at a load of 175.
