@@ -1062,3 +1062,9 @@ The oracle now also demands, while all clocks are right, that a timestamp is abo
 
 `a_mirror_is_filled_read_and_swept_under_its_policies` looked for the mirror's files after every row had been deleted, when a snapshot may have none. It now looks during the scenario.
 A second reader found it as strict.
+
+## What a write has seen of its own log
+
+Torture's checker took a write to have seen a segment of its own log once *any* replica had shown that segment. In one run, a tide brought a delete to another replica 8 ms before its owner learned that it was saved.
+A write that reached the owner in between, with no token for the delete, was rightly overruled (rule W2), and the checker called it lost. Now only the owner's answers count.
+`a_write_must_see_a_delete_in_its_log_only_if_its_own_replica_has_shown_that` has both cases.

@@ -49,7 +49,7 @@ pub struct Causality<'a> {
     unknown: HashMap<WriteId, Bounds<'a>>,
     /// By log and seq, the read of lowest tide whose version reaches that far.
     first_to_reach: HashMap<u64, BTreeMap<u64, &'a ReadCall<'a>>>,
-    /// By log and seq, the time of the first answer to a write or a read that reaches that far.
+    /// By log and seq, the time of the first answer by the log's owner that reaches that far.
     first_answers: HashMap<u64, BTreeMap<u64, Micros>>,
 }
 
@@ -110,7 +110,8 @@ impl<'a> Causality<'a> {
         if self.earliest_reads(write).any(shown_without) { Truth::No } else { Truth::Maybe }
     }
 
-    /// Whether some answer had shown, by `time`, that the log had reached `slot`.
+    /// Whether the log's owner had shown, by `time`, that the log had reached `slot`. Another
+    /// replica may get the segment in a tide before the owner learns that it is saved.
     fn was_saved_before(&self, slot: Slot, time: Micros) -> bool {
         let answers = self.first_answers.get(&slot.log);
         answers.and_then(|it| it.range(slot.seq..).next()).is_some_and(|(_, &at)| at <= time)
@@ -169,10 +170,15 @@ fn first_to_reach<'a>(record: &'a Record<'a>) -> HashMap<u64, BTreeMap<u64, &'a 
 }
 
 fn first_answers(record: &Record) -> HashMap<u64, BTreeMap<u64, Micros>> {
-    let writes = record.writes.iter().filter_map(|it| Some((it.call.answered, it.slot()?)));
-    let reads = record.reads.iter();
-    let reads = reads.flat_map(|it| it.vector.slots().map(|slot| (it.call.answered, slot)));
-    let mut answers: Vec<_> = writes.chain(reads).collect();
+    let writes = || record.writes.iter().filter_map(|it| Some((it.call, it.slot()?)));
+    // Any replica may have answered a keyed write.
+    let plain = writes().filter(|(call, _)| !call.is_keyed);
+    let owners: HashMap<_, _> = plain.map(|(call, slot)| (slot.log, call.replica)).collect();
+    let reads = record.reads.iter().flat_map(|it| it.vector.slots().map(|slot| (it.call, slot)));
+    let mut answers: Vec<_> = (writes().chain(reads))
+        .filter(|(call, slot)| owners.get(&slot.log) == Some(&call.replica))
+        .map(|(call, slot)| (call.answered, slot))
+        .collect();
     answers.sort_by_key(|&(at, _)| at);
 
     let mut first: HashMap<u64, BTreeMap<u64, Micros>> = HashMap::new();

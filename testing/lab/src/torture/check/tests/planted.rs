@@ -162,6 +162,21 @@ fn a_write_need_not_see_a_delete_in_its_log_unless_that_was_saved_before_it_was_
 }
 
 #[test]
+fn a_write_must_see_a_delete_in_its_log_only_if_its_own_replica_has_shown_that() {
+    let history = |reader: usize| {
+        let mut script = Script::default();
+        script.write(1, [the_row().delete()], saved(1, 1)).get(2, [0, 1], Value::Null);
+        script.write(3, [mark(0)], saved(1, 2)).get(4, [0, 2], Value::Null);
+        let calls = &mut script.history.calls;
+        calls[0].answered = calls[2].answered;
+        (calls[0].replica, calls[1].replica, calls[2].replica) = (0, reader, 0);
+        script
+    };
+    history(1).is_fine();
+    history(0).breaks(Promise::Saved);
+}
+
+#[test]
 fn concurrent_register_writes_take_turns_winning() {
     let mut script = Script::default();
     script.write(1, [the_row().set("status", "booked")], saved(0, 1));
