@@ -1031,8 +1031,8 @@ The author of the outside checkers read the changes to the simulator, its scenar
 | `the_mark_of_a_log_that_only_a_lost_history_admitted…` | Its innocent mark has the owner's nonce. | Any other is now named. |
 | `TestDb` | It stores copies, and by default loses a copy with its slot. Three tests follow that, and one now damages the copies too. | It stored none, which `verify` now names. |
 | `strong_read_misses_behind_hole_and_mark` | Replaced by `a_hole_that_no_probe_crosses…` without its mark. | Fixed. |
-| `gatherers_die_during_a_long_upload` | A download of a large tide that ends within 0.3 s of the kill earns those 0.3 s. | It allows for a large tide that the standby must still download. In seed 39 that download ended within those 0.3 s, and got no allowance. This is looser for just that case, and the test failed in 1 seed of 250 with or without the look before a swap. |
-| `replicas_whose_start_makes_the_store_throttle…` | This expected failure is looked for in 2,600 seeds, and not 200. | The issue remains, in seed 608, but no longer shows in the first 200. |
+| `gatherers_die_during_a_long_upload` | A download of a large tide that ends within 0.3 s of the kill earns those 0.3 s. | It allows for a large tide that the standby must still download. In seed 39 that download ended within those 0.3 s, and got no allowance. This is looser for just that case, and the test failed in 1 seed of 250 with or without the look before a swap. An independent reader found the change sound. |
+| `replicas_whose_start_makes_the_store_throttle…` | This expected failure is looked for in 2,600 seeds, and not 200. | The issue remains, in seed 608, but no longer shows in the first 200. An independent reader found the change sound. |
 | The long lines of `large_rows` | They repeat members, and no fields. | A repeated field is refused. |
 ## No clock of the database's own
 

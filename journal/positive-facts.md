@@ -61,6 +61,19 @@ It is not smaller. The special cases were about 90 lines, and the ledger and the
 
 See [the copies of tides](bugs/verify_overlooks_copy_of_tide.md), [the mark of a reused id](bugs/repair_ignores_mark_of_reused_log_id.md) and [the look before a swap](bugs/standby_swaps_old_manifest.md).
 
+## The mark of a reused id
+
+It was named at first, but then swept with the new log or overwritten by the new owner, and `verify` passed again.
+Now whoever would overwrite or retire past another owner's mark first keeps it as an *orphan*, which only `repair --accept-loss` deletes.
+
+| Choice | Why |
+|---|---|
+| The mark's own key has no nonce | The sweeper judges by key, and no tide keeps a retired log's nonce. It could not tell which mark to keep. |
+| The owner's first mark is a create-if-absent, and the gatherer uses the read that it already made | A healthy store gets no further request. |
+| The orphan's key has the log, the slot and the nonce | Keeping it twice changes nothing, an id can be reused twice, and damage hides nothing. |
+
+The rule errs towards naming a loss. If the old owner outlives the lost tides and stores its first mark after the new owner's, it keeps the new owner's as an orphan too.
+
 ## What no rule fixes
 
 **Lost segments that nothing vouches for.** If a segment and its carrier are lost, and no later segment or mark says that they were stored, the bucket is
@@ -70,5 +83,3 @@ A running owner could be asked every time, but only a timeout tells it from a de
 **A short rollback.** A process learns of one only by asking for an object that it took. Whatever a compactor checks, the rollback can come just after that and before its swap.
 The new snapshot then covers the missing tides and segments, and to every replica the bucket looks as after a sweep and the loss of one file with its twin. There they must go on, since they may hold the only copy of those rows.
 That file raises an alarm and fails `verify`. What the rollback took is gone in any case.
-
-**The mark of a reused id** is swept with the new log, or replaced by the new owner's. This one could be fixed, by a key that has the owner's nonce. It takes the loss of a whole log and of all tides since its admission, so it was left.

@@ -8,7 +8,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{LogId, Position, TideNo};
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
 /// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide.
 const TIDE_PREFIX_SHARDS: u64 = 4;
@@ -88,6 +88,9 @@ pub enum ObjectKey {
     /// A slot up to which this log is saved. Its replica stores this among the copies, while
     /// many segments are waiting for a tide.
     SavedMark(LogId),
+    /// What an earlier owner of a log's id had marked as saved, and that owner's nonce. No tide has
+    /// those writes. It is stored among the copies, and only `repair` deletes it.
+    OrphanMark(LogId, Seq, Nonce),
     /// The manifest has reached this generation. The sweeper keeps a few of these
     /// [generation marks](crate::generation_marks) among the copies.
     GenerationMark(u64),
@@ -137,6 +140,9 @@ impl ObjectKey {
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
                 ["reached", generation] => Self::GenerationMark(generation.parse().ok()?),
                 ["saved", log] => Self::SavedMark(log.parse().ok()?),
+                ["orphan", log, saved, owner] => {
+                    Self::OrphanMark(log.parse().ok()?, saved.parse().ok()?, Nonce::parse(owner)?)
+                }
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
@@ -204,6 +210,9 @@ impl fmt::Display for ObjectKey {
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
             Self::GenerationMark(generation) => write!(f, "copies/reached-{generation:012}"),
             Self::SavedMark(log) => write!(f, "copies/saved-{log}"),
+            Self::OrphanMark(log, saved, owner) => {
+                write!(f, "copies/orphan-{log}-{saved:012}-{owner}")
+            }
             Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)

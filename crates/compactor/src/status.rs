@@ -161,6 +161,7 @@ impl StatusTracker {
                 ObjectKey::Manifest
                 | ObjectKey::NewestCopy
                 | ObjectKey::LossReport(_)
+                | ObjectKey::OrphanMark(..)
                 | ObjectKey::Scratch(_)
                 | ObjectKey::IndexFile(_),
             )

@@ -51,7 +51,9 @@ pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
-pub use self::saved_mark::{SAVED_MARK_INTERVAL, read_saved_mark, store_saved_mark};
+pub use self::saved_mark::{
+    SAVED_MARK_INTERVAL, raise_saved_mark, read_saved_mark, store_saved_mark,
+};
 pub use self::seal::{delete_seals, is_exactly_seal, seal_term};
 pub use self::seal_log::seal_log_at;
 pub use self::tail::{Found, Log, Tail, read_slot};

@@ -20,7 +20,7 @@ use tidemark_crdt::Position;
 use tokio::time::{sleep, timeout};
 
 use super::evidence::LaterObjects;
-use super::saved_mark::read_saved_mark;
+use super::saved_mark::read_own_mark;
 use super::{Carried, Log};
 
 /// A LIST is sent a second time if it takes this long, besides two round trips.
@@ -93,13 +93,9 @@ pub async fn examine_log_end(
         let is_own_end = reason == NoSegment::Sealed(Seal::BY_OWNER);
         Ok(if is_own_end { Ok(Vec::new()) } else { list_after(bucket, position).await })
     };
-    let mark = read_saved_mark(bucket, position.log);
+    let mark = read_own_mark(bucket, position.log, owner);
     let (mut later, mark, listed) = futures::try_join!(near, mark, listed)?;
-    if mark.is_some_and(|mark| mark.owner != owner) {
-        let why = "it shows saved writes of an earlier log with this id, which no tide has";
-        Error::corrupt(ObjectKey::SavedMark(position.log), why).raise_alarm();
-    }
-    slot.is_saved = mark.is_some_and(|mark| mark.saved_by(owner) >= position.seq);
+    slot.is_saved = mark.is_some_and(|saved| saved >= position.seq);
     later.add(listed.clone().unwrap_or_default());
     match slot.judge(later, search).await? {
         end @ (LogEnd::Open | LogEnd::Closed) => listed.map(|_| end),

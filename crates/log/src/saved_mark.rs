@@ -3,9 +3,13 @@
 //! No listing shows a hole that has nothing behind it. But such a hole can be long only if many
 //! segments are in no tide. So the owner of such a log now and then stores how far it is saved, under
 //! a fixed key. No write waits for the mark.
+//!
+//! A log's id is given out again if the tides that admitted it are lost, and its mark may then be the
+//! only trace of its writes. So nobody overwrites another owner's mark, or lets the log retire, before
+//! it is kept as an [`ObjectKey::OrphanMark`].
 
 use tidemark_bucket::format::SavedMark;
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::copies::read_intact;
@@ -13,9 +17,20 @@ use super::copies::read_intact;
 /// The mark is stored again after this many segments.
 pub const SAVED_MARK_INTERVAL: Seq = 24;
 
-/// Records that the log of `owner` is saved up to `last`. A late PUT may lower the mark, which stays
-/// true.
+/// Records that the log of `owner` is saved up to `last`, and keeps the mark of any other owner.
 pub async fn store_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {
+    let (key, mark) = (ObjectKey::SavedMark(last.log), SavedMark { owner, saved: last.seq });
+    if bucket.create(key, mark.encode(key)).await?
+        || read_own_mark(bucket, last.log, owner).await? == Some(last.seq)
+    {
+        return Ok(());
+    }
+    raise_saved_mark(bucket, last, owner).await
+}
+
+/// As [`store_saved_mark`], once that has succeeded for `owner`. A late PUT may lower the mark, which
+/// stays true.
+pub async fn raise_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {
     let key = ObjectKey::SavedMark(last.log);
     bucket.put(key, SavedMark { owner, saved: last.seq }.encode(key)).await.map(drop)
 }
@@ -25,4 +40,22 @@ pub async fn read_saved_mark(bucket: &Bucket, log: LogId) -> Result<Option<Saved
     let key = ObjectKey::SavedMark(log);
     let mark = read_intact(bucket, key, |bytes| SavedMark::decode(key, &bytes)).await?;
     Ok(mark.map(|(mark, _)| mark))
+}
+
+/// The slot up to which `owner` has marked `log` as saved. Another owner's mark raises an alarm, and
+/// is kept as an orphan before this returns.
+pub(super) async fn read_own_mark(
+    bucket: &Bucket,
+    log: LogId,
+    owner: Nonce,
+) -> Result<Option<Seq>> {
+    let Some(mark) = read_saved_mark(bucket, log).await? else { return Ok(None) };
+    if mark.owner == owner {
+        return Ok(Some(mark.saved));
+    }
+    let why = "it shows saved writes of an earlier log with this id, which no tide has";
+    Error::corrupt(ObjectKey::SavedMark(log), why).raise_alarm();
+    let orphan = ObjectKey::OrphanMark(log, mark.saved, mark.owner);
+    bucket.create(orphan, mark.encode(orphan)).await?;
+    Ok(None)
 }

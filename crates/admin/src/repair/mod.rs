@@ -350,12 +350,15 @@ impl<'a> Round<'a> {
         let has_snapshot = keys
             .iter()
             .any(|key| matches!(key, ObjectKey::ManifestCopy(_) | ObjectKey::GenerationMark(_)));
-        let marks = Vec::from_iter(keys.iter().filter_map(|key| match key {
+        // A mark and its orphan name the same loss.
+        let marks = BTreeSet::from_iter(keys.iter().filter_map(|key| match key {
             ObjectKey::SavedMark(log) => {
                 Some((*log, self.history.marks.get(log).map(|it| it.saved)))
             }
+            ObjectKey::OrphanMark(log, saved, _) => Some((*log, Some(*saved))),
             _ => None,
         }));
+        let marks = Vec::from_iter(marks);
         let remedy = Remedy::Discard { objects: keys.len(), writes, rows, has_snapshot, marks };
         let act = self.may_give_up(first);
         if act {

@@ -131,7 +131,7 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
         ObjectKey::SavedMark(_) => SavedMark::decode(key, &bytes).map(|_| Content::Mark)?,
-        ObjectKey::GenerationMark(_) => Content::Mark,
+        ObjectKey::GenerationMark(_) | ObjectKey::OrphanMark(..) => Content::Mark,
         ObjectKey::Join(nonce) if bytes != WITHDRAWN_JOIN => {
             return JoinRequest::decode(nonce, &bytes).map(|_| None);
         }

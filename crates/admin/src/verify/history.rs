@@ -233,6 +233,7 @@ impl History {
                 .get(&log)
                 .zip(head.nonce_of(log))
                 .is_some_and(|(mark, owner)| mark.owner != owner),
+            (ObjectKey::OrphanMark(..), _) => true,
             (_, Content::Segment { applied, .. }) if is_blocked => {
                 head.conflicts_with(*applied) && self.is_needed(key)
             }

@@ -14,7 +14,7 @@ use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
 use tidemark_crdt::{
     Change, CommitMode, Decision, Json, Op, Position, Receipt, Row, Write, WriteKey, gather,
 };
-use tidemark_log::store_saved_mark;
+use tidemark_log::{NoSegment, read_saved_mark, seal_log_at, store_saved_mark};
 use tokio::time::sleep;
 
 use crate::store::{Action, Intercepted};
@@ -305,6 +305,51 @@ async fn the_mark_of_an_emptied_log_is_named_after_its_id_was_given_out_again() 
     let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
     let text = String::from_iter(findings.iter().map(ToString::to_string));
     assert!(text.contains("Lost: slots 1 to 3 of log 3"), "the loss is not named: {text}");
+}
+
+/// A database whose log 3 has the mark of an earlier owner, and the nonce of its present one.
+async fn with_reused_log_id() -> (TestDb, Nonce) {
+    let mut db = TestDb::in_use().await;
+    store_saved_mark(&db.bucket, Position { log: 3, seq: 3 }, Nonce(77)).await.unwrap();
+    assert_eq!(db.admit("london-3"), 3);
+    db.tide().await;
+    let owner = db.header.nonce_of(3).unwrap();
+    (db, owner)
+}
+
+async fn assert_earlier_log_is_named_until_its_loss_is_accepted(db: &TestDb) {
+    for accept_loss in [false, true] {
+        assert!(db.named().await.contains(&ObjectKey::OrphanMark(3, 3, Nonce(77))));
+        let findings = repair(&db.bucket, accept_loss, Arc::new(())).await.unwrap();
+        let text = String::from_iter(findings.iter().map(ToString::to_string));
+        assert_eq!(text.matches("Lost: slots 1 to 3 of log 3").count(), 1, "{text}");
+    }
+    assert_eq!(db.problems().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_mark_of_an_earlier_owner_is_named_after_the_new_owner_has_overwritten_it() {
+    let (mut db, owner) = with_reused_log_id().await;
+    db.push(3, vec![incr("new", 1)]).await;
+    db.push(3, vec![]).await;
+    store_saved_mark(&db.bucket, Position { log: 3, seq: 1 }, owner).await.unwrap();
+    assert_earlier_log_is_named_until_its_loss_is_accepted(&db).await;
+    assert_eq!(read_saved_mark(&db.bucket, 3).await.unwrap().unwrap().saved_by(owner), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_mark_of_an_earlier_owner_is_named_after_it_was_swept_with_the_new_log() {
+    for is_swept in [true, false] {
+        let (mut db, owner) = with_reused_log_id().await;
+        seal_log_at(&db.bucket, Position { log: 3, seq: 1 }, owner, NoSegment::Free).await.unwrap();
+        if is_swept {
+            db.retire(3);
+            db.tide().await;
+            db.compact().await;
+            db.bucket.delete(&[ObjectKey::SavedMark(3)]).await.unwrap();
+        }
+        assert_earlier_log_is_named_until_its_loss_is_accepted(&db).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

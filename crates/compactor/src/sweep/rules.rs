@@ -83,6 +83,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Manifest
             | ObjectKey::NewestCopy
             | ObjectKey::LossReport(_)
+            | ObjectKey::OrphanMark(..)
             | ObjectKey::IndexFile(_)
             | ObjectKey::Scratch(_) => Verdict::Needed,
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidemark_bucket::format::Seal;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq};
-use tidemark_log::{SAVED_MARK_INTERVAL, store_saved_mark};
+use tidemark_log::{SAVED_MARK_INTERVAL, raise_saved_mark, store_saved_mark};
 use tokio::time::sleep;
 
 use crate::state::StoredSegment;
@@ -45,9 +45,14 @@ pub(super) async fn run_segment_repair(
                     && last.seq >= marked.max(position.seq) + SAVED_MARK_INTERVAL
                     && !bucket.is_throttled()
                     && !bucket.is_overloaded_with_writes()
-                    && store_saved_mark(bucket, last, owner).await.is_ok()
                 {
-                    marked = last.seq;
+                    let stored = match marked {
+                        0 => store_saved_mark(bucket, last, owner).await,
+                        _ => raise_saved_mark(bucket, last, owner).await,
+                    };
+                    if stored.is_ok() {
+                        marked = last.seq;
+                    }
                 }
             };
             let (was_lost, ()) = futures::join!(repair_segment(bucket, position, bytes), mark);
