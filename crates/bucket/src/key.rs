@@ -88,9 +88,6 @@ pub enum ObjectKey {
     /// A slot up to which this log is saved. Its replica stores this among the copies, while
     /// many segments are waiting for a tide.
     SavedMark(LogId),
-    /// What an earlier owner of a log's id had marked as saved, and that owner's nonce. No tide has
-    /// those writes. It is stored among the copies, and only `repair` deletes it.
-    OrphanMark(LogId, Seq, Nonce),
     /// The manifest has reached this generation. The sweeper keeps a few of these
     /// [generation marks](crate::generation_marks) among the copies.
     GenerationMark(u64),
@@ -105,6 +102,9 @@ pub enum ObjectKey {
     Scratch(u64),
     /// Not part of the database: a file of the secondary indexes on a replica's disk.
     IndexFile(Nonce),
+    /// What an earlier owner of a log's id had marked as saved, and that owner's nonce. No tide has
+    /// those writes. It is stored among the copies, and only `repair` deletes it.
+    OrphanMark(LogId, Seq, Nonce),
 }
 
 impl ObjectKey {
