@@ -72,6 +72,9 @@ Now whoever would overwrite or retire past another owner's mark first keeps it a
 | The owner's first mark is a create-if-absent, and the gatherer uses the read that it already made | A healthy store gets no further request. |
 | The orphan's key has the log, the slot and the nonce | Keeping it twice changes nothing, an id can be reused twice, and damage hides nothing. |
 
+Of 20 seeds each of `faults` and `loss`, 39 have the same trace as before. In the other, a fault sends a first mark twice, and the second PUT now conflicts.
+Wrong guess: that a new kind of key changes nothing by itself. In the middle of `ObjectKey` it changed the cache's reads in 2 seeds of 8, so it comes last.
+
 The rule errs towards naming a loss. If the old owner outlives the lost tides and stores its first mark after the new owner's, it keeps the new owner's as an orphan too.
 
 ## What no rule fixes
