@@ -179,3 +179,53 @@ The next table counts failures on healthy replicas only. Its last three columns 
 **The cut overloads the machine, and misses the 10 s.** In none of the three runs was the fleet back to normal when the load ended, 35 s after the cut. The replicas were identical
 1.4 to 5.4 s after the last write. The generator made 10 to 19 million resends and fell behind, so the benchmark marks all three as no result, and the times include that lag.
 The later commits catch up sooner than `cd17eb4` and give up fewer writes, but their median write shows later. They are worse than [the earlier runs](overload-at-the-peak.md), which had a hundredth of the rows.
+
+## Format 4 and mirrors, at full size
+
+This compares the release `a3231f5` with `e1e4ea6`, in turn, in release builds on 32 virtual AMD EPYC cores. The fixes after that commit were not measured. One of them changes when a read leaves its mirror.
+The flags are those of `scripts/scenarios peak --latency cloud --warm-up 30s --seconds 30 --allow-failures --reuse DIR --binary PROGRAM --places N`: 300 replicas, 400 million rows, and keyed writes.
+Both commits ran under the later one's benchmark and store, so that the prices are equal. A GB out of Sydney now costs $0.098, so these dollars cannot be compared with those above.
+
+Every run is listed, in order. Each carried the full load, and refused no write. Every failed read was refused as `overloaded`, and the counts include the warm-up. About 482,000 answers were checked in each.
+
+| Run | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Refused reads | Wrong / lost, by the later checker | $ a million | PUTs a second |
+|---|---|---|--:|---|--:|--:|
+| Before | 918 / 2,089 / 2,697 | 688 / 758 / 852 | 822 | **59 / 1** | 0.896 | 2,569 |
+| After | 811 / 1,335 / 1,820 | 514 / 590 / 725 | 500 | 0 / 0 | 0.962 | 2,810 |
+| Before | 709 / 1,065 / 1,478 | 416 / 514 / 578 | 0 | **5** / 0 | 0.972 | 2,909 |
+| After | 705 / 1,147 / 1,531 | 461 / 522 / 643 | 293 | 0 / 0 | 0.983 | 2,928 |
+| Before | 836 / 1,294 / 1,831 | 627 / 700 / 815 | 722 | **5 / 1** | 0.909 | 2,637 |
+| After | 950 / 1,393 / 1,959 | 655 / 717 / 786 | 1,308 | 0 / 0 | 0.951 | 2,745 |
+| After, three buckets | 963 / 1,499 / 2,015 | 659 / 741 / 823 | 1,055 | 0 / 0 | 0.885 | 2,601 |
+
+| Run | A replica's cores | Its MiB | Its download, MB/s | Between regions, MB/s | Warm read p99 | Cold read p99: us-east / London / Sydney | Sydney's p50 | Busy cores | Waited for the host, s |
+|---|--:|--:|--:|--:|--:|---|--:|--:|--:|
+| Before | 0.068 | 156 | 1.15 | 309 | 279 | 518 / 465 / 1,221 | 255 | 27.9 | 26, with the import |
+| After | 0.074 | 159 | 1.19 | 333 | 162 | 246 / 330 / 598 | 252 | 29.9 | 3, with the import |
+| Before | 0.069 | 154 | 1.15 | 323 | 93 | 162 / 260 / 401 | 246 | 28.4 | 1 |
+| After | 0.068 | 158 | 1.18 | 333 | 114 | 211 / 268 / 477 | 243 | 27.5 | 0 |
+| Before | 0.067 | 154 | 1.15 | 311 | 162 | 268 / 305 / 522 | 247 | 27.5 | 0 |
+| After | 0.069 | 159 | 1.18 | 330 | 285 | 498 / 506 / 807 | 257 | 27.7 | 2, with the next |
+| After, three buckets | 0.068 | 158 | 1.18 | 285 | 272 | 602 / 514 / 856 | 61 | 28.1 | |
+
+**With one bucket, the runs show no change in speed.** The medians of visible p99 are 1,294 and 1,335, and the ranges overlap. In each pair the later commit takes 2 to 4% more memory,
+downloads 2 to 4% more, sends 3 to 8% more between regions, and costs 1 to 7% more. The imports took 154 and 143 s, and both stored 14.91 GiB.
+
+**The later checker fails all three runs of the release.** Only the start of each run's first example was kept: twice "has a value that cannot win", and once "is 3, though no increment counts".
+The likely cause is a changed rule. The checker now holds that a write has never seen another in its own segment, which format 3 allowed, and that is the only change to its logic.
+The release was not run under its own checker here, so this is not confirmed, and the counts are no evidence that it loses writes. Using one benchmark for both commits was a mistake in this respect.
+
+**Three buckets met none of their targets,** in the one run for which there was disk space.
+
+| | Target | One bucket | Three |
+|---|---|---|---|
+| Cold read in Sydney, p99 | 100 | 477 to 807 | 856 |
+| Visible p99 | No worse | 1,147 to 1,393 | 1,499 |
+| MB a second between regions | A tenth | 330 to 333 | 285 |
+| Dollars for a million writes | 0.80 | 0.951 to 0.983 | 0.885 |
+
+Sydney's median fell to a quarter, so most of its reads are local. The tail is probably the wait for a core: us-east, beside the home, had a p99 of 602, and warm reads had 272.
+Reads that fell back to the home were not counted, and may add to it. The visible p99 is 106 ms above that of the run just before it, which is less than the runs with one bucket differ.
+Tides still come from the home to each of 200 far replicas, so most of the bytes remain.
+
+`places set` filled both mirrors in 34 s, timed to the second from the benchmark's output. It ran before any compactor or replica, so the command did the copying. Adding mirrors under load was not measured at this size.

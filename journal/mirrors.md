@@ -30,7 +30,7 @@ An earlier pair of runs, with the replicas at a lower priority on the full machi
 Visible p99 was 635 and 647 ms with one bucket, and 651, 668 and 639 with three. No path of a write has changed, but these runs are too few and too noisy to show that the difference is nothing.
 
 `places set` on 20 million rows took 29 s. It reported nothing copied 5 s after it had stored the list, since a lone compactor learns of that at its next manifest, and 1.5 GiB 10 s later.
-That is about 75 MiB/s for each of two mirrors, so 400 million rows should take under four minutes. That size was not run. The compactor's peak memory rose from 124 to 519 MiB.
+That is about 75 MiB/s for each of two mirrors, so 400 million rows should take under four minutes. That size was run [only before the load began](cost-of-fixes.md#format-4-and-mirrors-at-full-size). The compactor's peak memory rose from 124 to 519 MiB.
 
 ## Wrong guesses
 

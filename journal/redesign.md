@@ -24,7 +24,7 @@ The lab's [one set of conflict rules](checkers.md) has its own entry.
 
 For the steps whose traces differ, the evidence is [189,000 random runs](rare-failures.md#after-the-redesign), of which three failed, all 142
 [planted bugs](planted-bugs.md#the-latest-run), the thread races with 1,000 seeds each, [an audit](audit.md#after-the-redesign), and
-[a benchmark](../docs/performance.md#the-latest-runs) that shows the same speed and CPU.
+[a benchmark](#the-peak-before-and-after) that shows the same speed and CPU.
 
 **Renaming by the compiler.** Words such as `Key`, `Table` and `Header` have other meanings in the same files, so a search and replace was not safe. Each
 definition was marked `#[deprecated]`, and the 5,000 warnings gave the exact places to edit.
@@ -50,3 +50,22 @@ definition was marked `#[deprecated]`, and the 5,000 warnings gave the exact pla
 - Two functions of the replica may still decompress a block under its lock. [The reason](replica-state.md).
 - The tests of the LSM tree are still in `compactor`, whose fault injection they share.
 - The journal's entries got the new words, but were not rewritten sentence by sentence.
+
+## The peak, before and after
+
+The machine and the columns are those of [the performance page](../docs/performance.md#earlier-runs).
+
+**At the peak, speed has stayed the same.** These runs are of `scripts/scenarios peak --latency cloud --seconds 40`, with 300 replicas and 400 million rows.
+
+| Commit | Visible p50 / p99 | Saved p99 | Warm read p99 | Failed | Cores | MiB | $ | Waited, s |
+|---|---|---|--:|---|--:|--:|--:|--:|
+| `40a9124` | 549 / **799** | 246 / 319 / 426 | 53 | none | 0.064 | 150 | 0.91 | 33 |
+| `8d4b7e9` | 573 / **782** | 246 / 322 / 424 | 51 | none | 0.063 | 151 | 0.90 | 58 |
+| `40a9124` | 586 / **823** | 260 / 330 / 442 | 64 | none | 0.062 | 149 | 0.90 | 48 |
+| `8d4b7e9` | 532 / **664** | 220 / 295 / 389 | 21 | none | 0.064 | 150 | 0.92 | 4 |
+| `40a9124` | 532 / **692** | 224 / 297 / 397 | 27 | none | 0.064 | 150 | 0.92 | 23 |
+| `8d4b7e9` | 522 / **643** | 216 / 291 / 387 | 15 | none | 0.063 | 151 | 0.92 | 3 |
+
+Every run misses the target of 600. The later commit's median is lower, 664 against 799, but that shows no gain: only its runs had a
+quiet host. On a quiet host, `40a9124` also gave 664, in an earlier run below. A few fixes to resyncs and takeovers came after `8d4b7e9`, and
+have not been measured at the peak.
