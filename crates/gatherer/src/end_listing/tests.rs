@@ -33,14 +33,18 @@ async fn read_logs(logs: LogId, list_time: Duration) -> (Bucket, Readers) {
     (bucket, readers)
 }
 
-/// Runs a drain for two seconds. Returns the logs that it has not read to their end.
+/// Runs a drain for two seconds. Returns the logs that it cannot pass, by their end or their floor.
 async fn drain(readers: &mut Readers, after: TideNo, is_strong: bool) -> Vec<LogId> {
     readers.by_log.values().for_each(|reader| reader.drain(after, is_strong));
     sleep(Duration::from_secs(2)).await;
+    let passes = |event: &ReaderEvent| match event {
+        ReaderEvent::ReadToEnd(drain) => *drain >= after,
+        ReaderEvent::Segment(segment, ..) => segment.floor >= after,
+        _ => false,
+    };
     let unread = readers.by_log.iter_mut().filter_map(|(&log, reader)| {
         let events = Vec::from_iter(std::iter::from_fn(|| reader.take()));
-        (!events.iter().any(|it| matches!(it, ReaderEvent::ReadToEnd(it) if *it >= after)))
-            .then_some(log)
+        (!events.iter().any(passes)).then_some(log)
     });
     unread.collect()
 }
@@ -65,12 +69,15 @@ async fn without_a_listing_only_a_floor_lets_a_strong_read_pass_a_log() {
     let (bucket, mut readers) = read_logs(3, Duration::from_secs(3600)).await;
     assert_eq!(drain(&mut readers, 2, false).await.len(), 0);
     let header = TideHeader { tide: 3, ..TideHeader::clone(&readers.last_cut.borrow()) };
-    let at = Position { log: 1, seq: 1 };
-    let segment = Segment::empty(header.id()).encode(at);
+    let applied = header.id();
     readers.last_cut.send_replace(Arc::new(header));
     let store = async {
         sleep(Duration::from_secs(1)).await;
-        bucket.put(ObjectKey::Segment(at), segment).await.unwrap();
+        for (log, floor) in [(1, 3), (2, 2)] {
+            let at = Position { log, seq: 1 };
+            let segment = Segment { floor, oldest_seen: floor, ..Segment::empty(applied) };
+            bucket.put(ObjectKey::Segment(at), segment.encode(at)).await.unwrap();
+        }
     };
     assert_eq!(tokio::join!(drain(&mut readers, 3, true), store).0, [2, 3]);
 }
