@@ -1068,3 +1068,15 @@ A second reader found it as strict.
 Torture's checker took a write to have seen a segment of its own log once *any* replica had shown that segment. In one run, a tide brought a delete to another replica 8 ms before its owner learned that it was saved.
 A write that reached the owner in between, with no token for the delete, was rightly overruled (rule W2), and the checker called it lost. Now only the owner's answers count.
 `a_write_must_see_a_delete_in_its_log_only_if_its_own_replica_has_shown_that` has both cases.
+
+## A floor in place of a listing
+
+`without_a_listing_only_a_floor_lets_a_strong_read_pass_a_log` failed in 200 of 200 runs. It waited for the reader's `ReadToEnd`, but a reader whose probes have ended reports only the segment,
+and `DrainRounds` passes the log by that segment's floor. The test now goes by both, as the gatherer does. It also has a log whose floor is one tide short, which must not be passed.
+
+## `row_deleted` in the torture test
+
+The checker called `row_deleted` undocumented, and the client recorded its outcome as unknown. Rule W8 gives that answer to a keyed `if_exists` that looks again. In the run that failed, the write took
+from 1.85 s to 3.45 s, its row was deleted between 2.39 s and 2.60 s, and none of 940 reads of its ledger row had its mark.
+Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_exists` may get it. The row that it names needs a delete that was not refused, that the session had not seen,
+that was sent before the answer, and that was not saved more than a second before the call. Hand-written histories break each condition.

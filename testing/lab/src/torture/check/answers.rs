@@ -31,6 +31,7 @@ fn defect_in_failure(failure: &Failure) -> Option<String> {
     let documented = matches!(
         (failure.status?, failure.code.as_str()),
         (409, "no_such_row")
+            | (422, "row_deleted")
             | (429, "overloaded")
             | (503, "bucket_unreachable" | "not_ready" | "behind_session")
             | (503, "unavailable" | "corrupt")

@@ -11,6 +11,7 @@
 //! - `record` sorts the calls into writes, reads and the history of each row.
 //! - `rows` and `fields` judge every row that a read showed, or should have shown.
 //! - `if_exists` judges conditional writes, and `versions` the order in which versions were seen.
+//! - `row_deleted` demands a cause for each such answer.
 //! - `availability` judges what replicas did while cut off and after it, `answers` their form.
 
 mod answers;
@@ -20,6 +21,7 @@ mod effect;
 mod fields;
 mod if_exists;
 mod record;
+mod row_deleted;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -41,6 +43,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     found.extend(versions::check(history, &record, &causality));
     found.extend(rows::check(&record, &causality));
     found.extend(if_exists::check(&record, &causality));
+    found.extend(row_deleted::check(&record, &causality));
     found.extend(history.events.iter().filter_map(|event| match event {
         Event::Broken(violation) => Some(violation.clone()),
         _ => None,

@@ -15,6 +15,8 @@ use crate::torture::history::{Call, Exchange};
 /// Longer than any injected fault.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_DUPLICATE_DELAY_MS: u64 = 30_000;
+/// The refusals that are final for a key, so that none of its attempts may ever take effect.
+const FROM_RECEIPT: [&str; 2] = ["no_such_row", "row_deleted"];
 
 impl Session {
     /// Sends `write` to `replica`, and then to any replicas until it has an answer. Sometimes one
@@ -45,7 +47,9 @@ impl Session {
                         Outcome::Saved(body.saved)
                     });
                 }
-                Err(CallFailure { failure, .. }) if failure.code == "no_such_row" => {
+                Err(CallFailure { failure, .. })
+                    if FROM_RECEIPT.contains(&failure.code.as_str()) =>
+                {
                     break Outcome::Refused(failure);
                 }
                 Err(CallFailure { failure, .. }) => {

@@ -5,6 +5,7 @@
 
 mod naive;
 mod planted;
+mod row_deleted;
 mod script;
 mod simulated;
 
