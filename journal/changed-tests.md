@@ -1079,4 +1079,5 @@ and `DrainRounds` passes the log by that segment's floor. The test now goes by b
 The checker called `row_deleted` undocumented, and the client recorded its outcome as unknown. Rule W8 gives that answer to a keyed `if_exists` that looks again. In the run that failed, the write took
 from 1.85 s to 3.45 s, its row was deleted between 2.39 s and 2.60 s, and none of 940 reads of its ledger row had its mark.
 Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_exists` may get it. The row that it names needs a delete that was not refused, that the session had not seen,
-that was sent before the answer, and that was not saved more than a second before the call. Hand-written histories break each condition.
+that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
+A second reader found this change and the one before it sound.

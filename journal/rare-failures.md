@@ -291,3 +291,14 @@ Two runs of other commits were traced:
 
 At loads near 100 on 32 cores, the two scenarios on Azurite failed together once, and one of them another time. No tide came for about 5 s, and a request got 503.
 Azurite has one thread, and was probably short of CPU, but that is not proven. They passed at loads near 30. The tests were not changed.
+
+## Format 4
+
+34,500 fresh runs were made from seed 2010000000: 3,500 of each kind, and 3,000 of `mirrors`. The first half predates the keeping of an earlier owner's mark. None lost a write or gave a wrong answer, and 29 failed.
+
+| Runs | Failure | Cause |
+|--:|---|---|
+| 19 | A strong read timed out after the faults, as in `keyed` 2010000065, `restore` 2010000202 and `partial` 2010001974 | Not traced. In the first, the store throttled LIST. That is 5.5 in 10,000, against about 3 before strong reads needed a listing. |
+| 5 | A replica was late: `indexes` 2010001353, 2010002815 and 2010003313, `restore` 2010001687, `partial` 2010003158 | Not traced |
+| 2 | A merge or a sweep was late: `partial` 2010000816 and 2010001460 | Not traced |
+| 3 | The slowest clock was further ahead than the oracle allows: `clocks` 2010001104 and 2010003245, `keyed-mixed` 2010000535 | In each, every clock was ahead, and one replica's was then set to before 1970. It reports 0, which the gatherer takes for a segment of `repair`'s, so its last reading stays. A real process sends nothing with such a clock. |

@@ -36,6 +36,7 @@ set it to 1927 before that thread signed its request. That window is microsecond
 `cargo test -p` would choose other features and compile the dependencies again. So `scripts/test-crates` asks cargo for the test programs, and runs them itself. A new one is found without being listed.
 
 The first whole run took 208 CPU-minutes, so 32 cores cannot do it in under 6.5 minutes. It shared the machine with a load of 115 to 205, and took 26 minutes. Two of Azurite's tests failed at a load of 175.
+A later cold run took 14 min 39 s, beside other work that used 5 to 10 cores: 374 s for the first phase, 294 s for the tests, and the rest for the known bugs.
 The known bugs took 3 minutes, all of it in one script. They still run last and alone, since they flood and move hundreds of megabytes.
 
 ## The first build
