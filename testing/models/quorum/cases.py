@@ -1,0 +1,111 @@
+"""Which switches must pass under which faults, and which must fail. Each removes one rule."""
+
+import argparse
+import time
+from functools import partial
+from multiprocessing import Pool
+from typing import NamedTuple
+
+from . import register, segments, tides
+from .faults import Faults
+from .search import Outcome
+from .whole import schedule
+
+SMALL_MODELS = {"segments": segments.check, "tides": tides.check, "register": register.check}
+SURVIVED = ("silent", "forgets 0", "two 0")
+QUICK_SEEDS, ALL_SEEDS, MAX_FAILING_SEEDS = 60, 5_000, 20_000
+
+# The model, the faults, the switches that pass, and the switches that fail.
+TABLE = [
+    *((model, faults, "design", "") for model in SMALL_MODELS for faults in SURVIVED),
+    *((model, "pair 0", "", "design") for model in (*SMALL_MODELS, "whole")),
+    *(
+        row
+        for model in ("segments", "tides")
+        for row in [
+            (model, "silent", "two_are_all", "one_is_all sweep_by_one_listing"),
+            (model, "forgets 0", "", "two_are_all third_only_read seals_outvote"),
+            (model, "damages 0", "design", "damage_is_seal"),
+            (model, "healed 0", "design", "no_heal heal_only_free pause_outlives_heal"),
+        ]
+    ),
+    ("segments", "silent", "drain_by_two", "stored_in_one drain_by_one"),
+    ("segments", "forgets 0", "", "drain_by_two"),
+    ("tides", "silent", "", "unconfirmed head_takes_seal no_fence no_snapshot_check"),
+    ("tides", "silent", "", "adopt_over_seal no_adoption"),
+    ("register", "silent", "", "stored_in_one one_is_all no_promise newest_by_generation"),
+    ("register", "forgets 0", "", "two_are_all"),
+    *(
+        ("whole", faults, "design", "")
+        for faults in (*SURVIVED, "forgets 1", "forgets 2", "outage 0", "scattered")
+    ),
+    ("whole", "silent", "", "stored_in_one one_is_all silent_only_if_all_fail"),
+    ("whole", "silent", "", "drain_by_one seal_is_evidence"),
+    ("whole", "silent", "", "unconfirmed any_later_tide keep_unapplied"),
+    ("whole", "silent", "", "any_manifest_for_404 seal_is_absence absence_in_any_term"),
+    ("whole", "silent", "", "no_fence no_adoption no_term_check no_snapshot_check"),
+    ("whole", "silent", "", "no_promise readers_use_votes publish_backwards"),
+    ("whole", "silent", "", "sweep_before_publish sweep_by_one_listing heal_any_seal file_in_one"),
+    ("whole", "silent", "", "old_set_goes_on leave_before_snapshot"),
+    ("whole", "forgets 0", "", "two_are_all drain_by_two seals_outvote"),
+    ("whole", "scattered", "", "old_votes_not_healed"),
+]
+# These switches rarely show, so the search begins at a seed that is known to fail.
+FIRST_SEEDS = {
+    "seal_is_evidence": 973,
+    "keep_unapplied": 1026,
+    "any_manifest_for_404": 781,
+    "no_adoption": 1154,
+    "sweep_by_one_listing": 2692,
+    "old_votes_not_healed": 17458,
+}
+
+
+class Case(NamedTuple):
+    model: str
+    faults: str
+    switch: str
+    must_fail: bool
+
+    def __str__(self) -> str:
+        return f"{self.model}, {self.faults}, {self.switch}"
+
+
+def judge(seeds: int, case: Case) -> tuple[Outcome, float]:
+    began, faults = time.process_time(), Faults(case.faults)
+    if case.model == "whole":
+        first = FIRST_SEEDS.get(case.switch, 0)
+        tried = range(first, first + (MAX_FAILING_SEEDS if case.must_fail else seeds))
+        outcome = schedule.check(case.switch, faults, tried)
+    else:
+        outcome = SMALL_MODELS[case.model](case.switch, faults)
+    return outcome, time.process_time() - began
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m quorum")
+    parser.add_argument("--all", action="store_true", help="run the slow cases, and more schedules")
+    parser.add_argument("-v", action="store_true", help="show the shortest way to each failure")
+    parser.add_argument("words", nargs="*", help="run only the cases that contain these")
+    options = parser.parse_args()
+    cases = [
+        Case(model, faults, switch, must_fail)
+        for model, faults, passing, failing in TABLE
+        for must_fail, switches in ((False, passing), (True, failing))
+        for switch in switches.split()
+    ]
+    # Each of the others has hundreds of thousands of states.
+    is_quick = [it.model != "segments" or it.faults == "two 0" for it in cases]
+    cases = [it for it, quick in zip(cases, is_quick, strict=True) if options.all or quick]
+    cases = [it for it in cases if all(word in str(it) for word in options.words)]
+    surprises, seeds = 0, ALL_SEEDS if options.all else QUICK_SEEDS
+    with Pool(4) as pool:
+        outcomes = pool.imap(partial(judge, seeds), cases)
+        for case, (outcome, seconds) in zip(cases, outcomes, strict=True):
+            is_surprise = outcome.is_broken != case.must_fail
+            surprises += is_surprise
+            verdict = ("FAILS" if outcome.is_broken else "passes") + ", UNEXPECTED" * is_surprise
+            print(f"{case}: {verdict}: {outcome.text} ({seconds:.1f} s)", flush=True)
+            if options.v and outcome.trace:
+                print(f"    {outcome.trace}")
+    return surprises
