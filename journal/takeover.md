@@ -16,7 +16,7 @@ Two rules were built against that, and both have been removed.
   120 s, which was an exception to P5.
 
 Both guessed at what a standby needs to know: whether the gatherer is alive. Now a living gatherer
-[says so](../crates/gatherer/src/liveness.rs), and a dead one cannot make anyone wait.
+[says so](../crates/gatherer/src/signals.rs), and a dead one cannot make anyone wait.
 
 - **A heartbeat.** While a tide is slow to upload, its gatherer overwrites a small object ten times a
   second. It stops after 2 s for each megabyte in flight, so one whose uploads never finish is replaced.

@@ -5,7 +5,7 @@ cutting empty tides, so no standby replaced it. The promise check found the same
 
 **The cause.** Any answer to any read counted as proof that the gatherer could read, and any tide as proof that it worked.
 
-**The fix.** A gatherer that has trouble [offers its place](../../crates/gatherer/src/fitness.rs), and a standby that can read what it cannot takes it. Trouble is a read that fails or has no
+**The fix.** A gatherer that has trouble [offers its place](../../crates/gatherer/src/detector/fitness.rs), and a standby that can read what it cannot takes it. Trouble is a read that fails or has no
 answer after a second. It is over when that reader has reached the end of its log, and continues if it returns within 2 s. After 2.5 s of it, each tide names the logs concerned and is followed
 by a second without tides, in which a seal can win. The gatherer that was replaced then [stays out](sick_compactors_shut_out_replicas.md).
 

@@ -5,7 +5,7 @@
 **Cause.** In those runs a replica gathers when the throttling ends. A compactor asks for the role once its reads are no longer limited, which is 9 s later. The gaps are still stretched then.
 After the replica had stopped, the compactor waited for two more of those gaps, as it would for a gatherer that may be alive.
 
-**Fix** (`gatherer/src/standby.rs`). A compactor that has asked for a handover does not add the gaps to its timeout.
+**Fix** (`gatherer/src/standby/mod.rs`). A compactor that has asked for a handover does not add the gaps to its timeout.
 
 **Test.** `a_handover_takes_no_longer_because_the_gaps_are_long`. Without the fix its pause is 2.0 to 2.9 s. The 120 seeds have not been run again. By the constants, the fix saves 540 ms, so the slowest seed may still miss the limit.
 

@@ -5,7 +5,7 @@ term of a gatherer that had been sending heartbeats for 300 ms. That false takeo
 
 **Cause.** The standby's last read of the heartbeat could be 100 ms before its deadline. The first heartbeat came in between.
 
-**Fix.** A compactor's last read is timed to reach the store at the deadline, and it waits for the answer (`watch_until` in `gatherer/src/liveness.rs`).
+**Fix.** A compactor's last read is timed to reach the store at the deadline, and it waits for the answer (`watch_until` in `gatherer/src/signals.rs`).
 
 **Test.** That scenario. It has since failed with another seed, so this is not its only cause.
 

@@ -24,11 +24,6 @@ pub trait Host: Send + Sync + 'static {
     }
     /// 64 random bits.
     fn random(&self) -> u64;
-    /// For how long this process has computed. It tells a process that was busy from one that was
-    /// paused.
-    fn cpu_time(&self) -> Duration {
-        Duration::ZERO
-    }
     /// Runs `task` on the threads that the caller is on.
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs `task` on low-priority background threads, where heavy computation delays no request.
@@ -69,11 +64,6 @@ impl Env {
     /// See [`Host::timer`].
     pub fn timer(&self) -> Instant {
         self.0.timer()
-    }
-
-    /// See [`Host::cpu_time`].
-    pub fn cpu_time(&self) -> Duration {
-        self.0.cpu_time()
     }
 
     /// See [`Host::random`].
@@ -190,11 +180,6 @@ impl Host for System {
 
     fn random(&self) -> u64 {
         rand::random()
-    }
-
-    fn cpu_time(&self) -> Duration {
-        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-        time.try_into().unwrap_or_default()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

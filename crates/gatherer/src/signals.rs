@@ -1,22 +1,12 @@
-//! The failure detector, which distinguishes a slow gatherer from a dead one. Only progress depends
-//! on it, and never safety.
+//! The two signals of the [failure detector](crate::detector): storing them, and reading them.
 //!
-//! A standby takes over when the tides stop. But a successor has the same work to do, so it would
-//! also be replaced if the work alone caused the silence. The rule is that a gatherer gets more time
-//! only while it shows that it is working. It does so by overwriting a *heartbeat* object:
+//! A gatherer shows that it is working by overwriting a *heartbeat* object:
 //!
 //! - while the bytes of a tide are moving, for as long as the upload should need;
-//! - from another thread while it is stalled in its own computation, if a predecessor was replaced
-//!   during such a stall.
+//! - from another thread while it is stalled in its own computation, after a false takeover.
 //!
-//! A gatherer that finds itself replaced counts a *false takeover*, with its [`Cause`]. Each doubles
-//! the time that later gatherers may claim for the same kind of work, as in Chandra and Toueg's
-//! eventually perfect failure detector. So someone finishes in the end. The count's key contains the
-//! header's `caught_up`, so the count is reset exactly when a term has read every log to its end or
-//! to its damage.
-//!
-//! Heartbeats can be late, so false takeovers also double the standbys' wait, but only up to
-//! [`MAX_DOUBLED_TIMEOUT`]. Whatever has happened before, a dead gatherer is replaced in time.
+//! The key of the count of false takeovers contains the header's `caught_up`. So the count is reset
+//! exactly when a term has read every log to its end or to its damage.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -26,66 +16,20 @@ use tidemark_bucket::format::{Signal, TideId};
 use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, UploadWatch};
 use tidemark_crdt::TideNo;
-use tidemark_log::Progress;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::detector::{FalseTakeovers, Liveness, Silence};
 
 /// The time between two heartbeats, and between a compactor's reads of them.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The bytes a second that a gatherer is expected to store, at the least.
 const MIN_UPLOAD_RATE: f64 = 500_000.0;
-/// False takeovers double the timeouts this many times at most.
-const MAX_DOUBLINGS: u32 = 7;
 
 /// An upload may show no progress for twice as long as the last large one did, within these limits.
 const QUIET_TIME: RangeInclusive<Duration> = Duration::from_millis(600)..=Duration::from_secs(2);
 /// The store gets further time to take in an upload, at this many bytes a second.
 const STORE_RATE: f64 = 20_000_000.0;
-
-/// Where the stored number has the counts of false takeovers during computing and uploading.
-const COMPUTING_SHIFT: u32 = 16;
-const UPLOADING_SHIFT: u32 = 24;
-
-/// Why a gatherer that was alive was replaced. Several causes may hold.
-#[derive(Clone, Copy)]
-pub(crate) struct Cause {
-    /// The standbys did not wait long enough.
-    pub is_silence: bool,
-    /// It had stalled in its own computation.
-    pub is_computing: bool,
-    /// It had stopped the heartbeats for an upload.
-    pub is_uploading: bool,
-}
-
-/// The counts of false takeovers for each [`Cause`], each up to [`MAX_DOUBLINGS`].
-#[derive(Clone, Copy, Default)]
-pub(crate) struct FalseTakeovers {
-    pub silence: u32,
-    pub computing: u32,
-    pub uploading: u32,
-}
-
-impl FalseTakeovers {
-    fn decode(signal: u32) -> Self {
-        let count = |shift: u32| (signal >> shift & 0xff).min(MAX_DOUBLINGS);
-        Self {
-            silence: count(0),
-            computing: count(COMPUTING_SHIFT),
-            uploading: count(UPLOADING_SHIFT),
-        }
-    }
-
-    fn encode_with(self, cause: Cause) -> u32 {
-        (self.silence + u32::from(cause.is_silence))
-            | (self.computing + u32::from(cause.is_computing)) << COMPUTING_SHIFT
-            | (self.uploading + u32::from(cause.is_uploading)) << UPLOADING_SHIFT
-    }
-
-    /// How long to wait for a gatherer, in place of the `usual` timeout.
-    pub fn lengthen(self, usual: Duration) -> Duration {
-        (usual * (1 << self.silence)).min(usual.max(MAX_DOUBLED_TIMEOUT))
-    }
-}
 
 /// The time that a gatherer may claim for storing its tides.
 pub(crate) struct UploadAllowance {
@@ -95,13 +39,13 @@ pub(crate) struct UploadAllowance {
 }
 
 impl UploadAllowance {
-    /// The allowance for tides of `size` bytes, after `doublings`.
-    pub fn new(bucket: &Bucket, size: usize, doublings: u32) -> Self {
+    /// The allowance for tides of `size` bytes, after these `false_takeovers`.
+    pub fn new(bucket: &Bucket, size: usize, false_takeovers: FalseTakeovers) -> Self {
         let time_at = |rate| Duration::from_secs_f64(size as f64 / rate);
         let quiet = (2 * bucket.upload_quiet_time()).clamp(*QUIET_TIME.start(), *QUIET_TIME.end());
         Self {
-            in_all: time_at(MIN_UPLOAD_RATE) * (1 << doublings),
-            quiet: (quiet + time_at(STORE_RATE)) * (1 << doublings),
+            in_all: false_takeovers.allow(time_at(MIN_UPLOAD_RATE)),
+            quiet: false_takeovers.allow(quiet + time_at(STORE_RATE)),
         }
     }
 }
@@ -137,15 +81,16 @@ pub(crate) struct LoopStatus {
     pub slots: RangeInclusive<TideNo>,
 }
 
-/// Stores heartbeats whenever the loop of `term` is late, for a time that grows with the `stalls`
-/// of earlier gatherers. This must run on other threads than that loop.
+/// Stores heartbeats whenever the loop of `term` is late, for a time that grows with the
+/// `false_takeovers`. This must run on other threads than that loop.
 pub(crate) async fn send_stall_heartbeats(
     bucket: Bucket,
     term: Nonce,
     status: watch::Receiver<LoopStatus>,
-    stalls: u32,
+    false_takeovers: FalseTakeovers,
 ) {
-    let (bucket, allowance) = (bucket.with_own_connections(), MAX_DOUBLED_TIMEOUT * (1 << stalls));
+    let (bucket, allowance) =
+        (bucket.with_own_connections(), false_takeovers.allow(MAX_DOUBLED_TIMEOUT));
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
         let LoopStatus { due, last_stored, slots } = status.borrow().clone();
@@ -164,14 +109,10 @@ async fn send_heartbeat(bucket: &Bucket, tide: TideId, silent_since: Instant) {
 }
 
 /// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
-pub(crate) async fn count_false_takeover(
-    bucket: Bucket,
-    caught_up: TideNo,
-    cause: Cause,
-) -> Result<()> {
+pub(crate) async fn count_false_takeover(bucket: Bucket, caught_up: TideNo) -> Result<()> {
     let key = ObjectKey::FalseTakeovers(caught_up);
-    let counts = FalseTakeovers::decode(read(&bucket, key).await?.unwrap_or(0));
-    bucket.put(key, Signal(counts.encode_with(cause)).encode(key)).await
+    let count = read(&bucket, key).await?.unwrap_or(0);
+    bucket.put(key, Signal(count.saturating_add(1)).encode(key)).await
 }
 
 /// A damaged signal counts as absent.
@@ -179,63 +120,27 @@ async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Option<u32>> {
     Ok(bucket.get(key).await?.and_then(|bytes| Some(Signal::decode(key, &bytes).ok()?.0)))
 }
 
-/// What a standby has read of the two signals.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Signals {
-    pub false_takeovers: FalseTakeovers,
-    /// Whether the gatherer has stored a heartbeat for the free slot.
-    pub has_heartbeat: bool,
-}
-
-/// A standby's failure detector for one silence.
-pub(crate) struct Detector<'a> {
+/// Reads the signals during one silence.
+pub(crate) struct SignalReader<'a> {
     bucket: &'a Bucket,
     /// The keys of the heartbeat for the free slot, and of the count of false takeovers.
     keys: [ObjectKey; 2],
-    /// The allowed silence, given the signals.
-    timeout: &'a (dyn Fn(Signals) -> Duration + Sync),
     poll_interval: Duration,
-    /// When the gatherer was last known to be alive.
-    alive_at: Instant,
-    last_heartbeat: Option<u32>,
-    false_takeovers: FalseTakeovers,
+    pub liveness: Liveness<'a>,
 }
 
-impl<'a> Detector<'a> {
-    /// A detector for the slot after `at`, which has been free since `silent_since`.
-    pub fn new(
-        bucket: &'a Bucket,
-        at: &Progress,
-        silent_since: Instant,
-        timeout: &'a (dyn Fn(Signals) -> Duration + Sync),
-        poll_interval: Duration,
-    ) -> Self {
+impl<'a> SignalReader<'a> {
+    pub fn new(bucket: &'a Bucket, silence: &'a Silence, poll_interval: Duration) -> Self {
         let keys = [
-            ObjectKey::Heartbeat(at.header.tide + 1, at.term),
-            ObjectKey::FalseTakeovers(at.header.caught_up),
+            ObjectKey::Heartbeat(silence.at.header.tide + 1, silence.at.term),
+            ObjectKey::FalseTakeovers(silence.at.header.caught_up),
         ];
-        let (alive_at, false_takeovers) = (silent_since, FalseTakeovers::default());
-        Self {
-            bucket,
-            keys,
-            timeout,
-            poll_interval,
-            alive_at,
-            last_heartbeat: None,
-            false_takeovers,
-        }
+        Self { bucket, keys, poll_interval, liveness: Liveness::new(silence) }
     }
 
     /// When to take over, according to the signals that have been read so far.
     pub fn deadline(&self) -> Instant {
-        let has_heartbeat = self.last_heartbeat.is_some();
-        self.alive_at
-            + (self.timeout)(Signals { false_takeovers: self.false_takeovers, has_heartbeat })
-    }
-
-    /// The counts that were last read.
-    pub fn false_takeovers(&self) -> FalseTakeovers {
-        self.false_takeovers
+        self.liveness.deadline()
     }
 
     /// Reads the signals until a request from `slack` before `limit` has been answered. That takes
@@ -281,16 +186,10 @@ impl<'a> Detector<'a> {
         let [heartbeat, count] = self.keys.map(|key| read(self.bucket, key));
         let (heartbeat, count) = futures::join!(heartbeat, count);
         if let Ok(Some(count)) = count {
-            self.false_takeovers = FalseTakeovers::decode(count);
+            self.liveness.false_takeovers = FalseTakeovers(count);
         }
         if let Ok(Some(silent_ms)) = heartbeat {
-            let now = Instant::now();
-            self.alive_at = match self.last_heartbeat.replace(silent_ms) {
-                // The first heartbeat read may be the last of a gatherer that died long ago.
-                None => now.min(self.alive_at + Duration::from_millis(silent_ms.into())),
-                Some(last) if last != silent_ms => now,
-                Some(_) => self.alive_at,
-            };
+            self.liveness.on_heartbeat(silent_ms, Instant::now());
         }
     }
 }

@@ -141,7 +141,7 @@ impl Replica {
             region: shared.config.region.clone(),
             database: shared.database.to_string(),
             ready,
-            gathering: self.tasks.gathering.is_active(),
+            gathering: self.tasks.gathering.as_ref().is_some_and(|it| it.is_active()),
             log: state.own_log().map(OwnLog::id),
             tide: header.tide,
             tidemark: header.tidemark,

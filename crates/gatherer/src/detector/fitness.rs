@@ -1,39 +1,33 @@
-//! Whether a process is fit to gather. Only progress depends on this, and never safety.
+//! The gatherer's side of the detector: whether it should go on, offer its place, or stop.
 //!
-//! Tides show that a gatherer is alive, but not that it moves any write forward. A gatherer whose
-//! reads fail can go on cutting empty tides. It cannot tell whether the fault is its own or the
-//! store's, and in the second case a successor would do no better. So it does not simply stop:
-//!
-//! 1. It *offers* its place. A tide names the logs that it cannot read, and it leaves the next slot
-//!    free for a second ([`Fitness`]).
-//! 2. A standby that [can read](can_read) those logs seals that slot. If there is none, the term
-//!    goes on.
-//! 3. A gatherer that was replaced because it could not read, or could not store a tide, *stays
-//!    out* for a while, and until it can read and [write](can_write). It takes over only after every other process,
-//!    and asks for no handover ([`StayOut`]).
+//! A gatherer whose reads fail cannot tell whether the fault is its own or the store's, and in the
+//! second case a successor would do no better. So it does not simply stop. A tide names the logs
+//! that it cannot read, and it leaves the next slot free for a second. A standby that can read those
+//! logs seals that slot. If there is none, the term goes on.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::try_join_all;
-use tidemark_bucket::format::{Seal, TideHeader};
 use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, SLOW_READ};
-use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey};
-use tidemark_crdt::{LogId, Position};
+use tidemark_crdt::LogId;
 use tidemark_log::Trouble;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::joins::can_read_requests;
+use super::FalseTakeovers;
 
 /// An offer names at most this many logs.
 pub(crate) const MAX_OFFERED_LOGS: usize = 8;
-/// A standby's check reads this many slots of logs, so that it rarely passes by luck.
-const CHECKED_SLOTS: usize = 8;
-const CHECKED_TIDES: u64 = 4;
-/// It rehearses the PUTs of this many tides, and of their copies.
-const CHECKED_PUTS: u64 = 8;
-const REHEARSED_READS: u64 = 16;
-const REHEARSED_MANIFEST_READS: usize = 8;
+/// A replica that gathers finishes its backlog before it hands over, because the compactor would
+/// have to read it all again. The replica may be too slow ever to finish, so it has only this long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gatherer offers its place if none of its reads was answered for this long.
+const READ_SILENCE: Duration = Duration::from_secs(2);
+/// After this long it stops, since it could not even learn that it has been replaced. That is
+/// longer than the timeout of a request, so that slow answers never end a term.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// A tide that is not stored after this long is overdue.
+const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
+/// A refused tide is held up after this long, which is time for two more rounds of attempts.
+const HELD_UP_AFTER: Duration = Duration::from_millis(800);
 /// One failure or slow answer gives a reader at least this long to reach the end of its log.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// Trouble counts for this long after its latest sign, which is more than a request's timeout. A
@@ -45,23 +39,79 @@ const URGENT_OFFER_TIME: Duration = Duration::from_secs(6);
 const OFFER_PAUSE: Duration = Duration::from_secs(3);
 /// A term's loop that is this late was paused, or busy.
 const STALL: Duration = Duration::from_millis(400);
-/// A stall, an offer or a report of throttling explains a takeover for this long.
+/// An offer or a report of throttling explains a takeover for this long.
 const EXPLAINS_FOR: Duration = Duration::from_secs(10);
 /// If the store throttles the replicas too, their segments say so within this time.
 const REPORT_DELAY: Duration = Duration::from_secs(4);
-/// A process stays out for this long at first, and twice as long after each further failure.
-const FIRST_STAY_OUT: Duration = Duration::from_secs(15);
-const MAX_STAY_OUT: Duration = Duration::from_secs(120);
 
-/// What a gatherer knows about its own work in one term. No I/O.
+/// What a gatherer has measured at one moment.
+pub(crate) struct Measurements {
+    /// When a tide was last stored, or else when the term began.
+    pub last_stored: Instant,
+    /// The oldest tide in flight.
+    pub oldest_put: Option<Put>,
+    /// Whether the tides in flight are large enough to fill the link.
+    pub is_link_full: bool,
+    /// When any part of an answer to a read last came, and when a write was last answered.
+    pub last_read: Option<Instant>,
+    pub last_write: Option<Instant>,
+    pub are_writes_throttled: bool,
+    pub are_reads_limited: bool,
+    /// Whether segments are coming in, and whether most of them report throttling.
+    pub has_reports: bool,
+    pub is_fleet_throttled: bool,
+    /// Each live log, with whatever keeps its reader from its end.
+    pub logs: Vec<(LogId, Option<Trouble>)>,
+    pub trouble_with_joins: Option<Trouble>,
+    pub is_asked_to_stop: bool,
+    /// Whether a stored tide shows that this term has read the backlog that it took over.
+    pub has_caught_up: bool,
+    pub false_takeovers: FalseTakeovers,
+}
+
+/// The PUT of a tide.
+#[derive(Clone, Copy)]
+pub(crate) struct Put {
+    pub began: Instant,
+    /// Whether it has failed, and is being repeated.
+    pub has_failed: bool,
+    /// Whether it has used up the time for which it may send heartbeats.
+    pub has_given_up: bool,
+}
+
+/// What a gatherer should do at a tick.
+pub(crate) enum Verdict {
+    GoOn,
+    /// It should cut no tide now.
+    Wait,
+    /// The next tide should be an offer that names these logs.
+    Offer(Vec<LogId>),
+    Stop(Ending),
+}
+
+/// Why a term has ended.
+pub(crate) struct Ending {
+    pub why: &'static str,
+    /// Whether the gatherer was replaced although it was alive, and had not offered its place.
+    pub is_false_takeover: bool,
+    /// Whether it could not read, or could not store a tide.
+    pub has_failed: bool,
+}
+
+impl Ending {
+    /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
+    fn voluntary(why: &'static str, has_failed: bool) -> Verdict {
+        Verdict::Stop(Self { why, is_false_takeover: false, has_failed })
+    }
+}
+
+/// What a gatherer remembers of its own work in one term.
 pub(crate) struct Fitness {
-    env: Env,
-    /// When the term's loop last ran, and the process's CPU time then.
-    last_run: (Instant, Duration),
+    began: Instant,
+    /// When the term's loop last ran. This is the time of all measurements.
+    now: Instant,
     /// When the term began, or the latest stall ended.
-    pub running_since: Instant,
-    /// When the latest stall ended that this process spent computing.
-    busy_at: Option<Instant>,
+    running_since: Instant,
     /// When most replicas last reported that the store throttles them.
     throttled_at: Option<Instant>,
     /// Present while this process's writes are throttled.
@@ -87,13 +137,11 @@ struct OwnThrottling {
 }
 
 impl Fitness {
-    pub fn new(env: &Env) -> Self {
-        let now = Instant::now();
+    pub fn new(now: Instant) -> Self {
         Self {
-            env: env.clone(),
-            last_run: (now, env.cpu_time()),
+            began: now,
+            now,
             running_since: now,
-            busy_at: None,
             throttled_at: None,
             own_throttling: None,
             excused_until: now,
@@ -104,248 +152,179 @@ impl Fitness {
         }
     }
 
-    /// Notes that the term's loop runs, which it should have done by `due`.
-    pub fn on_run(&mut self, due: Instant) {
-        let (now, cpu_time) = (Instant::now(), self.env.cpu_time());
-        let (ran_at, cpu_time_then) = std::mem::replace(&mut self.last_run, (now, cpu_time));
-        if now - due.max(ran_at) > STALL {
+    /// Notes that the term's loop runs `now`, which it should have done by `due`.
+    pub fn on_run(&mut self, now: Instant, due: Instant) {
+        if now - due.max(std::mem::replace(&mut self.now, now)) > STALL {
             (self.running_since, self.excused_until) = (now, now);
-            if 2 * cpu_time.saturating_sub(cpu_time_then) > now - ran_at {
-                self.busy_at = Some(now);
-            }
         }
-    }
-
-    /// Notes that most replicas report throttling. Then every gatherer would have trouble.
-    pub fn note_throttled_fleet(&mut self) {
-        (self.throttled_at, self.own_throttling) = (Some(Instant::now()), None);
-        self.excuse();
-    }
-
-    /// Notes whether the store throttles this process's writes, and whether segments are coming in.
-    pub fn on_throttling(&mut self, is_throttled: bool, are_others_served: bool) {
-        if !is_throttled {
-            return self.own_throttling = None;
-        }
-        let now = Instant::now();
-        let own = self.own_throttling.get_or_insert(OwnThrottling {
-            noted_at: now,
-            others_served_for: Duration::ZERO,
-            has_held_up_tide: false,
-        });
-        let since = std::mem::replace(&mut own.noted_at, now).max(self.running_since);
-        if are_others_served {
-            own.others_served_for += now - since;
-        }
-    }
-
-    /// Notes that a refused tide has kept the readers waiting.
-    pub fn note_held_up_tide(&mut self) {
-        if let Some(own) = &mut self.own_throttling {
-            own.has_held_up_tide = true;
-        }
-    }
-
-    /// Whether the present series of 503s has held up a tide.
-    pub fn has_held_up_tide(&self) -> bool {
-        self.own_throttling.as_ref().is_some_and(|own| own.has_held_up_tide)
-    }
-
-    /// Whether this process's trouble may be a shortage that the whole fleet shares. A 503 counts
-    /// against it only once the replicas have had time to report the same, and have not.
-    pub fn may_be_shared(&self) -> bool {
-        self.is_fleet_throttled()
-            || self.own_throttling.as_ref().is_some_and(|own| own.others_served_for < REPORT_DELAY)
-    }
-
-    /// Excuses the trouble so far, because it may be an outage of the whole store.
-    pub fn excuse(&mut self) {
-        self.excused_until = Instant::now();
-    }
-
-    /// Notes whether the oldest tide in flight is refused, and when a write was last answered.
-    pub fn on_writes(&mut self, is_refused: bool, last_write: Option<Instant>) {
-        let now = Instant::now();
-        self.refused.take_if(|(_, latest)| now - *latest > RECOVERY_TIME);
-        if is_refused {
-            self.refused.get_or_insert((now, now)).1 = now;
-        }
-        self.partly_refused_since = self.refused.and_then(|(first, _)| {
-            [self.partly_refused_since, last_write].into_iter().flatten().find(|&at| at > first)
-        });
-    }
-
-    /// Since when it has been known that some writes succeed while tides are refused.
-    pub fn partly_refused_since(&self) -> Option<Instant> {
-        self.partly_refused_since
-    }
-
-    /// Whether this process has just stalled because it had too much to compute.
-    pub fn was_busy(&self) -> bool {
-        is_recent(self.busy_at)
-    }
-
-    pub fn is_fleet_throttled(&self) -> bool {
-        is_recent(self.throttled_at)
-    }
-
-    /// Whether an offer explains a takeover. After a stall, the stall does.
-    pub fn has_offered(&self) -> bool {
-        is_recent(self.offered.map(|(_, latest)| latest).filter(|&at| at >= self.running_since))
-    }
-
-    /// Whether `trouble` has lasted so long that another process should gather, if it can.
-    pub fn is_serious(&self, trouble: Trouble) -> bool {
-        let age = |at: Instant| at.max(self.excused_until).elapsed();
-        // A far standby needs several offers in a row, so a lucky read must not interrupt them.
-        age(trouble.since) >= OFFER_AFTER
-            && (age(trouble.first_seen) >= RECOVERY_TIME || self.has_offered())
-            && trouble.last_seen > self.excused_until
-            && trouble.last_seen.elapsed() < TROUBLE_TTL
-    }
-
-    /// Whether the next tide may be an offer.
-    pub fn may_offer(&self) -> bool {
-        self.offered.is_none_or(|(first, latest)| {
-            latest - first < URGENT_OFFER_TIME
-                || latest.elapsed() >= HEARTBEAT_TIDE_INTERVAL + OFFER_PAUSE
-        })
     }
 
     /// Notes that a tide is cut.
     pub fn on_cut(&mut self, is_offer: bool) {
         self.is_offering = is_offer;
         if is_offer {
-            let (series, now) = (self.offered.filter(|_| self.has_offered()), Instant::now());
-            self.offered = Some((series.map_or(now, |(first, _)| first), now));
+            let series = self.offered.filter(|_| self.has_offered());
+            self.offered = Some((series.map_or(self.now, |(first, _)| first), self.now));
         }
+    }
+
+    pub fn judge(&mut self, seen: &Measurements) -> Verdict {
+        self.note_throttling(seen);
+        self.note_refusals(seen);
+        // The whole store may be out of reach, or large tides may be filling the link.
+        let is_outage = has_failed(seen.oldest_put) && self.read_silence(seen) > SLOW_READ;
+        if is_outage || self.is_overdue(seen) || seen.is_link_full || seen.is_fleet_throttled {
+            self.excused_until = self.now;
+        }
+        let may_hand_over = seen.has_caught_up
+            || self.now - self.began > seen.false_takeovers.allow(HANDOVER_TIMEOUT);
+        let is_refused = self.is_refused(seen.oldest_put);
+        let was_held_up = self.own_throttling.as_ref().is_some_and(|own| own.has_held_up_tide);
+        let awaits_successor = self.is_offering
+            && (seen.oldest_put.is_some() || self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL);
+        if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
+            Ending::voluntary("a compactor asked for a handover", false)
+        } else if self.read_silence(seen) > READ_TIMEOUT {
+            Ending::voluntary("the bucket cannot be read", false)
+        } else if is_refused && (self.is_held_up(seen) || was_held_up) && !self.may_be_shared() {
+            // Each tide that got through by luck would make the standbys wait anew.
+            Ending::voluntary("most PUTs of tides fail", true)
+        } else if awaits_successor || is_refused || self.is_overdue(seen) && !seen.is_link_full {
+            // A standby would adopt each further tide, and never reach the end.
+            Verdict::Wait
+        } else {
+            self.offer(seen).map_or(Verdict::GoOn, Verdict::Offer)
+        }
+    }
+
+    /// The ending of a gatherer that was replaced although it is alive.
+    pub fn replaced(&self, seen: &Measurements, why: &'static str) -> Ending {
+        // A PUT also times out, or uses up its allowance, while its process is paused.
+        let has_given_up =
+            seen.oldest_put.is_some_and(|put| put.has_given_up && self.running_since <= put.began);
+        let is_stuck = self.is_overdue(seen)
+            || has_failed(seen.oldest_put) && self.running_since <= seen.last_stored;
+        let has_failed = (self.has_offered() || has_given_up || is_stuck) && !self.may_be_shared();
+        Ending { why, is_false_takeover: !self.has_offered(), has_failed }
     }
 
     /// Whether the last tide that was cut is an offer.
     pub fn is_offering(&self) -> bool {
         self.is_offering
     }
-}
 
-fn is_recent(at: Option<Instant>) -> bool {
-    at.is_some_and(|at| at.elapsed() < EXPLAINS_FOR)
-}
-
-/// Whether this process reads promptly, and without a failure, the next slots of `logs` after the
-/// tide `header`, those of the tides, and the folder of the join requests.
-pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
-    if bucket.has_read_trouble() {
-        return false;
-    }
-    let included = logs.iter().filter_map(|log| Some((*log, *header.vector.logs.get(log)?)));
-    let slots = (1..=CHECKED_SLOTS as u64).flat_map(|ahead| {
-        included.clone().map(move |(log, seq)| Position { log, seq: seq + ahead })
-    });
-    let mut keys: Vec<_> = slots.take(CHECKED_SLOTS).map(ObjectKey::Segment).collect();
-    keys.push(ObjectKey::Mailbox(0));
-    keys.extend((1..=CHECKED_TIDES).map(|ahead| ObjectKey::Tide(header.term, header.tide + ahead)));
-    // A segment may be large, so only the first is downloaded.
-    let reads = futures::future::try_join(
-        bucket.get(keys[0]),
-        try_join_all(keys.iter().map(|&key| bucket.head(key))),
-    );
-    // An offer that names no log is about a join request, which perhaps nobody can read.
-    let requests = async { !logs.is_empty() || can_read_requests(bucket, header.term).await };
-    let checks = timeout(SLOW_READ, futures::future::join(reads, requests));
-    matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
-}
-
-/// Whether reads of `logs` after the tide `header`, and of the manifest, which a takeover needs, are
-/// answered promptly at the first attempt. Hedges would hide from [`can_read`] that half of them
-/// are lost.
-pub(crate) async fn reads_reliably(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
-    let included = logs.iter().filter_map(|log| Some((*log, *header.vector.logs.get(log)?)));
-    let slots = included.cycle().zip(1..=REHEARSED_READS);
-    let keys =
-        slots.map(|((log, seq), ahead)| ObjectKey::Segment(Position { log, seq: seq + ahead }));
-    let keys = keys.chain([ObjectKey::Manifest; REHEARSED_MANIFEST_READS]);
-    let reads = try_join_all(keys.map(|key| bucket.rehearse_read(key)));
-    matches!(timeout(SLOW_READ, reads).await, Ok(Ok(_)))
-}
-
-/// Whether PUTs of tides, of their copies and of a takeover's manifest would be answered promptly
-/// and without a failure. The manifest's revision may change.
-///
-/// Nothing else should be stored, but some stores ignore the condition if the key is missing. So
-/// each object would be garbage at once: it is in no term, the snapshot covers its number, and it is
-/// larger than a seal, which is never swept.
-pub(crate) async fn can_write(bucket: &Bucket) -> bool {
-    let Some((manifest, _)) = bucket.known_manifest() else { return true };
-    let keys = (0..CHECKED_PUTS).flat_map(|back| {
-        let (unused, tide) =
-            (Nonce(bucket.env().random()), manifest.header.tide.saturating_sub(back));
-        [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]
-    });
-    let body = Bytes::from(vec![0; 2 * Seal::SIZE as usize]);
-    let puts = try_join_all(keys.map(|key| bucket.rehearse_put(key, &body)));
-    matches!(timeout(SLOW_READ, puts).await, Ok(Ok(_)))
-        && matches!(timeout(SLOW_READ, bucket.rehearse_takeover()).await, Ok(Ok(())))
-}
-
-/// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.
-#[derive(Default)]
-pub(crate) struct StayOut {
-    is_in_force: bool,
-    until: Option<Instant>,
-    length: Duration,
-}
-
-impl StayOut {
-    pub fn is_in_force(&self) -> bool {
-        self.is_in_force
+    /// Whether the `oldest` tide in flight is refused, and not just slow. It then gets no heartbeats.
+    pub fn is_refused(&self, oldest: Option<Put>) -> bool {
+        has_failed(oldest) && !self.is_fleet_throttled()
     }
 
-    /// Whether the time is over, so that the process may come back once it can read and write.
-    pub fn may_end(&self) -> bool {
-        self.is_in_force && self.until <= Some(Instant::now())
+    /// Whether most replicas have lately reported throttling. Then every gatherer would have trouble.
+    pub fn is_fleet_throttled(&self) -> bool {
+        self.is_recent(self.throttled_at)
     }
 
-    pub fn end(&mut self) {
-        (self.is_in_force, self.until) = (false, Some(Instant::now()));
+    fn note_throttling(&mut self, seen: &Measurements) {
+        if seen.is_fleet_throttled {
+            (self.throttled_at, self.own_throttling) = (Some(self.now), None);
+        }
+        if !seen.are_writes_throttled {
+            return self.own_throttling = None;
+        }
+        let own = self.own_throttling.get_or_insert(OwnThrottling {
+            noted_at: self.now,
+            others_served_for: Duration::ZERO,
+            has_held_up_tide: false,
+        });
+        let since = std::mem::replace(&mut own.noted_at, self.now).max(self.running_since);
+        // A store that takes tides and serves reads would also pass segments on, if there were any.
+        let is_quiet =
+            self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL && !seen.are_reads_limited;
+        if seen.has_reports || is_quiet {
+            own.others_served_for += self.now - since;
+        }
     }
 
-    /// Notes a failure. One that comes long after the last counts as the first.
-    pub fn begin(&mut self) {
-        let is_repeated =
-            self.is_in_force || self.until.is_some_and(|until| until.elapsed() < MAX_STAY_OUT);
-        self.length = if is_repeated { MAX_STAY_OUT.min(2 * self.length) } else { FIRST_STAY_OUT };
-        (self.is_in_force, self.until) = (true, Some(Instant::now() + self.length));
-        tracing::warn!(length = ?self.length, "could not gather; letting the others go first");
+    fn note_refusals(&mut self, seen: &Measurements) {
+        let now = self.now;
+        self.refused.take_if(|(_, latest)| now - *latest > RECOVERY_TIME);
+        if self.is_refused(seen.oldest_put) {
+            self.refused.get_or_insert((now, now)).1 = now;
+        }
+        let answers = [self.partly_refused_since, seen.last_write];
+        self.partly_refused_since = self
+            .refused
+            .and_then(|(first, _)| answers.into_iter().flatten().find(|&at| at > first));
+        let is_held_up = self.is_held_up(seen);
+        self.own_throttling.iter_mut().for_each(|own| own.has_held_up_tide |= is_held_up);
     }
+
+    /// Whether the readers have long been waiting for a refused tide, although there is no outage.
+    fn is_held_up(&self, seen: &Measurements) -> bool {
+        let Some((since, put)) = self.partly_refused_since.zip(seen.oldest_put) else {
+            return false;
+        };
+        let since = since.max(seen.last_stored).max(self.running_since).max(put.began);
+        self.is_refused(Some(put)) && self.now - since > HELD_UP_AFTER
+    }
+
+    /// Whether the oldest tide in flight has taken far too long, although this process runs.
+    fn is_overdue(&self, seen: &Measurements) -> bool {
+        let age = |put: Put| self.now - put.began.max(self.running_since);
+        seen.oldest_put.is_some_and(|put| age(put) > TIDE_OVERDUE_AFTER)
+    }
+
+    /// For how long this process has run without receiving any part of an answer to a read.
+    fn read_silence(&self, seen: &Measurements) -> Duration {
+        self.now - seen.last_read.map_or(self.running_since, |at| at.max(self.running_since))
+    }
+
+    /// Whether this process's trouble may be a shortage that the whole fleet shares. A 503 counts
+    /// against it only once the replicas have had time to report the same, and have not.
+    fn may_be_shared(&self) -> bool {
+        self.is_fleet_throttled()
+            || self.own_throttling.as_ref().is_some_and(|own| own.others_served_for < REPORT_DELAY)
+    }
+
+    /// The logs to name in an offer, if the next tide should be one.
+    fn offer(&self, seen: &Measurements) -> Option<Vec<LogId>> {
+        // If no tide is stored either, the whole store may be silent.
+        let is_blind = self.read_silence(seen) > READ_SILENCE
+            && self.now - seen.last_stored < READ_SILENCE * 3 / 4;
+        let unread = seen.logs.iter().filter(|(_, trouble)| is_blind || self.is_serious(*trouble));
+        let logs: Vec<_> = unread.map(|&(log, _)| log).take(MAX_OFFERED_LOGS).collect();
+        let has_trouble = is_blind || !logs.is_empty() || self.is_serious(seen.trouble_with_joins);
+        let may_offer = self.offered.is_none_or(|(first, latest)| {
+            latest - first < URGENT_OFFER_TIME
+                || self.now - latest >= HEARTBEAT_TIDE_INTERVAL + OFFER_PAUSE
+        });
+        (has_trouble && may_offer).then_some(logs)
+    }
+
+    /// Whether `trouble` has lasted so long that another process should gather, if it can.
+    fn is_serious(&self, trouble: Option<Trouble>) -> bool {
+        let Some(trouble) = trouble else { return false };
+        let age = |at: Instant| self.now - at.max(self.excused_until);
+        // A far standby needs several offers in a row, so a lucky read must not interrupt them.
+        age(trouble.since) >= OFFER_AFTER
+            && (age(trouble.first_seen) >= RECOVERY_TIME || self.has_offered())
+            && trouble.last_seen > self.excused_until
+            && self.now - trouble.last_seen < TROUBLE_TTL
+    }
+
+    /// Whether an offer explains a takeover. After a stall, the stall does.
+    fn has_offered(&self) -> bool {
+        let latest = self.offered.map(|(_, latest)| latest);
+        self.is_recent(latest.filter(|&at| at >= self.running_since))
+    }
+
+    fn is_recent(&self, at: Option<Instant>) -> bool {
+        at.is_some_and(|at| self.now - at < EXPLAINS_FOR)
+    }
+}
+
+fn has_failed(put: Option<Put>) -> bool {
+    put.is_some_and(|put| put.has_failed)
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::time::sleep;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_gatherers_503s_count_against_it_although_a_quiet_fleet_reports_with_gaps() {
-        let mut fitness = Fitness::new(&Env::system(0));
-        for second in 0..9 {
-            fitness.on_throttling(true, second % 2 == 0);
-            assert_eq!(fitness.may_be_shared(), second < 8, "at {second} s");
-            sleep(Duration::from_secs(1)).await;
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_process_stays_out_for_longer_after_each_failure_until_it_has_been_well() {
-        let mut stay_out = StayOut::default();
-        for (well_for, expected) in [(0, 15), (5, 30), (5, 60), (5, 120), (5, 120), (200, 15)] {
-            sleep(Duration::from_secs(well_for)).await;
-            stay_out.begin();
-            sleep(Duration::from_secs(expected - 1)).await;
-            assert!(stay_out.is_in_force() && !stay_out.may_end());
-            sleep(Duration::from_secs(1)).await;
-            assert!(stay_out.may_end());
-            stay_out.end();
-        }
-    }
-}
+mod tests;

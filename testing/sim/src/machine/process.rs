@@ -202,10 +202,6 @@ impl Host for Process {
         self.rng.bits()
     }
 
-    fn cpu_time(&self) -> std::time::Duration {
-        self.cpu.used()
-    }
-
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.spawn_on(self.cpu.current_thread(), task);
     }

@@ -1,0 +1,73 @@
+use super::*;
+
+const TICK: Duration = Duration::from_millis(100);
+
+fn healthy(now: Instant) -> Measurements {
+    Measurements {
+        last_stored: now,
+        oldest_put: None,
+        is_link_full: false,
+        last_read: Some(now),
+        last_write: Some(now),
+        are_writes_throttled: false,
+        are_reads_limited: false,
+        has_reports: true,
+        is_fleet_throttled: false,
+        logs: vec![(1, None), (2, None)],
+        trouble_with_joins: None,
+        is_asked_to_stop: false,
+        has_caught_up: true,
+        false_takeovers: FalseTakeovers(0),
+    }
+}
+
+/// The first verdict that is neither to go on nor to wait, and after how many milliseconds it comes.
+fn first_action(measure: impl Fn(Instant, Instant) -> Measurements) -> Option<(u32, Verdict)> {
+    let began = Instant::now();
+    let mut fitness = Fitness::new(began);
+    (1..600).find_map(|ticks| {
+        let now = began + ticks * TICK;
+        fitness.on_run(now, now);
+        let verdict = fitness.judge(&measure(began, now));
+        (!matches!(verdict, Verdict::GoOn | Verdict::Wait)).then_some((100 * ticks, verdict))
+    })
+}
+
+#[test]
+fn a_gatherer_offers_only_the_log_that_it_cannot_read_and_only_if_the_fleet_is_not_throttled() {
+    let unread = |began, now, is_fleet_throttled| {
+        let trouble = Trouble { since: began, first_seen: began, last_seen: now };
+        Measurements {
+            logs: vec![(1, None), (2, Some(trouble))],
+            is_fleet_throttled,
+            ..healthy(now)
+        }
+    };
+    assert!(first_action(|_, now| healthy(now)).is_none());
+    assert!(first_action(|began, now| unread(began, now, true)).is_none());
+    let action = first_action(|began, now| unread(began, now, false));
+    assert!(matches!(action, Some((2500, Verdict::Offer(logs))) if logs == [2]));
+}
+
+#[test]
+fn a_gatherers_503s_count_against_it_although_a_quiet_fleet_reports_with_gaps() {
+    let action = first_action(|began, now| Measurements {
+        last_stored: began,
+        oldest_put: Some(Put { began, has_failed: true, has_given_up: false }),
+        are_writes_throttled: true,
+        are_reads_limited: true,
+        has_reports: (now - began).as_secs() % 2 == 1,
+        ..healthy(now)
+    });
+    assert!(matches!(action, Some((7900, Verdict::Stop(Ending { has_failed: true, .. })))));
+}
+
+#[test]
+fn a_pause_is_not_taken_for_a_bucket_that_cannot_be_read() {
+    let began = Instant::now();
+    let (mut fitness, resumed) = (Fitness::new(began), began + 10 * READ_TIMEOUT);
+    fitness.on_run(resumed, began + TICK);
+    assert!(matches!(fitness.judge(&healthy(began)), Verdict::GoOn));
+    let ending = fitness.replaced(&healthy(began), "");
+    assert!(ending.is_false_takeover && !ending.has_failed);
+}

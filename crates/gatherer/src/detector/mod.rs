@@ -1,0 +1,51 @@
+//! The failure detector. It takes measurements, and does no I/O. Only progress depends on it, and
+//! never safety.
+//!
+//! A standby takes over when the tides stop. But a successor has the same work to do, so it would
+//! also be replaced if the work alone caused the silence. And a gatherer whose reads fail can go on
+//! cutting empty tides. So the detector has a part on each side:
+//!
+//! - [`Fitness`] tells the gatherer to go on, to *offer* its place, or to stop.
+//! - [`Standing`] and [`Liveness`] tell a standby how long a silence may last. A gatherer gets more
+//!   time only while it shows by [heartbeats](crate::signals) that it is working.
+//! - [`Offers`] tells a standby when to accept an offer.
+//! - [`StayOut`] lets all others go first after a process has failed as a gatherer.
+//!
+//! A gatherer that finds itself replaced counts a [false takeover](FalseTakeovers). Each doubles the
+//! time that later gatherers may claim, as in Chandra and Toueg's eventually perfect failure
+//! detector. So someone finishes in the end.
+
+mod fitness;
+mod offers;
+mod stay_out;
+mod timeouts;
+
+use std::time::Duration;
+
+use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
+
+pub(crate) use self::fitness::{Ending, Fitness, MAX_OFFERED_LOGS, Measurements, Put, Verdict};
+pub(crate) use self::offers::{Offers, Response};
+pub(crate) use self::stay_out::StayOut;
+pub(crate) use self::timeouts::{Liveness, Silence, Standing, stops_at_once};
+
+/// False takeovers double the timeouts this many times at most.
+const MAX_DOUBLINGS: u32 = 7;
+
+/// How many gatherers were replaced although they were alive, since a term last read every log to
+/// its end or to its damage.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct FalseTakeovers(pub u32);
+
+impl FalseTakeovers {
+    /// The time that a gatherer may claim for work that would `usually` get this long.
+    pub fn allow(self, usually: Duration) -> Duration {
+        usually * (1 << self.0.min(MAX_DOUBLINGS))
+    }
+
+    /// How long to wait for a sign of life, in place of the `usual` timeout. Heartbeats can be late,
+    /// but a dead gatherer must be replaced in time whatever has happened before.
+    pub fn lengthen(self, usual: Duration) -> Duration {
+        self.allow(usual).min(usual.max(MAX_DOUBLED_TIMEOUT))
+    }
+}

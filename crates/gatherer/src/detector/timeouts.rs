@@ -1,0 +1,188 @@
+//! The standby's side of the detector: how long the tides may stop before it takes over.
+//!
+//! The timeouts decide *when* a standby tries, and *which* one tries first: a compactor before any
+//! replica, and a near replica before a far one.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::{Role, SendTiming};
+use tidemark_bucket::timing::{
+    COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL,
+    MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
+};
+use tidemark_log::Progress;
+use tokio::time::Instant;
+
+use super::FalseTakeovers;
+
+/// A standby prepares this long before it would take over, so that a compactor's first tide can
+/// follow its seal at once. Reading the logs all the time would cost 5% more.
+const PREPARATION_TIME: Duration = Duration::from_millis(400);
+/// Preparing can take this many round trips, so a far replica begins earlier.
+const PREPARATION_ROUND_TRIPS: u32 = 8;
+/// The range of the random [stagger](Standing::stagger) grows by this for each live log, so that a
+/// large fleet does not take over all at once, and a small one does not wait needlessly.
+const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
+const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
+/// While the store throttles, it serves the checks of only a few standbys at a time. The range then
+/// grows by this for each live log, up to [`MAX_THROTTLED_STAGGER`].
+const THROTTLED_STAGGER_PER_LOG: Duration = Duration::from_millis(250);
+const MAX_THROTTLED_STAGGER: Duration = Duration::from_secs(6);
+/// In a fleet of up to this many live logs, the standbys' checks add little to the store's load.
+const MAX_SMALL_FLEET: usize = 8;
+/// The most that a replica's distance adds to its [stagger](Standing::stagger).
+const MAX_DISTANCE: Duration = Duration::from_millis(500);
+/// A process that stays out waits this much longer than the last replica.
+const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
+
+/// What a standby has measured of itself at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Standing {
+    pub role: Role,
+    pub stays_out: bool,
+    /// Random, from 0 to 1.
+    pub jitter: f64,
+    pub round_trip: Duration,
+    pub are_reads_limited: bool,
+    pub was_read_throttled: bool,
+    pub has_read_trouble: bool,
+}
+
+/// A time without tides that may end in a takeover.
+pub(crate) struct Silence {
+    /// The last tide, and the term whose next slot is free.
+    pub at: Progress,
+    since: Instant,
+    /// It stays the same, or each change would restart the preparation.
+    standing: Standing,
+    /// Whether this process has asked the term's gatherer to stop.
+    has_asked: bool,
+}
+
+/// The signs of life during one [`Silence`].
+pub(crate) struct Liveness<'a> {
+    silence: &'a Silence,
+    /// When the gatherer was last known to be alive.
+    alive_at: Instant,
+    last_heartbeat: Option<u32>,
+    pub false_takeovers: FalseTakeovers,
+}
+
+impl Standing {
+    /// The role by which this process waits. One that stays out waits as the last replica.
+    pub fn rank(self) -> Role {
+        if self.stays_out { Role::Replica } else { self.role }
+    }
+
+    /// Whether this process ranks as a compactor, and the current term is a replica's.
+    pub fn wants_handover(self, at: &Progress) -> bool {
+        let replica_gathers = at.header.gatherer.role == Role::Replica && at.term == at.header.term;
+        self.rank() == Role::Compactor && replica_gathers
+    }
+
+    /// The silence after `at`, once it has lasted so long that it is time to prepare a takeover.
+    ///
+    /// It lasts from the first probe that found the slot free to the last. So a standby that is cut
+    /// off from the bucket sees no silence.
+    pub fn long_silence(self, at: &Progress, has_asked: bool) -> Option<Silence> {
+        let (first, last) = at.silence?;
+        let since = self.start_of_wait(at, first);
+        let silence = Silence { at: at.clone(), since, standing: self, has_asked };
+        let timeout = Liveness::new(&silence).timeout();
+        (last - since >= self.silence_before_preparing(timeout)).then_some(silence)
+    }
+
+    /// Whether a seal that is only in its copy may be that of a standby which the store throttles.
+    ///
+    /// Reads stay limited for 9 s after the last 503, and a far replica cannot wait that long. In a
+    /// large fleet it still does: there, some process always has no recent 503 by chance.
+    pub fn waits_for_slow_sealer(self, at: &Progress) -> bool {
+        let is_large = at.header.vector.logs.len() > MAX_SMALL_FLEET;
+        self.are_reads_limited && (is_large || self.was_read_throttled)
+    }
+
+    /// How long a replica lets other replicas go first. A replica near the bucket is the better
+    /// gatherer, so it waits less.
+    pub(super) fn stagger(self, at: &Progress) -> Duration {
+        let (per_log, max) = match self.are_reads_limited {
+            true => (THROTTLED_STAGGER_PER_LOG, MAX_THROTTLED_STAGGER),
+            false => (STAGGER_PER_LOG, MAX_TAKEOVER_STAGGER),
+        };
+        let range = (per_log * at.header.vector.logs.len() as u32).clamp(MIN_TAKEOVER_STAGGER, max);
+        match self.stays_out {
+            true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
+            false => self.round_trip.min(MAX_DISTANCE) + range.mul_f64(self.jitter),
+        }
+    }
+
+    /// When the wait for a tide began, if the slot after `at` was `first` found free then.
+    ///
+    /// A standby that died halfway through its seal has been silent since it stored the copy. A
+    /// replica has no time for a second timeout, but it still waits for its stagger.
+    fn start_of_wait(self, at: &Progress, first: Instant) -> Instant {
+        let counts = self.rank() == Role::Replica && !self.waits_for_slow_sealer(at);
+        let begun_at = at.seal_begun_at.filter(|_| counts).unwrap_or(first);
+        first - (first - begun_at).min(REPLICA_TAKEOVER_TIMEOUT)
+    }
+
+    /// How long a silence must last before this process prepares to take over at `timeout`.
+    fn silence_before_preparing(self, timeout: Duration) -> Duration {
+        // On a throttled store, preparing early would undo the stagger.
+        if self.rank() == Role::Compactor || self.are_reads_limited {
+            return timeout.saturating_sub(PREPARATION_TIME);
+        }
+        let needed = PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.round_trip);
+        timeout.saturating_sub(needed).max(MIN_REPLICA_SILENCE)
+    }
+}
+
+impl<'a> Liveness<'a> {
+    pub fn new(silence: &'a Silence) -> Self {
+        let (alive_at, false_takeovers) = (silence.since, FalseTakeovers::default());
+        Self { silence, alive_at, last_heartbeat: None, false_takeovers }
+    }
+
+    /// Notes a heartbeat that was read `now`. It holds the gatherer's time since its last tide.
+    pub fn on_heartbeat(&mut self, silent_ms: u32, now: Instant) {
+        self.alive_at = match self.last_heartbeat.replace(silent_ms) {
+            // The first heartbeat read may be the last of a gatherer that died long ago.
+            None => now.min(self.alive_at + Duration::from_millis(silent_ms.into())),
+            Some(last) if last != silent_ms => now,
+            Some(_) => self.alive_at,
+        };
+    }
+
+    /// When to take over, according to the signs so far.
+    pub fn deadline(&self) -> Instant {
+        self.alive_at + self.timeout()
+    }
+
+    /// How long the gatherer may go without a sign of life.
+    fn timeout(&self) -> Duration {
+        let Silence { ref at, standing, has_asked, .. } = *self.silence;
+        let never_gathered = at.header.tide == 1 && at.term == at.header.term;
+        let SendTiming { steady, gap_ms, .. } = at.send_timing;
+        // A gatherer that was asked to stop will soon do so, however long its gaps are.
+        let gap =
+            if steady && !has_asked { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
+        // Longer timeouts protect a live gatherer, but not one that is being asked to stop.
+        let usual = COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap;
+        let timeout =
+            if standing.wants_handover(at) { usual } else { self.false_takeovers.lengthen(usual) };
+        // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
+        let may_be_idle = !steady && self.last_heartbeat.is_none() && !stops_at_once(at, has_asked);
+        let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };
+        match standing.rank() {
+            Role::Compactor if never_gathered => Duration::ZERO,
+            Role::Compactor => timeout + idle_time,
+            Role::Replica => {
+                REPLICA_TAKEOVER_TIMEOUT.max(timeout + COMPACTOR_HEAD_START) + standing.stagger(at)
+            }
+        }
+    }
+}
+
+/// Whether the gatherer of `at` has been asked to stop, and has no backlog to finish first.
+pub(crate) fn stops_at_once(at: &Progress, is_asked: bool) -> bool {
+    is_asked && at.header.takeovers_since(at.header.caught_up) == 0
+}

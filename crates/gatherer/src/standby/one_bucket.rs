@@ -1,0 +1,168 @@
+//! Fencing a gatherer whose tides lie in one bucket. The steps are numbered as in
+//! `docs/protocol/takeover.md`:
+//!
+//! 2. Check that the free slot is the end of the log, and not a tide that the bucket has lost.
+//! 3. Put a seal in the slot's copy and then in the slot, with create-if-absent. The seal names a
+//!    new, random term.
+//! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
+//!    Swap that manifest for itself, so that no swap from before a rollback can still succeed.
+//!
+//! ```text
+//! slot        6      7      8      9
+//! term A    tide   tide   SEAL   tide     A's tide 9 was in flight, and never counts
+//!                           |
+//! term B                  tide   tide     B continues from the header of tide 7
+//! ```
+//!
+//! # Why this is safe
+//!
+//! The old gatherer may be alive, and several standbys may take over at once. Yet:
+//!
+//! - **There is one history.** They all compete for one key in step 3, and the store picks one
+//!   winner. If a tide wins, the old term continues. If a seal wins, every reader follows that
+//!   seal to the term that it names. Terms are random, so no two standbys write the same seal.
+//! - **No write is lost or counted twice.** The header of tide 7 says exactly which segments are in
+//!   the tides up to 7. The new term reads every log from there. That includes the segments in the
+//!   old term's discarded tides, which are still in the bucket because no snapshot covers them.
+//! - **A paused standby cannot rewrite the past.** If it pauses before step 3, the slot may be
+//!   filled, folded and swept meanwhile. Its seal then succeeds on the deleted key. But a slot is
+//!   swept only after a manifest covers it, so step 4 fails, and its term never stores a tide.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::{Role, Seal, Slot, Tide, TideId, invariants};
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MIN_REPLICA_SILENCE, MIN_TIDE_GAP};
+use tidemark_bucket::{Nonce, ObjectKey};
+use tidemark_log::{
+    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
+};
+use tokio::time::timeout;
+
+use super::wait::REPLICA_POLL_INTERVAL;
+use super::{Standby, Takeover};
+use crate::detector::stops_at_once;
+
+impl Standby {
+    /// Steps 3 and 4. Returns whether `term` may begin.
+    pub(super) async fn seal(&self, takeover: &mut Takeover, term: Nonce) -> bool {
+        if seal_term(&self.bucket, &takeover.after, term).await {
+            return true;
+        }
+        // A slow gatherer's copies may have come since step 2. They would otherwise beat every
+        // seal, and restart the silence each time.
+        if takeover.follows_long_silence
+            && let Some(end) = self.find_end_beyond(takeover.after.clone()).await
+        {
+            (takeover.after, takeover.readers) = (end, None);
+            return seal_term(&self.bucket, &takeover.after, term).await;
+        }
+        false
+    }
+
+    /// A standby that died between its seal's two PUTs has left the seal in the copy. The term that
+    /// it names can be sealed only once the seal is in its slot.
+    pub(super) async fn finish_abandoned_seal(&self, at: &Progress) {
+        let is_long = at.silence.is_some_and(|(first, last)| last - first >= MIN_REPLICA_SILENCE);
+        let size = self.bucket.head(ObjectKey::TideCopy(at.header.tide + 1, at.term));
+        if is_long
+            && !self.standing().waits_for_slow_sealer(at)
+            && matches!(timeout(REPLICA_POLL_INTERVAL, size).await, Ok(Ok(Some(Seal::SIZE))))
+        {
+            self.find_end(at.clone()).await;
+        }
+    }
+
+    /// Step 2: returns where the silent term ends, or `None` if it must not be sealed now.
+    ///
+    /// A tide that the bucket has lost also leaves a free slot. A seal there would discard tides
+    /// that readers have applied (rule X2).
+    pub(super) async fn find_end(&self, mut at: Progress) -> Option<Progress> {
+        loop {
+            // Many standbys may be at this work. Once one has sealed the term, the others stop.
+            let mut progress = self.progress.clone();
+            // A compactor has little time to prepare, and is one of few.
+            let hurries =
+                self.is_compactor() && at.send_timing.steady && !self.bucket.limits_reads();
+            let examine = async {
+                match hurries {
+                    true => examine_busy_slot(&self.bucket, &at.header, at.term).await,
+                    false => examine_free_slot(&self.bucket, &at.header, at.term).await,
+                }
+            };
+            let found = tokio::select! {
+                biased;
+                found = examine => found.ok()?,
+                _ = progress.wait_for(|now| now.term != at.term) => return None,
+            };
+            match found {
+                FreeSlot::End => return Some(at),
+                // These slots have copies, so nothing else may be put in them.
+                FreeSlot::Unconfirmed(slots) => {
+                    let store = store_from_copies(&self.bucket, &slots);
+                    let (held, free_for) = futures::join!(store, self.still_free_after(&at));
+                    let first = at.header.tide + 1;
+                    at = self.pass_tides(at, slots.iter().zip(held.ok()?), free_for)?;
+                    // Later copies may show that the bucket has lost the slot between.
+                    let passed = (at.header.tide + 1 - first) as usize;
+                    if passed == 0 || passed == slots.len() {
+                        return Some(at);
+                    }
+                }
+                // The term has continued, or this process is behind. Its tide reader will go on.
+                FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return None,
+                // The log must wait for `repair`.
+                FreeSlot::Lost => return None,
+            }
+        }
+    }
+
+    /// Step 2 again, after a tide has won the slot that follows `at`.
+    async fn find_end_beyond(&self, at: Progress) -> Option<Progress> {
+        let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
+        let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+        let at = self.pass_tides(at, slots.iter().zip(held), Duration::ZERO)?;
+        if at.header.id() == slots[0] { self.find_end(at).await } else { None }
+    }
+
+    /// The length of an idle gatherer's silence, if the slot after `at` is still free. Otherwise zero.
+    async fn still_free_after(&self, at: &Progress) -> Duration {
+        let key = ObjectKey::Tide(at.term, at.header.tide + 1);
+        let is_free = self.rank() == Role::Compactor
+            && !at.send_timing.steady
+            && matches!(self.bucket.head(key).await, Ok(None));
+        at.silence.filter(|_| is_free).map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+
+    /// Moves `at` over the tides that follow it without a gap in these `slots`, the first of which
+    /// has been `free_for` so long. Returns `None` if the term is sealed there, or its gatherer is
+    /// alive.
+    fn pass_tides<'a>(
+        &self,
+        mut at: Progress,
+        slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+        free_for: Duration,
+    ) -> Option<Progress> {
+        let silent_after = at.header.tide;
+        for (id, held) in slots {
+            let Some(held) = held.filter(|_| id.tide == at.header.tide + 1) else { break };
+            let Slot::Filled(Tide { header, announcements, .. }) = held else { return None };
+            invariants::check_monotonic(&at.header, &header).ok()?;
+            let send_timing = announcements.send_timing;
+            // A compactor prepares so early that it can meet the next tide of an idle gatherer
+            // between its two PUTs. But if the second is overdue, the gatherer has died there.
+            let pause =
+                Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
+            let was_idle = self.rank() == Role::Compactor
+                && !stops_at_once(&at, self.standing().wants_handover(&at))
+                && !at.send_timing.steady
+                && pause > HEARTBEAT_TIDE_INTERVAL / 2
+                && pause + MIN_TIDE_GAP > free_for;
+            // A tide that was cut after the free slot was filled also shows that it is alive.
+            if was_idle || header.acknowledged > silent_after {
+                return None;
+            }
+            at = Progress { header, send_timing, sealed_term: None, ..at };
+        }
+        Some(at)
+    }
+}

@@ -1,0 +1,198 @@
+//! Step 1 of a takeover: waiting for a silence or an offer, and preparing while it lasts.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::Role;
+use tidemark_bucket::timing::MAX_FRESH_AGE;
+use tidemark_bucket::{Nonce, ObjectKey};
+use tidemark_log::Progress;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::rehearsal::{can_read, can_write, reads_reliably};
+use super::{Standby, Takeover};
+use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence};
+use crate::reader::Readers;
+use crate::signals::{HEARTBEAT_INTERVAL, SignalReader};
+
+/// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
+pub(super) const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a compactor repeats its request that a gathering replica step down.
+const HANDOVER_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a standby remembers from one attempt to take over to the next.
+#[derive(Default)]
+pub(super) struct Watch {
+    offers: Offers,
+    /// The term that this process has asked to stop.
+    asked: Option<Nonce>,
+    /// The term that this process has tried to begin, without success.
+    pub not_begun: Option<Nonce>,
+}
+
+/// When a standby starts to read the replicas' logs.
+#[derive(Clone, Copy, PartialEq)]
+enum ReadLogs {
+    WhilePreparing,
+    AfterSealing,
+}
+
+impl Standby {
+    /// Waits until the tides have stopped for too long, or this process can accept an offer. Returns
+    /// `None` if the term goes on after all. Meanwhile, a compactor asks a replica that gathers to
+    /// stop.
+    pub(super) async fn wait_for_occasion(&mut self, watch: &mut Watch) -> Option<Takeover> {
+        self.jitter = (self.bucket.env().random() % 1000) as f64 / 1000.0;
+        let mut next_request = Instant::now();
+        loop {
+            let is_alert = self.is_compactor() || watch.offers.are_open();
+            sleep(Duration::from_millis(if is_alert { 25 } else { 250 })).await;
+            let at = self.progress.borrow().clone();
+            // This process has kept the others waiting if its seal won but could not be checked, or
+            // if another replica got the place that it had asked for.
+            let was_seal_wasted = watch.not_begun.take_if(|term| *term == at.term).is_some();
+            let asked = watch.asked.take_if(|asked| *asked != at.header.term);
+            if was_seal_wasted || asked.is_some() && at.header.gatherer.role == Role::Replica {
+                self.stay_out.begin();
+            }
+            let standing = self.standing();
+            if let Some(silence) = standing.long_silence(&at, watch.asked == Some(at.term)) {
+                return self.wait_for_timeout(silence).await;
+            }
+            match watch.offers.respond(&at, standing, Instant::now()) {
+                Response::Wait => {}
+                Response::CheckReads(logs) => {
+                    let is_able = can_read(&self.bucket, &at.header, &logs).await;
+                    watch.offers.on_read_check(is_able, Instant::now());
+                }
+                Response::Accept => {
+                    return self.find_end(at).await.map(|after| Takeover {
+                        after,
+                        readers: None,
+                        false_takeovers: FalseTakeovers::default(),
+                        follows_long_silence: false,
+                    });
+                }
+            }
+            self.finish_abandoned_seal(&at).await;
+            if self.stay_out.may_end() && Instant::now() >= next_request {
+                next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket).await {
+                    self.stay_out.end();
+                }
+            }
+            // A reader that is behind, or cannot confirm the end of the log, could not take over.
+            let is_current = at.current_at.is_some_and(|it| it.elapsed() < MAX_FRESH_AGE);
+            if self.standing().wants_handover(&at) && is_current && Instant::now() >= next_request {
+                next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
+                // A replica that does its work does not give way to a compactor that could not.
+                let reads_well = watch.offers.are_open() || self.can_read_some_logs(&at).await;
+                if reads_well && can_write(&self.bucket).await {
+                    // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
+                    watch.asked = Some(at.term);
+                    self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
+                }
+            }
+        }
+    }
+
+    async fn can_read_some_logs(&self, at: &Progress) -> bool {
+        let logs: Vec<_> = at.header.vector.logs.keys().copied().take(MAX_OFFERED_LOGS).collect();
+        let (can_read, is_reliable) = futures::join!(
+            can_read(&self.bucket, &at.header, &logs),
+            reads_reliably(&self.bucket, &at.header, &logs)
+        );
+        can_read && is_reliable
+    }
+
+    /// Prepares a takeover, and returns it when the silent gatherer is presumed dead. Returns
+    /// `None` if the slot is filled first, or if it cannot be shown to be the end of the log.
+    async fn wait_for_timeout(&self, silence: Silence) -> Option<Takeover> {
+        let silent = &silence.at;
+        let follows_long_silence = self.rank() == Role::Replica;
+        // Hundreds of replicas may be preparing at once, and only one of them will need readers.
+        // On a throttled store, a compactor's readers would take the capacity that step 2 needs.
+        let (poll_interval, read_logs) = match self.rank() {
+            Role::Compactor if self.bucket.limits_reads() => {
+                (HEARTBEAT_INTERVAL, ReadLogs::AfterSealing)
+            }
+            Role::Compactor => (HEARTBEAT_INTERVAL, ReadLogs::WhilePreparing),
+            Role::Replica => (REPLICA_POLL_INTERVAL, ReadLogs::AfterSealing),
+        };
+        let mut signals = SignalReader::new(&self.bucket, &silence, poll_interval);
+        let usual_deadline = signals.deadline();
+        // A compactor's timeout is so short that the first heartbeat may come at its very end.
+        let slack = if self.is_compactor() { Duration::ZERO } else { poll_interval };
+        // Usually the gatherer has left no signal, so the standby prepares while it looks for one.
+        let mut prepared = futures::try_join!(
+            async { self.prepare(silent.clone(), usual_deadline, read_logs).await.ok_or(()) },
+            async { signals.watch_until(usual_deadline, slack).await.ok_or(()) },
+        );
+        // If a busy link has delayed the preparation, the signals that were read are out of date.
+        if prepared.is_ok()
+            && Instant::now() >= usual_deadline + poll_interval
+            && signals.watch_until(usual_deadline, slack).await.is_none()
+        {
+            prepared = Err(());
+        }
+        let (after, readers) = match prepared {
+            Ok((prepared, ())) => prepared,
+            // The deadline has not moved, so it was the preparation that gave up.
+            Err(()) if signals.deadline() <= usual_deadline => return None,
+            // The readers have been dropped, so that they leave the link free for the coming tide.
+            Err(()) => self.wait_for_extended_timeout(silent, &mut signals).await?,
+        };
+        let false_takeovers = signals.liveness.false_takeovers;
+        Some(Takeover { after, readers, false_takeovers, follows_long_silence })
+    }
+
+    /// As [`Self::prepare`], for a gatherer whose signals may move the deadline again and again.
+    async fn wait_for_extended_timeout(
+        &self,
+        silent: &Progress,
+        signals: &mut SignalReader<'_>,
+    ) -> Option<(Progress, Option<Readers>)> {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.wait_until_filled(silent) => return None,
+                () = signals.wait_to_prepare() => {}
+            }
+            let deadline = signals.deadline();
+            // Reading a backlog now could keep this process busy beyond the deadline.
+            tokio::select! {
+                biased;
+                prepared = self.prepare(silent.clone(), deadline, ReadLogs::AfterSealing) => {
+                    return prepared;
+                }
+                () = signals.wait_for_deadline_after(deadline) => {}
+            }
+        }
+    }
+
+    /// Finds where the silent term ends, and waits until `deadline`. Returns that end and any
+    /// readers that were started from it, or `None` if the term continues.
+    async fn prepare(
+        &self,
+        silent: Progress,
+        deadline: Instant,
+        read_logs: ReadLogs,
+    ) -> Option<(Progress, Option<Readers>)> {
+        let start_readers = |at: &Progress| {
+            (read_logs == ReadLogs::WhilePreparing)
+                .then(|| Readers::start(&self.bucket, &at.header))
+        };
+        let (readers, started_from) = (start_readers(&silent), silent.header.id());
+        let end = self.find_end(silent).await?;
+        // The readers must start exactly at the last tide's vector, or segments would count twice.
+        let readers = if end.header.id() == started_from { readers } else { start_readers(&end) };
+
+        let is_still_free = timeout_at(deadline, self.wait_until_filled(&end)).await.is_err();
+        is_still_free.then_some((end, readers))
+    }
+
+    /// Returns when the slot after `at` has been filled, with a tide or a seal.
+    async fn wait_until_filled(&self, at: &Progress) {
+        let is_filled = |now: &Progress| now.header.tide > at.header.tide || now.term != at.term;
+        self.progress.clone().wait_for(is_filled).await.ok();
+    }
+}
