@@ -302,3 +302,13 @@ Azurite has one thread, and was probably short of CPU, but that is not proven. T
 | 5 | A replica was late: `indexes` 2010001353, 2010002815 and 2010003313, `restore` 2010001687, `partial` 2010003158 | Not traced |
 | 2 | A merge or a sweep was late: `partial` 2010000816 and 2010001460 | Not traced |
 | 3 | The slowest clock was further ahead than the oracle allows: `clocks` 2010001104 and 2010003245, `keyed-mixed` 2010000535 | In each, every clock was ahead, and one replica's was then set to before 1970. It reports 0, which the gatherer takes for a segment of `repair`'s, so its last reading stays. A real process sends nothing with such a clock. |
+
+The search then went on to 10,000 seeds of each of the ten kinds. Of all 100,000 runs, 89 failed, and none by the check for lost writes.
+
+| Runs | Failure | Cause |
+|--:|---|---|
+| 60 | A strong read timed out after the faults | Not traced |
+| 20 | Another deadline was missed | Not traced |
+| 6 | The slowest clock was too far ahead: the three above, `clocks` 2010006932 and 2010009118, `keyed-mixed` 2010008185 | Five have a clock before 1970. In the last, every machine's clock and one `Date` were wrong. |
+| 2 | A write was stamped ahead of the true time: `clocks` 2010006668 by 599 s, and 2010008488 by 3.5 s | The first had one wrong `Date` on a machine that was 55 s behind. The second had slow answers. |
+| 1 | A replica did not show a write: `restore` 2010006980 | It followed a takeover of 8 s. |
