@@ -96,6 +96,11 @@ impl Env {
         task
     }
 
+    /// As [`Self::spawn`], for `work` that ends by itself and that nobody waits for.
+    pub fn spawn_detached(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(work.boxed());
+    }
+
     /// See [`Host::spawn_background`].
     pub fn spawn_background<T: Send + 'static>(
         &self,

@@ -51,21 +51,22 @@ pub struct Compactor {
 impl Compactor {
     /// Opens the database, waiting for as long as the bucket cannot be reached, and starts work.
     ///
-    /// `gather_bucket` is another client of the home of `places`. Those are used only from the
+    /// `gather_places` and `places` have separate clients. The latter are used only from the
     /// background threads, so that no tide ever queues behind a 32 MiB file.
     pub async fn start(
-        gather_bucket: Bucket,
+        gather_places: impl Into<Places>,
         places: impl Into<Places>,
         config: Config,
     ) -> Result<Self> {
         let Config { name, tide_gap, compaction } = config;
         // In a manifest, no name means no compactor.
         let name = if name.is_empty() { "compactor".into() } else { name };
+        let gather_places: Places = gather_places.into();
+        let gather_bucket = gather_places.home().clone();
         let manifest = gather_bucket.open_manifest().await?;
         let places: Places = places.into();
-        let background_bucket = places.home().sharing_database_with(&gather_bucket);
         // A merge that one 503 ended would have to read all its input again.
-        let places = places.with_home(background_bucket.persistent());
+        let places = places.map_clients(|it| it.sharing_database_with(&gather_bucket).persistent());
         let (status, tide_buffer) =
             (StatusTracker::new(name.clone(), &manifest), TideBuffer::new(&manifest.header));
         let env = gather_bucket.env().clone();

@@ -1,4 +1,4 @@
-//! Finding a database's home from the addresses of any of its places.
+//! Finding a database's home, or its quorum, from the addresses of any of its places.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,14 +10,33 @@ use tidemark_bucket::format::{Manifest, PlaceInfo};
 use tidemark_bucket::{Address, Backoff, Bucket, Env, Error, Result};
 use tokio::time::timeout;
 
+use crate::places::Places;
 use crate::root::Root;
 
 /// Once one bucket has shown a database, another gets this long to show that it has a different one.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKOFF: Backoff = Backoff::from_millis(500);
 
-/// As [`find_home`], for a server: it waits for as long as no place can be reached.
-pub async fn wait_for_home(addresses: &[Address], env: &Env) -> Result<Bucket> {
+/// What the buckets at some addresses lead to.
+pub struct Found {
+    /// A client of the home, or of the first place of a quorum that has answered.
+    pub bucket: Bucket,
+    /// The manifest of that quorum, and the index of that place.
+    quorum: Option<(Box<Manifest>, usize)>,
+}
+
+impl Found {
+    /// The places of the database, given what they would be if [`Self::bucket`] were its home.
+    pub fn places(&self, with_home: Places) -> Result<Places> {
+        match &self.quorum {
+            Some((manifest, nearest)) => with_home.in_quorum(manifest, *nearest),
+            None => Ok(with_home),
+        }
+    }
+}
+
+/// As [`find_database`], for a server: it waits for as long as no place can be reached.
+pub async fn wait_for_database(addresses: &[Address], env: &Env) -> Result<Found> {
     // A new client would begin to fetch its credentials again, which can take several attempts.
     let clients = Mutex::new(BTreeMap::new());
     let connect = |address: &Address| {
@@ -25,7 +44,7 @@ pub async fn wait_for_home(addresses: &[Address], env: &Env) -> Result<Bucket> {
         clients.lock().entry(address.to_string()).or_insert_with(new).clone()
     };
     loop {
-        match find_home(addresses, connect).await {
+        match find_database(addresses, connect).await {
             Err(error @ Error::Unreachable(_)) => {
                 tracing::warn!(%error, "waiting for the bucket");
                 BACKOFF.wait(env).await;
@@ -35,29 +54,35 @@ pub async fn wait_for_home(addresses: &[Address], env: &Env) -> Result<Bucket> {
     }
 }
 
-/// A client of the home of the database at `addresses`.
+/// Finds the database at `addresses`.
 ///
-/// If none of them has a database, this is the first, and opening it will say what is wrong.
-pub async fn find_home(
+/// If none of them has a database, this finds the first, and opening it will say what is wrong.
+pub async fn find_database(
     addresses: &[Address],
     connect: impl Fn(&Address) -> Result<Bucket>,
-) -> Result<Bucket> {
+) -> Result<Found> {
+    let home_is = |bucket| Found { bucket, quorum: None };
     // A process may lack the variables of another region's mirror.
     let clients = Vec::from_iter(addresses.iter().map(&connect));
     let first = clients.first().ok_or_else(|| Error::Misconfigured("name a bucket".into()))?;
     let found = read_roots(addresses, &clients).await?;
     let at_home = found.iter().find(|(_, root)| matches!(root, Root::Home(_)));
-    let Some((at, root)) = at_home.or(found.first()) else { return first.clone() };
+    let Some((at, root)) = at_home.or(found.first()) else { return first.clone().map(home_is) };
     let (address, client) = (&addresses[*at], clients[*at].clone()?);
     if let Some((other, _)) = found.iter().find(|(_, other)| other.database() != root.database()) {
         return Err(different_databases(address, &addresses[*other]));
     }
     let listed = match root {
+        Root::Home(manifest) if manifest.places.is_quorum() => {
+            let url = address.url.trim_end_matches('/');
+            let nearest = manifest.places.quorum.iter().position(|it| it.url == url).unwrap_or(0);
+            return Ok(Found { bucket: client, quorum: Some((manifest.clone(), nearest)) });
+        }
         Root::Home(manifest) => &manifest.places.home,
         Root::Mirror(mirror) => &mirror.value.places.home,
         Root::Missing | Root::Unreadable(..) => &None,
     };
-    let Some(listed) = listed else { return Ok(client) };
+    let Some(listed) = listed else { return Ok(home_is(client)) };
     let home = if at_home.is_some() {
         // The operator's URL works, so only the place's name is taken from the manifest.
         let name = PlaceInfo::check_name(&listed.name).ok().map(|()| listed.name.clone());
@@ -67,12 +92,12 @@ pub async fn find_home(
         Address::from(listed)
     };
     if home.is_same_as(address) {
-        return Ok(client);
+        return Ok(home_is(client));
     }
     let client = connect(&home)?;
     match Root::read(&client).await?.database() {
         Some(id) if Some(id) != root.database() => Err(different_databases(address, &home)),
-        _ => Ok(client),
+        _ => Ok(home_is(client)),
     }
 }
 
@@ -105,10 +130,11 @@ async fn read_roots(
     error.filter(|_| found.is_empty()).map_or(Ok(found), Err)
 }
 
-/// Whether the `manifest` at `home` has every other one of `addresses` among its mirrors.
+/// Whether the `manifest` at `home` has every other one of `addresses` among its places.
 fn lists_all_others(manifest: &Manifest, home: &Address, addresses: &[Address]) -> bool {
-    let is_mirror = |url: &str| manifest.places.mirrors.iter().any(|mirror| mirror.url == url);
-    addresses.iter().all(|it| it == home || is_mirror(it.url.trim_end_matches('/')))
+    let others = || manifest.places.mirrors.iter().chain(&manifest.places.quorum);
+    let is_listed = |url: &str| others().any(|place| place.url == url);
+    addresses.iter().all(|it| it == home || is_listed(it.url.trim_end_matches('/')))
 }
 
 fn different_databases(one: &Address, other: &Address) -> Error {

@@ -23,19 +23,23 @@
 //! - `read` reads files in the process's own region, and falls back to the other places.
 //! - `restore` replaces a damaged file from another place.
 //! - [`Healer`] keeps one mirror filled and swept.
+//!
+//! A database may have a [`Quorum`] of three equal places instead, and then has no home or mirror.
 
 mod find;
 mod heal;
 mod mirror;
 mod places;
+mod quorum;
 mod read;
 mod restore;
 mod root;
 mod silence;
 
-pub use self::find::{find_home, wait_for_home};
+pub use self::find::{Found, find_database, wait_for_database};
 pub use self::heal::{Epoch, Healer};
 pub use self::mirror::Mirror;
 pub use self::places::Places;
+pub use self::quorum::{Answers, Filled, Kind, Place, Quorum, Subset, Verdict};
 pub use self::read::ReadLimits;
 pub use self::root::Root;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{File, PlaceInfo, PlaceList};
+use tidemark_bucket::format::{File, Manifest, PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Env, Result};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::mirror::{Connect, Mirror};
+use crate::quorum::Quorum;
 
-/// The home and the mirrors. Clones share their clients.
+/// The home and the mirrors, or else a quorum. Clones share their clients.
 ///
 /// The mirrors are those of the newest manifest that the home's client has read. So a process
 /// follows a change of the list with no request or task of its own.
@@ -18,6 +19,7 @@ use crate::mirror::{Connect, Mirror};
 pub struct Places {
     home: Bucket,
     region: Arc<str>,
+    quorum: Option<Quorum>,
     shared: Arc<Shared>,
 }
 
@@ -36,7 +38,7 @@ impl Places {
     ) -> Self {
         let (known, subscribers) = Default::default();
         let shared = Arc::new(Shared { connect: Arc::new(connect), known, subscribers });
-        Self { home, region: "".into(), shared }
+        Self { home, region: "".into(), quorum: None, shared }
     }
 
     /// Reads files from the place that is named `region`, in either case. Without one, they are read
@@ -45,12 +47,31 @@ impl Places {
         Self { region: region.to_ascii_lowercase().into(), ..self }
     }
 
-    /// The same places, with another client of the home.
-    pub fn with_home(self, home: Bucket) -> Self {
-        Self { home, ..self }
+    /// The quorum that `manifest` lists, with new clients. If none of its places is in this process's
+    /// region, the one at the index `nearest` counts as its own.
+    pub fn in_quorum(self, manifest: &Manifest, nearest: usize) -> Result<Self> {
+        let in_region = manifest.places.quorum.iter().position(|it| *it.name == *self.region);
+        let quorum =
+            Quorum::connect(manifest, in_region.unwrap_or(nearest), |it| self.connect(it))?;
+        Ok(Self { home: quorum.own().bucket().clone(), quorum: Some(quorum), ..self })
     }
 
-    /// The client of the home.
+    /// The same places, with the client of the home, or each of the quorum's, replaced by what
+    /// `change` makes of it.
+    pub fn map_clients(&self, change: impl Fn(&Bucket) -> Bucket) -> Self {
+        let quorum = self.quorum.as_ref().map(|quorum| quorum.map_clients(&change));
+        let home =
+            quorum.as_ref().map_or_else(|| change(&self.home), |it| it.own().bucket().clone());
+        Self { home, quorum, ..self.clone() }
+    }
+
+    /// The quorum, if the places are one.
+    pub fn quorum(&self) -> Option<&Quorum> {
+        self.quorum.as_ref()
+    }
+
+    /// The client of the home. In a quorum it is that of the process's [own](Quorum::own) place, which
+    /// may be down.
     pub fn home(&self) -> &Bucket {
         &self.home
     }
@@ -88,6 +109,9 @@ impl Places {
     /// Stores a new snapshot file, so that a manifest may name it. It is copied to the mirrors
     /// afterwards, and nothing waits for that (rule M2 in `docs/protocol.md`).
     pub async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
+        if let Some(quorum) = &self.quorum {
+            return quorum.put_file(file, bytes).await;
+        }
         self.home.put_file(file, bytes).await?;
         self.shared.subscribers.lock().retain(|subscriber| subscriber.send(file.clone()).is_ok());
         Ok(())

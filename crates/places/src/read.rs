@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::mirror::Mirror;
 use crate::places::Places;
+use crate::quorum::Kind;
 use crate::silence::TRIAL_INTERVAL;
 
 /// A mirror's answer is late once the home's would have come, plus this margin.
@@ -73,6 +74,9 @@ impl SstStore for Places {
         decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
     ) -> Result<T> {
         let (range, decode) = (&range, &decode);
+        if let Some(quorum) = self.quorum() {
+            return Box::pin(quorum.fetch_range(sst.key, range, decode)).await;
+        }
         let result = match self.local_mirror_of(sst.key) {
             Some((mirror, file)) => Box::pin(self.race(&mirror, file, sst, range, decode)).await,
             None => sst.fetch(self.home(), range.clone(), decode).await,
@@ -92,6 +96,9 @@ impl Places {
     /// The readers of a throttled mirror keep to its limit, and add only their share of a fixed
     /// rate at the home. If they all moved there, they could throttle every region.
     pub fn read_limits(&self, key: Option<ObjectKey>) -> ReadLimits {
+        if let Some(quorum) = self.quorum() {
+            return ReadLimits::of(quorum.nearest(Kind::FileRead)[0].bucket());
+        }
         let of_mirror = |mirror: Arc<Mirror>| {
             let health = mirror.health.lock();
             let has_object = key.is_none_or(
@@ -134,21 +141,7 @@ impl Places {
 
     /// How long a mirror may take to answer.
     fn patience(&self) -> Duration {
-        MIN_PATIENCE.max(self.home().round_trip() + LATE_MARGIN)
-    }
-
-    /// Returns when the read that `watch` counts is late. A large one is not while its bytes flow.
-    async fn until_late(&self, watch: &DownloadWatch) {
-        let patience = self.patience();
-        let per_interval = MIN_BYTES_PER_MS * patience.as_millis() as u64;
-        // The first interval includes the wait for the first byte. Bytes come in bursts, so a surplus
-        // counts toward the next interval.
-        let (mut needed, mut surplus) = (1, 0);
-        loop {
-            sleep(patience).await;
-            let Some(left) = (surplus + watch.take_received()).checked_sub(needed) else { return };
-            (needed, surplus) = (per_interval, left.min(per_interval));
-        }
+        patience_for(self.home().round_trip())
     }
 
     /// The reads a second that this process may move from its throttled mirror to the home.
@@ -206,7 +199,7 @@ impl Places {
                     Ok(found) => return Ok(found),
                     Err(reason) => return far(reason).await,
                 },
-                () = self.until_late(&watch) => {
+                () = until_late(self.patience(), &watch) => {
                     mirror.record_read(sent, Some(&late()));
                     Fallback::Slow
                 }
@@ -277,6 +270,24 @@ impl Places {
         let (found, _) = select_ok(reads).await.ok()?;
         self.home().report_bad_file(ObjectKey::File(file));
         Some(found)
+    }
+}
+
+/// How long a place may take to answer, if another would after `round_trip`.
+pub(crate) fn patience_for(round_trip: Duration) -> Duration {
+    MIN_PATIENCE.max(round_trip + LATE_MARGIN)
+}
+
+/// Returns when the read that `watch` counts is late. A large one is not while its bytes flow.
+pub(crate) async fn until_late(patience: Duration, watch: &DownloadWatch) {
+    let per_interval = MIN_BYTES_PER_MS * patience.as_millis() as u64;
+    // The first interval includes the wait for the first byte. Bytes come in bursts, so a surplus
+    // counts toward the next interval.
+    let (mut needed, mut surplus) = (1, 0);
+    loop {
+        sleep(patience).await;
+        let Some(left) = (surplus + watch.take_received()).checked_sub(needed) else { return };
+        (needed, surplus) = (per_interval, left.min(per_interval));
     }
 }
 

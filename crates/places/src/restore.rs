@@ -17,6 +17,10 @@ impl Places {
     }
 
     async fn restore_reported(&self, key: ObjectKey) -> Result<()> {
+        if let Some(quorum) = self.quorum() {
+            let Some(file) = self.named_file(key) else { return Ok(()) };
+            return quorum.restore_file(&file).await;
+        }
         let (ObjectKey::File(name), Some(mirror)) = (key, self.local_mirror()) else {
             return self.restore_at_home(key).await;
         };

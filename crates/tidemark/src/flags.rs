@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_bucket::{Address, Bucket, Env};
-use tidemark_places::find_home;
+use tidemark_places::find_database;
 
 /// Which database a command is about.
 #[derive(Clone, Debug, clap::Args)]
@@ -34,7 +34,7 @@ impl BucketFlag {
         let connect = |address: &Address| {
             Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
         };
-        Ok(find_home(&self.addresses()?, connect).await?)
+        Ok(find_database(&self.addresses()?, connect).await?.bucket)
     }
 }
 

@@ -30,6 +30,9 @@ struct Flags {
     /// How many regions have a bucket. The kind `mirrors` always has three.
     #[arg(long, default_value = "1", value_parser = ["1", "3"])]
     places: String,
+    /// Makes three buckets a quorum.
+    #[arg(long, conflicts_with = "places")]
+    quorum: bool,
     /// The seeds to run: one, or A..B for those from A up to but not including B.
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
@@ -71,8 +74,10 @@ impl Totals {
         if report.violation.is_some() {
             self.failures += 1;
             let kind = flags.kind.to_possible_value().expect("it came from the command line");
-            let (kind, places, seed) = (kind.get_name(), &flags.places, report.seed);
-            let replay = format!("--kind {kind} --places {places} --seeds {seed} --trace");
+            let (kind, seed) = (kind.get_name(), report.seed);
+            let places =
+                if flags.quorum { "--quorum".into() } else { format!("--places {}", flags.places) };
+            let replay = format!("--kind {kind} {places} --seeds {seed} --trace");
             println!("{report}\n  to replay it: tidemark-sim {replay}");
         }
         if self.seeds.is_multiple_of(PROGRESS_INTERVAL) {
@@ -94,8 +99,11 @@ fn main() -> ExitCode {
     let (totals, began) = (Mutex::new(Totals::default()), Instant::now());
     for_each_in_parallel(flags.seeds.clone(), threads.map_or(1, NonZero::get), |seed| {
         SEED.set(seed);
-        let report =
-            flags.kind.run_on(flags.places == "3", seed, flags.trace.unwrap_or(Level::ERROR));
+        let level = flags.trace.unwrap_or(Level::ERROR);
+        let report = match flags.quorum {
+            true => flags.kind.run_on_quorum(seed, level),
+            false => flags.kind.run_on(flags.places == "3", seed, level),
+        };
         totals.lock().add(&report, &flags)
     });
 

@@ -51,6 +51,8 @@ pub struct Plan {
     /// Whether the database is created with mirrors in London and Sydney. Every second compactor
     /// is then in London.
     pub mirrors: bool,
+    /// Whether the three buckets are a quorum instead. Every second compactor is then in London too.
+    pub quorum: bool,
     /// The least time between a replica's segments, if not the default.
     pub push_gap: Option<Duration>,
     /// The time between tides, if not the default.
@@ -86,6 +88,7 @@ impl Default for Plan {
             replicas: replicas.map(|(region, hold)| ReplicaPlan::roomy(region, hold)).collect(),
             compactors: 2,
             mirrors: false,
+            quorum: false,
             push_gap: None,
             tide_gap: None,
             answer_memory: 1 << 20,

@@ -1,5 +1,7 @@
 //! The three regions. Each has a bucket, and any number of nodes.
 
+use tidemark_bucket::format::PlaceInfo;
+
 /// Where a node or a bucket is. A database is created in the bucket of US-East.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Region {
@@ -30,6 +32,11 @@ impl Region {
     /// The URL by which a manifest names the region's bucket.
     pub fn bucket_url(self) -> String {
         format!("s3://{}/db", self.name())
+    }
+
+    /// The region's entry in a list of places.
+    pub fn place(self) -> PlaceInfo {
+        PlaceInfo { name: self.name().into(), url: self.bucket_url() }
     }
 
     /// The region whose bucket has this URL.

@@ -63,7 +63,7 @@ pub(super) async fn examine(
     let mut mirrors = Vec::from_iter(wanted.iter().filter(|&it| it != home.place).cloned());
     mirrors.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Examined {
-        list: PlaceList { home: Some(home.place.clone()), mirrors },
+        list: PlaceList { home: Some(home.place.clone()), mirrors, ..PlaceList::default() },
         new_mirrors: new.iter().map(|it| (it.place.clone(), it.bucket.clone())).collect(),
     })
 }

@@ -70,7 +70,7 @@ async fn an_upgrade_seals_every_slot_that_an_old_process_could_fill_and_a_second
 #[tokio::test]
 async fn an_upgrade_that_is_finished_beside_new_processes_seals_only_the_old_logs() {
     let (mut db, connect) = old_database().await;
-    db.publish(|old| Manifest { features: Features::known(), ..old }).await;
+    db.publish(|old| Manifest { features: Features::usual(), ..old }).await;
     db.take_over().await;
     db.header.gatherer.understands = Features::known();
     let new_log = db.admit("london-3");

@@ -33,6 +33,8 @@ pub(super) struct Database {
     pub is_throttled: AtomicBool,
     /// See [`Bucket::accept_format_3`].
     accepts_format_3: AtomicBool,
+    /// See [`Bucket::accept_quorum`].
+    accepts_quorum: AtomicBool,
     pub trust: Mutex<Trust>,
     /// Held by the task that is looking for a copy which is newer than the manifest.
     pub copies_check: tokio::sync::Mutex<()>,
@@ -71,8 +73,19 @@ impl Bucket {
         self.database.accepts_format_3.store(true, Ordering::Relaxed);
     }
 
+    /// Notes that this client is one of a quorum's. No other may use a quorum's database, since one
+    /// place alone may lack anything.
+    pub fn accept_quorum(&self) {
+        self.database.accepts_quorum.store(true, Ordering::Relaxed);
+    }
+
     /// Fails if this client may not use the database of `manifest`, because of its format.
     pub(super) fn check_format(&self, manifest: &Manifest) -> Result<()> {
+        if manifest.places.is_quorum() && !self.database.accepts_quorum.load(Ordering::Relaxed) {
+            let why =
+                "this database's places are a quorum, which this command does not support yet";
+            return Err(Error::Incompatible(why.into()));
+        }
         if manifest.features.contains(Features::FORMAT_4)
             || self.database.accepts_format_3.load(Ordering::Relaxed)
         {

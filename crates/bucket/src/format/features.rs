@@ -25,15 +25,22 @@ impl Features {
     /// Format 4. Only `tidemark upgrade` uses a database that lacks this, and no process that lacks
     /// it can run beside one that has it.
     pub const FORMAT_4: Self = Self(1 << 1);
+    /// The database's places are a quorum, and none of them is the home.
+    pub const QUORUM: Self = Self(1 << 2);
     /// Changes nothing in the format. Only tests of upgrades switch it on.
     pub const TEST: Self = Self(1 << 63);
     /// The features that this version of the program implements.
-    const IMPLEMENTED: Self = Self(Self::KEYED_WRITES.0 | Self::FORMAT_4.0);
+    const IMPLEMENTED: Self = Self(Self::KEYED_WRITES.0 | Self::FORMAT_4.0 | Self::QUORUM.0);
 
     /// The features that this process understands.
     pub fn known() -> Self {
         let test = if KNOWS_TEST.load(Ordering::Relaxed) { Self::TEST } else { Self::NONE };
         Self::IMPLEMENTED.union(test)
+    }
+
+    /// The features that `init` and `upgrade` switch on in any database.
+    pub fn usual() -> Self {
+        Self::known().without(Self::QUORUM)
     }
 
     /// Makes this process understand [`Self::TEST`], so that it can act as a later version. Call
@@ -74,6 +81,7 @@ impl fmt::Display for Features {
         let name = |bit: u32| match Self(1 << bit) {
             Self::KEYED_WRITES => "keyed writes and expiry".into(),
             Self::FORMAT_4 => "format 4".into(),
+            Self::QUORUM => "quorum".into(),
             _ => format!("feature {bit}"),
         };
         let names: Vec<String> = bits.map(name).collect();

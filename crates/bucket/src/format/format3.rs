@@ -105,6 +105,7 @@ fn header(mut old: OldHeader) -> TideHeader {
         drained: old.drained,
         caught_up: old.caught_up,
         damaged_logs: old.damaged_logs,
+        placement: Default::default(),
     }
 }
 

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{KeyWindow, Span, TideNo};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
-use super::{Features, MirrorManifest, PlaceList, Retention, TideHeader, invariants};
+use super::{Features, MirrorManifest, PlaceInfo, PlaceList, Retention, Term, Terms};
+use super::{TideHeader, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
@@ -24,6 +25,10 @@ const TAKEOVER: u16 = 5;
 const AGES: u16 = 9;
 /// The tag of the extension that holds [`Manifest::places`].
 const PLACES: u16 = 12;
+/// The tag of the extension that holds the header's [`TideHeader::placement`].
+const PLACEMENT: u16 = 30;
+/// The tag of the extension that holds [`Manifest::terms`].
+const TERMS: u16 = 31;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +97,9 @@ pub struct Manifest {
     /// The database's buckets. They are stored as an extension, and change only between epochs.
     #[serde(skip)]
     pub places: PlaceList,
+    /// The terms of a quorum. They are stored as an extension.
+    #[serde(skip)]
+    pub terms: Terms,
 }
 
 /// The times on which a full compaction depends. They affect its cost, and never its correctness.
@@ -140,7 +148,7 @@ impl Manifest {
         let bottom = Run { span, tidemark: header.tidemark, keys: KeyRange::ALL, files: vec![] };
         Self {
             database,
-            features: Features::known(),
+            features: Features::usual(),
             generation: 0,
             epoch: 0,
             compactor: String::new(),
@@ -153,6 +161,18 @@ impl Manifest {
             claim: None,
             ages: Ages::default(),
             places: PlaceList::default(),
+            terms: Terms::default(),
+        }
+    }
+
+    /// This manifest of an empty database, for a quorum of these `places`.
+    pub fn in_quorum(self, places: Vec<PlaceInfo>) -> Self {
+        let first = Term { id: self.header.term, first: self.header.tide, version: 0, home: 0 };
+        Self {
+            features: self.features.union(Features::QUORUM),
+            places: PlaceList { quorum: places, ..PlaceList::default() },
+            terms: Terms { takeovers: 0, list: vec![first] },
+            ..self
         }
     }
 
@@ -183,6 +203,8 @@ impl Manifest {
         frame::put_extension(&mut extensions, CLAIM, &self.claim);
         frame::put_extension(&mut extensions, AGES, &self.ages);
         frame::put_extension(&mut extensions, PLACES, &self.places);
+        frame::put_extension(&mut extensions, PLACEMENT, &self.header.placement);
+        frame::put_extension(&mut extensions, TERMS, &self.terms);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
         if deadlines.iter().any(|&deadline| deadline > 0) {
             frame::put_extension(&mut extensions, DEADLINES, &deadlines);
@@ -213,6 +235,9 @@ impl Manifest {
         manifest.ages =
             frame::get_extension(ObjectKey::Manifest, &extensions, AGES).unwrap_or_default();
         manifest.places = frame::get_extension(ObjectKey::Manifest, &extensions, PLACES)?;
+        manifest.terms = frame::get_extension(ObjectKey::Manifest, &extensions, TERMS)?;
+        Arc::make_mut(&mut manifest.header).placement =
+            frame::get_extension(ObjectKey::Manifest, &extensions, PLACEMENT)?;
         let deadlines: Vec<u64> =
             frame::get_extension(ObjectKey::Manifest, &extensions, DEADLINES)?;
         let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);

@@ -64,6 +64,7 @@ fn join_request() -> JoinRequest {
 
 fn header(tide: u64) -> TideHeader {
     TideHeader {
+        placement: Default::default(),
         term: TERM,
         gatherer: GathererInfo {
             role: Role::Replica,
@@ -119,6 +120,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
         claim: None,
         ages: Default::default(),
         places: Default::default(),
+        terms: Default::default(),
         database: Nonce(0xdb),
         features: Features::NONE,
         generation: 12,

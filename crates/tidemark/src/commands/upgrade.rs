@@ -40,7 +40,7 @@ impl Args {
             if is_old {
                 say!("Upgraded from format 3 to format 4. No earlier version can use it any more.");
             }
-            let done = upgrade(&bucket, Features::known(), !self.dry_run).await?;
+            let done = upgrade(&bucket, Features::usual(), !self.dry_run).await?;
             say!("The database has these format features: {}.", done.before);
             say!("This program understands these: {}.", done.known);
             done.outdated.iter().for_each(|process| say!("  {process}"));

@@ -137,7 +137,7 @@ impl TrueTide {
     }
 }
 
-fn undecodable(error: tidemark_bucket::Error) -> Violation {
+pub(super) fn undecodable(error: tidemark_bucket::Error) -> Violation {
     Violation {
         promise: Promise::NoCrash,
         detail: format!("a process stored undecodable bytes: {error}"),
@@ -233,10 +233,8 @@ impl Oracle {
             return Ok(());
         }
         log.sealed.remove(&at.seq);
-        let first = log.first.entry(at.seq).or_insert_with(|| bytes.clone());
-        let owner = log.owner.get_or_insert_with(|| sender.clone());
-        ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
-        ensure!(first == bytes, Saved, "{at:?} was given two segments");
+        self.note_segment(at, bytes, sender)?;
+        let log = &self.logs[&at.log];
         for carrier in [at, at.next()] {
             ensure!(log.carries_truly(carrier), Saved, "{carrier:?} carries something else");
         }
@@ -244,22 +242,40 @@ impl Oracle {
         if log.retired_at.is_some_and(|end| !log.lost_both(end)) {
             return Ok(());
         }
-        loop {
-            let log = self.logs.entry(at.log).or_default();
-            let position = Position { log: at.log, seq: log.next_slot() };
-            let Some(segment) = log.next_segment(at.log).map_err(undecodable)? else {
-                return Ok(());
-            };
-            log.segments.push(Vec::new());
-            log.attestations.push((Instant::now(), segment.acknowledged));
-            for (index, write) in segment.writes.into_iter().enumerate() {
-                let dot = Dot { position, index };
-                match write.is_proposal() {
-                    true => drop(self.undecided.insert(dot, write)),
-                    false => drop(self.count(dot, write, None)?),
-                }
+        while self.count_next_segment(at.log)? {}
+        Ok(())
+    }
+
+    /// Checks and records that `sender` has given the slot `at` a segment.
+    pub(super) fn note_segment(
+        &mut self,
+        at: Position,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+    ) -> Result<(), Violation> {
+        let log = self.logs.entry(at.log).or_default();
+        let first = log.first.entry(at.seq).or_insert_with(|| bytes.clone());
+        let owner = log.owner.get_or_insert_with(|| sender.clone());
+        ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
+        ensure!(first == bytes, Saved, "{at:?} was given two segments");
+        Ok(())
+    }
+
+    /// Lets the next segment of the log `id` count. Returns `false` if it is not known.
+    pub(super) fn count_next_segment(&mut self, id: LogId) -> Result<bool, Violation> {
+        let log = self.logs.entry(id).or_default();
+        let position = Position { log: id, seq: log.next_slot() };
+        let Some(segment) = log.next_segment(id).map_err(undecodable)? else { return Ok(false) };
+        log.segments.push(Vec::new());
+        log.attestations.push((Instant::now(), segment.acknowledged));
+        for (index, write) in segment.writes.into_iter().enumerate() {
+            let dot = Dot { position, index };
+            match write.is_proposal() {
+                true => drop(self.undecided.insert(dot, write)),
+                false => drop(self.count(dot, write, None)?),
             }
         }
+        Ok(true)
     }
 
     fn stored_tide(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
@@ -289,7 +305,11 @@ impl Oracle {
     }
 
     /// Checks and records the next tide.
-    fn record_tide(&mut self, header: Arc<TideHeader>, dropped: &[Dot]) -> Result<(), Violation> {
+    pub(super) fn record_tide(
+        &mut self,
+        header: Arc<TideHeader>,
+        dropped: &[Dot],
+    ) -> Result<(), Violation> {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
         let (keys, before) = (header.keys, last.keys);
@@ -355,6 +375,7 @@ impl Oracle {
             }
             (None, second) => second.is_some() && log.damaged.contains(&seq),
         };
+        let is_sealed = is_sealed || self.copies.is_sealed(ObjectKey::Segment(end));
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
         let has_fault = |slot| log.lost.contains(slot) || log.damaged.contains(slot);
         let is_whole = seq >= log.next_slot() || [seq, seq + 1].iter().any(has_fault);

@@ -13,6 +13,7 @@
 //! - `rows` is the conflict rules, and `reads` and `queries` check answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 //! - `mirrors` checks what is stored in the other buckets.
+//! - `quorum` takes the place of both, and of most of `bucket`, if the buckets are a quorum.
 
 mod bucket;
 mod clocks;
@@ -23,6 +24,7 @@ mod losses;
 mod mirrors;
 mod promise;
 mod queries;
+mod quorum;
 mod reads;
 mod receipts;
 mod rows;
@@ -163,6 +165,7 @@ pub(crate) struct Oracle {
     manifest: Option<Arc<Manifest>>,
     /// The keys that have been deleted at some time.
     swept: BTreeSet<ObjectKey>,
+    copies: quorum::Copies,
     losses: Losses,
     history: History,
     pub clocks: Clocks,

@@ -10,7 +10,7 @@ use crate::machine::Process;
 use crate::oracle::SharedOracle;
 use crate::store::{Network, NodeLink, Objects, Throttle};
 use crate::{
-    Damage, Failure, FaultRates, Latency, Link, Partition, Region, RequestKind, SimRng, Traffic,
+    Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
 };
 
 /// Every bucket, and all of the network but the nodes' own links.
@@ -24,12 +24,12 @@ impl Buckets {
     pub fn new(
         carrier: &Arc<Process>,
         oracle: &Arc<SharedOracle>,
-        latency: Latency,
+        plan: &Plan,
         rng: SimRng,
     ) -> Self {
         let rng = Arc::new(rng);
         let bucket = |region: Region| SimBucket {
-            network: Network::new(region, carrier.clone(), oracle.clone(), latency, rng.clone())
+            network: Network::new(region, plan, carrier.clone(), oracle.clone(), rng.clone())
                 .into(),
             link: Link::new(format!("the bucket in {}", region.name())).into(),
             oracle: oracle.clone(),
@@ -85,7 +85,7 @@ impl SimBucket {
     /// Sets the probabilities of network faults.
     pub fn set_fault_rates(&self, fault_rates: FaultRates) {
         tracing::info!("{fault_rates:?}{}", self.network.suffix());
-        if fault_rates.garbled > 0.0 && self.network.is_home() {
+        if fault_rates.garbled > 0.0 && (self.network.is_home() || self.oracle.lock().is_quorum()) {
             self.oracle.lock().damaged();
         }
         *self.network.fault_rates.lock() = fault_rates;
@@ -107,7 +107,7 @@ impl SimBucket {
     pub fn skew_clock(&self, skew_ms: i64) {
         let suffix = self.network.suffix();
         tracing::info!("FAULT: the clock of the store{suffix} is off by {skew_ms} ms");
-        if self.network.is_home() {
+        if self.network.is_home() || self.oracle.lock().is_quorum() {
             self.oracle.lock().clocks.store_skewed(skew_ms);
         }
         self.network.clock.set_skew(skew_ms);
@@ -144,7 +144,7 @@ impl SimBucket {
             .snapshot
     }
 
-    /// Removes an object from a mirror.
+    /// Removes an object from a mirror. Here and below, a place of a quorum will do too.
     pub fn lose(&self, key: ObjectKey) {
         self.mirror().lose(key);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::{PlaceInfo, PlaceList};
+use tidemark_bucket::format::PlaceList;
 
 use super::World;
 use crate::oracle::ensure;
@@ -11,8 +11,8 @@ use crate::{Promise, Region, Violation};
 
 /// A home in US-East, and a mirror in each other region.
 pub(super) fn all_places() -> PlaceList {
-    let place = |region: Region| PlaceInfo { name: region.name().into(), url: region.bucket_url() };
-    PlaceList { home: Some(place(Region::UsEast)), mirrors: Region::MIRRORS.map(place).into() }
+    let (home, mirrors) = (Some(Region::UsEast.place()), Region::MIRRORS.map(Region::place).into());
+    PlaceList { home, mirrors, ..PlaceList::default() }
 }
 
 impl World {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidemark_admin::places::{Changed, set};
 use tidemark_bucket::format::PlaceInfo;
-use tidemark_bucket::{Bucket, Error};
-use tidemark_places::Places;
+use tidemark_bucket::{Address, Bucket, Error, Result};
+use tidemark_places::{Found, Places, find_database};
 
 use super::{SimContext, World};
 use crate::Region;
@@ -29,13 +29,25 @@ impl SimContext {
         })
         .in_region(region.name())
     }
+
+    /// Finds a quorum as a process does that is given the URLs of all its places.
+    pub(super) async fn find_quorum(
+        &self,
+        process: &Arc<Process>,
+        link: &Arc<NodeLink>,
+    ) -> Result<Found> {
+        let connect = |address: &Address| {
+            let region = Region::of_bucket_url(&address.url).expect("it is one of those given");
+            Ok(self.connect_to(region, process, link))
+        };
+        find_database(&Region::ALL.map(|region| Address::from(&region.place())), connect).await
+    }
 }
 
 impl World {
     /// Runs the real `places set`, with the buckets of `regions`. US-East must be among them.
     pub async fn set_places(&self, regions: &[Region]) -> tidemark_admin::Result<Changed> {
-        let place = |it: &Region| PlaceInfo { name: it.name().into(), url: it.bucket_url() };
-        self.set_named_places(regions.iter().map(place).collect()).await
+        self.set_named_places(regions.iter().map(|it| it.place()).collect()).await
     }
 
     /// Runs the real `places set`. Dropping the future interrupts the command.

@@ -27,17 +27,16 @@ pub(super) enum Program {
 /// process if it finds that the bucket no longer holds its history.
 pub(super) async fn supervise(node: Node, process: Arc<Process>) {
     let machine = &node.0;
-    let (program, bucket) = loop {
-        let bucket = machine.context.connect(&process, &machine.link);
-        match machine.launch(&process, bucket.clone()).await {
-            Ok(program) => break (program, bucket),
+    let program = loop {
+        match machine.launch(&process).await {
+            Ok(program) => break program,
             Err(error) => tracing::info!(%error, "refuses to start"),
         }
         sleep(RESTART_AFTER).await;
     };
     let failed = match &program {
         Program::Replica(replica) => replica.failed().boxed(),
-        Program::Compactor(..) => async move { bucket.halted().await }.boxed(),
+        Program::Compactor(compactor, _) => compactor.failed().boxed(),
     };
     if let Some(incarnation) = &mut *machine.incarnation.lock() {
         incarnation.program = Some(program);
@@ -55,23 +54,24 @@ pub(super) async fn supervise(node: Node, process: Arc<Process>) {
 }
 
 impl Machine {
-    async fn launch(
-        &self,
-        process: &Arc<Process>,
-        bucket: Bucket,
-    ) -> tidemark_bucket::Result<Program> {
+    async fn launch(&self, process: &Arc<Process>) -> tidemark_bucket::Result<Program> {
         let cluster = &self.context.plan;
         let (name, tide_gap, compaction) =
             (self.name.clone(), cluster.tide_gap, cluster.compaction);
-        let places = |home| self.context.places(home, process, &self.link);
+        let quorum = match cluster.quorum {
+            true => Some(self.context.find_quorum(process, &self.link).await?),
+            false => None,
+        };
+        let places = || {
+            let home = self.context.connect(process, &self.link);
+            let places = self.context.places(home, process, &self.link);
+            quorum.as_ref().map_or(Ok(places.clone()), |found| found.places(places))
+        };
         let Some(ReplicaPlan { region, hold, memory, disk }) = self.plan else {
             let config = tidemark_compactor::Config { name, tide_gap, compaction };
-            let background = self.context.connect(process, &self.link);
-            let compactor = Compactor::start(bucket, places(background), config).await?;
-            let reaper = cluster.expire.then(|| {
-                let bucket = self.context.connect(process, &self.link);
-                Reaper::start(places(bucket), &self.name, compactor.is_compacting())
-            });
+            let compactor = Compactor::start(places()?, places()?, config).await?;
+            let reaper = cluster.expire.then(places).transpose()?;
+            let reaper = reaper.map(|it| Reaper::start(it, &self.name, compactor.is_compacting()));
             return Ok(Program::Compactor(compactor, reaper));
         };
         let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
@@ -90,6 +90,6 @@ impl Machine {
             long_backlog: cluster.long_backlog,
         };
         let disk = Bucket::local(Arc::new(Adapter(self.disk.clone())), process.env());
-        Replica::start(places(bucket), disk, config).await.map(Program::Replica)
+        Replica::start(places()?, disk, config).await.map(Program::Replica)
     }
 }

@@ -1,0 +1,93 @@
+//! Where the terms and the logs are stored (rules Q8 and Q16 in `docs/protocol.md`).
+//!
+//! A [list of places](super::PlaceList) has a version. Each term and each log keeps the version that
+//! it began with, so no quorum mixes two lists.
+
+use serde::{Deserialize, Serialize};
+use tidemark_crdt::{LogId, TideNo};
+
+use crate::Nonce;
+
+/// The terms of a quorum, where a takeover is a swap of the manifest. Other databases list none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// How many takeovers there have been.
+    pub takeovers: u64,
+    /// The terms from that of the snapshot's last tide on, oldest first.
+    pub list: Vec<Term>,
+}
+
+/// One term in the manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// The term's id.
+    pub id: Nonce,
+    /// The number of its first tide. It holds the tides up to the next term's first.
+    pub first: TideNo,
+    /// The version of the list of places that it began with.
+    pub version: u32,
+    /// The place of that list that is nearest to its gatherer.
+    pub home: usize,
+}
+
+impl Terms {
+    /// The newest term.
+    pub fn last(&self) -> Option<&Term> {
+        self.list.last()
+    }
+
+    /// The term in whose log `tide` lies, as far as these terms show.
+    pub fn holding(&self, tide: TideNo) -> Option<&Term> {
+        self.list.iter().rfind(|term| term.first <= tide)
+    }
+}
+
+/// What a tide's header says about the places of its term and of the live logs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The version of the list of places that the term began with.
+    pub version: u32,
+    /// The place of that list that is nearest to the gatherer.
+    pub home: usize,
+    /// Each earlier version that a live log may have, oldest first, with the first log that is too
+    /// new to have it. A log has the version of the term that admitted it.
+    pub older_logs: Vec<(u32, LogId)>,
+}
+
+impl Placement {
+    /// Begins a term at `home` in the list `version`. The first log that it admits is `next_log`.
+    pub fn move_to(&mut self, version: u32, home: usize, next_log: LogId) {
+        if version != self.version {
+            self.older_logs.push((self.version, next_log));
+        }
+        (self.version, self.home) = (version, home);
+    }
+
+    /// The version of the list of places that the live `log` began with.
+    pub fn version_of(&self, log: LogId) -> u32 {
+        let older = self.older_logs.iter().find(|&&(_, until)| log < until);
+        older.map_or(self.version, |&(version, _)| version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_keeps_the_version_of_the_term_that_admitted_it() {
+        let mut placement = Placement::default();
+        placement.move_to(0, 1, 3);
+        placement.move_to(1, 0, 5);
+        placement.move_to(2, 2, 7);
+        assert_eq!([4, 5, 6, 7].map(|log| placement.version_of(log)), [0, 1, 1, 2]);
+    }
+
+    #[test]
+    fn a_term_that_stored_no_tide_holds_none() {
+        let term = |id, first| Term { id: Nonce(id), first, version: 0, home: 0 };
+        let terms = Terms { takeovers: 2, list: vec![term(1, 4), term(2, 9), term(3, 9)] };
+        let holders = [3, 8, 9].map(|tide| terms.holding(tide).map(|term| term.id.0));
+        assert_eq!(holders, [None, Some(1), Some(3)]);
+    }
+}

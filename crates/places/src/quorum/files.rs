@@ -1,0 +1,139 @@
+//! Snapshot files in a quorum (rule Q12 in `docs/protocol.md`).
+//!
+//! A file has no twin, since a second place has it. It never changes and has checksums, so a reader
+//! asks the nearest place, and hedges with the next.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{OptionFuture, join_all};
+use futures::stream::FuturesUnordered;
+use tidemark_bucket::format::File;
+use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Result, twice_if_corrupt};
+use tokio::time::Instant;
+
+use super::{Kind, Place, Quorum};
+use crate::read::{patience_for, until_late};
+
+impl Quorum {
+    /// Stores `file` in two places. The third gets it too, unless it is silent.
+    pub(crate) async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
+        let put = |place: Place| {
+            let (key, bytes) = (file.key(), bytes.clone());
+            async move { place.bucket().put(key, bytes).await }
+        };
+        self.store_in_two(Kind::FileWrite, put).await
+    }
+
+    /// Reads and decodes a `range` of `key`, which is a snapshot file or a tide.
+    pub(crate) async fn fetch_range<T>(
+        &self,
+        key: ObjectKey,
+        range: &Range<u64>,
+        decode: &impl Fn(Bytes) -> Result<T>,
+    ) -> Result<T> {
+        let result = self.fetch_from_nearest(key, range, decode).await;
+        match (result, key) {
+            // A tide that a takeover has adopted may be left only as its copy.
+            (Err(error), ObjectKey::Tide(term, tide)) => {
+                let copy = ObjectKey::TideCopy(tide, term);
+                self.fetch_from_nearest(copy, range, decode).await.or(Err(error))
+            }
+            (Err(Error::Gone(_)), _) if self.is_in_snapshot(key).await? => {
+                Err(Error::lost(key)).inspect_err(Error::raise_alarm)
+            }
+            (result, _) => result.inspect_err(Error::raise_alarm),
+        }
+    }
+
+    async fn is_in_snapshot(&self, key: ObjectKey) -> Result<bool> {
+        Ok(self.was_in_snapshot(key) && self.own().bucket().manifest().await?.value.names(key))
+    }
+
+    fn was_in_snapshot(&self, key: ObjectKey) -> bool {
+        self.own().bucket().known_manifest().is_some_and(|(known, _)| known.names(key))
+    }
+
+    async fn fetch_from_nearest<T>(
+        &self,
+        key: ObjectKey,
+        range: &Range<u64>,
+        decode: &impl Fn(Bytes) -> Result<T>,
+    ) -> Result<T> {
+        let (kind, began, watch) = (Kind::FileRead, Instant::now(), DownloadWatch::default());
+        let read = |place: &Place| {
+            let (place, watch) = (place.clone(), &watch);
+            async move {
+                let get = || async { decode(place.bucket().get_range(key, range.clone()).await?) };
+                let result = watch.watch(twice_if_corrupt(get)).await;
+                (place, result)
+            }
+        };
+        let mut unasked = self.nearest(kind);
+        let mut reads = FuturesUnordered::from_iter([read(unasked.remove(0))]);
+        let own = self.own();
+        if own.is_silent(kind) && own.take_trial(kind) {
+            reads.extend(unasked.extract_if(.., |it| it.index() == own.index()).map(read));
+        }
+        let (mut own_has_answered, mut lacking, mut damage, mut failure) = (false, 0, None, None);
+        loop {
+            if reads.is_empty() && !unasked.is_empty() {
+                reads.push(read(unasked.remove(0)));
+            }
+            let patience = unasked.first().map(|next| patience_for(next.distance()));
+            let (place, result) = tokio::select! {
+                biased;
+                Some(answer) = reads.next() => answer,
+                Some(()) = OptionFuture::from(patience.map(|it| until_late(it, &watch))) => {
+                    reads.push(read(unasked.remove(0)));
+                    continue;
+                }
+                else => break,
+            };
+            if !matches!(result, Err(Error::Unreachable(_) | Error::Misconfigured(_))) {
+                place.note_answer(kind);
+                own_has_answered |= place.index() == own.index();
+            }
+            match result {
+                Ok(found) => {
+                    if !own_has_answered && !own.is_silent(kind) {
+                        own.note_failure(kind, began);
+                    }
+                    if damage.is_some() && matches!(key, ObjectKey::File(_)) {
+                        own.bucket().report_bad_file(key);
+                    }
+                    return Ok(found);
+                }
+                Err(Error::Gone(_)) => lacking += 1,
+                Err(error @ Error::Corrupt { .. }) => damage = Some(error),
+                Err(error) => failure = Some(error),
+            }
+            // The object has been swept, and a silent place is not worth the wait.
+            let has_silent = self.places().iter().any(|it| it.is_silent(kind));
+            if lacking >= Self::MAJORITY
+                && (has_silent || failure.is_some())
+                && !self.is_in_snapshot(key).await?
+            {
+                return Err(Error::Gone(key));
+            }
+        }
+        Err(failure.or(damage).unwrap_or(Error::Gone(key)))
+    }
+
+    /// Reads all of `file` in every place, and stores it again where it is damaged.
+    pub async fn restore_file(&self, file: &File) -> Result<()> {
+        let reads = self.places().iter().map(|place| place.bucket().get_file(file, file.key()));
+        let found = join_all(reads).await;
+        let copies = || self.places().iter().zip(&found);
+        let copies =
+            || copies().filter_map(|(place, it)| Some((place, it.as_ref().ok()?.as_ref()?)));
+        let Some((_, intact)) = copies().find(|(_, it)| it.checked.is_ok()) else { return Ok(()) };
+        for (place, _) in copies().filter(|(_, it)| it.checked.is_err()) {
+            let key = file.key();
+            tracing::warn!(place = place.name(), %key, "a place has a damaged file; copying it again");
+            place.bucket().put(key, intact.bytes.clone()).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! One place of a quorum, and the failure detector that says when it is *silent* (rule Q2 in
+//! `docs/protocol.md`).
+//!
+//! A place is silent for a kind of request once it has failed or delayed one that the other places
+//! have answered. So a process that is cut off or paused finds no place silent. A silent place gets
+//! only a few trial requests, and the first timely answer ends the silence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_bucket::{Bucket, ObjectKey};
+use tokio::time::Instant;
+
+/// A silence ends by itself after this long, unless a trial has failed meanwhile.
+const SILENCE_TTL: Duration = Duration::from_secs(3);
+const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// A silent place gets no trial while this many requests of that kind are unanswered.
+const MAX_TRIALS_IN_FLIGHT: usize = 8;
+/// The round trip that is assumed for a place that has never answered.
+const UNKNOWN_DISTANCE: Duration = Duration::from_millis(300);
+
+/// The kinds of request, for each of which silence is judged apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Kind {
+    SegmentRead,
+    TideRead,
+    FileRead,
+    /// A GET of any other object.
+    Read,
+    SegmentWrite,
+    TideWrite,
+    FileWrite,
+    /// A PUT of any other object.
+    Write,
+    List,
+    Delete,
+}
+
+impl Kind {
+    const COUNT: usize = Self::Delete as usize + 1;
+    const GETS: [Self; 4] = [Self::SegmentRead, Self::TideRead, Self::FileRead, Self::Read];
+
+    /// The kind of a GET or HEAD of `key`.
+    pub fn read_of(key: ObjectKey) -> Self {
+        match key {
+            ObjectKey::Segment(_) => Self::SegmentRead,
+            ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => Self::TideRead,
+            ObjectKey::File(_) => Self::FileRead,
+            _ => Self::Read,
+        }
+    }
+
+    /// The kind of a PUT of `key`.
+    pub fn write_of(key: ObjectKey) -> Self {
+        match Self::read_of(key) {
+            Self::SegmentRead => Self::SegmentWrite,
+            Self::TideRead => Self::TideWrite,
+            Self::FileRead => Self::FileWrite,
+            _ => Self::Write,
+        }
+    }
+}
+
+/// One bucket of a quorum. Clones share its client, and what is known of its silence.
+#[derive(Clone)]
+pub struct Place {
+    index: usize,
+    bucket: Bucket,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    name: String,
+    kinds: Mutex<[KindState; Kind::COUNT]>,
+}
+
+#[derive(Default)]
+struct KindState {
+    /// The last request that failed or was late, unless a timely answer has come since.
+    failure: Option<Failure>,
+    last_trial: Option<Instant>,
+    /// Each request in flight holds a clone.
+    in_flight: Arc<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Failure {
+    sent: Instant,
+    noted: Instant,
+}
+
+impl Place {
+    pub(super) fn new(index: usize, name: &str, bucket: Bucket) -> Self {
+        let shared = Shared { name: name.into(), kinds: Mutex::default() };
+        Self { index, bucket, shared: Arc::new(shared) }
+    }
+
+    pub(super) fn with_client(&self, bucket: Bucket) -> Self {
+        Self { bucket, ..self.clone() }
+    }
+
+    /// The place's position in the manifest's list.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// The place's name.
+    pub fn name(&self) -> &str {
+        &self.shared.name
+    }
+
+    /// The place's client. It has its own connections and clock, and halts with those of the others.
+    pub fn bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    /// The shortest round trip to the place.
+    pub fn distance(&self) -> Duration {
+        Some(self.bucket.min_rtt()).filter(|it| !it.is_zero()).unwrap_or(UNKNOWN_DISTANCE)
+    }
+
+    /// Whether the place is silent for this `kind` of request. It is for every kind if it has
+    /// answered nothing since a GET that failed, so that a dead place is waited for only once.
+    pub fn is_silent(&self, kind: Kind) -> bool {
+        let last_answer = self.bucket.last_read().max(self.bucket.last_write());
+        let kinds = self.shared.kinds.lock();
+        let failure =
+            |kind: Kind| kinds[kind as usize].failure.filter(|it| it.noted.elapsed() < SILENCE_TTL);
+        failure(kind).is_some()
+            || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer < Some(it.sent))
+    }
+
+    /// Notes a timely answer, even one that says "no such object".
+    pub fn note_answer(&self, kind: Kind) {
+        if self.shared.kinds.lock()[kind as usize].failure.take().is_some() {
+            tracing::debug!(place = self.name(), ?kind, "a place answers again");
+        }
+    }
+
+    /// Notes that the request which was `sent` has failed or is late, while another place answers.
+    pub fn note_failure(&self, kind: Kind, sent: Instant) {
+        let failure = Failure { sent, noted: Instant::now() };
+        if self.shared.kinds.lock()[kind as usize].failure.replace(failure).is_none() {
+            tracing::debug!(place = self.name(), ?kind, "a place is silent");
+        }
+    }
+
+    /// Whether a request should find out now if the silent place answers again.
+    pub fn take_trial(&self, kind: Kind) -> bool {
+        let state = &mut self.shared.kinds.lock()[kind as usize];
+        let is_due = state.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
+            && Arc::strong_count(&state.in_flight) <= MAX_TRIALS_IN_FLIGHT;
+        if is_due {
+            state.last_trial = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Counts a request as in flight until the result is dropped.
+    pub(super) fn count_in_flight(&self, kind: Kind) -> Arc<()> {
+        self.shared.kinds.lock()[kind as usize].in_flight.clone()
+    }
+}

@@ -1,0 +1,93 @@
+use std::time::Duration;
+
+use futures::future::pending;
+use object_store::memory::InMemory;
+use tidemark_bucket::format::{Seal, Segment};
+use tidemark_bucket::{Nonce, ObjectKey};
+use tidemark_crdt::Position;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+const AT: Position = Position { log: 1, seq: 1 };
+const KEY: ObjectKey = ObjectKey::Segment(AT);
+
+fn new_quorum() -> (Quorum, bytes::Bytes) {
+    let places = ["a=s3://a", "b=s3://b", "c=s3://c"].map(|it| it.parse().unwrap()).into();
+    let manifest = Manifest::new(Nonce(1), Nonce(2), Default::default()).in_quorum(places);
+    let connect = |_: &PlaceInfo| Ok(Bucket::new(Arc::new(InMemory::new()), Env::system(0)));
+    let segment = Segment::empty(manifest.header.id()).encode(AT);
+    (Quorum::connect(&manifest, 0, connect).unwrap(), segment)
+}
+
+/// Asks places that answer after these times, and returns how many are heard and how long it takes.
+async fn ask(quorum: &Quorum, kind: Kind, delays_ms: [Option<u64>; 3]) -> (usize, u128) {
+    let began = Instant::now();
+    let request = |place: Place| async move {
+        let Some(ms) = delays_ms[place.index()] else { return pending().await };
+        sleep(Duration::from_millis(ms)).await;
+        Ok(())
+    };
+    (quorum.ask_all(kind, request).await.unwrap().count(|()| true), began.elapsed().as_millis())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_place_is_waited_for_and_a_silent_one_only_once_for_each_kind() {
+    let (quorum, _) = new_quorum();
+    let (healthy, hung) = ([Some(10), Some(80), Some(400)], [Some(10), Some(80), None]);
+    assert_eq!(ask(&quorum, Kind::List, healthy).await, (3, 400));
+    assert_eq!(ask(&quorum, Kind::List, hung).await, (2, 760));
+    assert_eq!(ask(&quorum, Kind::List, hung).await, (2, 80));
+    assert_eq!(ask(&quorum, Kind::Read, healthy).await, (3, 400));
+
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(ask(&quorum, Kind::List, healthy).await, (2, 80));
+    sleep(Duration::from_millis(400)).await;
+    assert_eq!(ask(&quorum, Kind::List, healthy).await, (3, 400));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_that_answers_no_get_is_silent_for_all_kinds_but_is_used_if_another_fails() {
+    let (quorum, _) = new_quorum();
+    ask(&quorum, Kind::Read, [Some(10), Some(10), None]).await;
+    assert_eq!(ask(&quorum, Kind::Write, [Some(10), Some(10), None]).await, (2, 10));
+    assert_eq!(ask(&quorum, Kind::Write, [Some(10), None, Some(10)]).await.0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
+    let (quorum, segment) = new_quorum();
+    quorum.places()[2].bucket().put(KEY, segment.clone()).await.unwrap();
+    let sealed = quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
+    assert!(matches!(sealed, Verdict::Entry(2, ..)));
+    let filled = quorum.fill_slot(KEY, segment, Subset::ALL, || ()).await;
+    assert_eq!(filled, Filled::Sealed(Seal::FINAL));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_uses_the_third_place_only_if_it_must() {
+    let (quorum, segment) = new_quorum();
+    let (first, third) = (Subset::from_iter([0, 2]), quorum.places()[1].bucket());
+    assert_eq!(quorum.fill_slot(KEY, segment.clone(), first, || ()).await, Filled::Stored);
+    assert_eq!(third.get(KEY).await.unwrap(), None);
+
+    quorum.own().bucket().put(KEY, "damaged".into()).await.unwrap();
+    assert_eq!(quorum.fill_slot(KEY, segment.clone(), first, || ()).await, Filled::Stored);
+    assert_eq!(third.get(KEY).await.unwrap(), Some(segment));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_is_sealed_only_by_every_place_and_damage_in_two_decides_nothing() {
+    let (quorum, _) = new_quorum();
+    let put = async |index: usize, bytes| quorum.places()[index].bucket().put(KEY, bytes).await;
+    let read = async || quorum.read_slot::<Segment>(KEY).await.unwrap();
+    assert!(matches!(read().await, Verdict::Free));
+    for index in [0, 1] {
+        put(index, Seal::FINAL.encode(KEY)).await.unwrap();
+        assert!(matches!(read().await, Verdict::PartlySealed));
+    }
+    put(2, "damaged".into()).await.unwrap();
+    assert!(matches!(read().await, Verdict::Sealed));
+    put(1, "damaged".into()).await.unwrap();
+    assert!(matches!(read().await, Verdict::Damaged(_)));
+}

@@ -1,0 +1,184 @@
+//! The oracle's model of a quorum, updated at every PUT and DELETE in any of its places.
+//!
+//! An entry counts once it and all before it have been in two places. One that has been in only one
+//! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Manifest, Seal, Slot, Tide, TideHeader};
+use tidemark_crdt::Position;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::bucket::{TideSlot, TrueTide, undecodable};
+use super::{Oracle, Violation, ensure};
+use crate::Region;
+use crate::machine::Process;
+
+/// What the places have ever been given.
+#[derive(Clone, Default)]
+pub(super) struct Copies {
+    /// The hash of each entry and file, and the places that have had it.
+    holders: BTreeMap<ObjectKey, (u64, BTreeSet<Region>)>,
+    /// The places that have had a seal in each slot.
+    seals: BTreeMap<ObjectKey, BTreeSet<Region>>,
+}
+
+impl Copies {
+    fn add(&mut self, region: Region, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+        let hash = xxh3_64(bytes);
+        let (first, holders) = self.holders.entry(key).or_insert((hash, BTreeSet::new()));
+        ensure!(*first == hash, Saved, "{key} was stored again with other bytes");
+        holders.insert(region);
+        Ok(())
+    }
+
+    fn is_stored(&self, key: ObjectKey) -> bool {
+        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= 2)
+    }
+
+    pub fn is_sealed(&self, key: ObjectKey) -> bool {
+        self.seals.get(&key).is_some_and(|places| places.len() >= 2)
+    }
+}
+
+impl Oracle {
+    pub fn is_quorum(&self) -> bool {
+        self.manifest.as_ref().is_some_and(|manifest| manifest.places.is_quorum())
+    }
+
+    /// Records that `sender` has stored `bytes` in the place in `region`.
+    pub fn stored_in_quorum(
+        &mut self,
+        region: Region,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+    ) -> Result<(), Violation> {
+        if Seal::decode(key, bytes).is_ok() {
+            self.copies.seals.entry(key).or_default().insert(region);
+            return Ok(());
+        }
+        match key {
+            ObjectKey::Segment(at) => {
+                self.copies.add(region, key, bytes)?;
+                self.tally.late_puts += u64::from(self.swept.contains(&key));
+                self.note_segment(at, bytes, sender)?;
+                self.count_stored_segments(Position { seq: 0, ..at })
+            }
+            ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
+                let slot = ObjectKey::Tide(term, tide);
+                self.copies.add(region, slot, bytes)?;
+                let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
+                if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
+                    self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
+                }
+                self.count_stored_tides()
+            }
+            ObjectKey::File(_) => self.copies.add(region, key, bytes),
+            ObjectKey::Manifest => {
+                self.published_in_quorum(Manifest::decode(bytes).map_err(undecodable)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Counts the segments of a live log up to `taken`, and then those that are stored.
+    fn count_stored_segments(&mut self, taken: Position) -> Result<(), Violation> {
+        loop {
+            let log = self.logs.entry(taken.log).or_default();
+            let next = Position { seq: log.next_slot(), ..taken };
+            let counts = next.seq <= taken.seq || self.copies.is_stored(ObjectKey::Segment(next));
+            if log.retired_at.is_some() || !counts || !self.count_next_segment(taken.log)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Counts the segments that the tide with `header` takes.
+    fn count_gathered_segments(&mut self, header: &TideHeader) -> Result<(), Violation> {
+        let mut taken = header.vector.logs.iter().map(|(&log, &seq)| Position { log, seq });
+        taken.try_for_each(|taken| self.count_stored_segments(taken))
+    }
+
+    fn count_stored_tides(&mut self) -> Result<(), Violation> {
+        loop {
+            let (terms, next) = (&self.manifest().terms, self.newest_tide().tide + 1);
+            let Some(term) = terms.holding(next) else { return Ok(()) };
+            let (key, is_adopted) = (ObjectKey::Tide(term.id, next), terms.last() != Some(term));
+            let Some(TideSlot::Filled(header, dropped)) = self.tide_slots.get(&key).cloned() else {
+                ensure!(!is_adopted, Tides, "a takeover has adopted {key}, which no place has had");
+                return Ok(());
+            };
+            if !self.copies.is_stored(key) {
+                ensure!(!is_adopted, Tides, "a takeover has adopted {key} without storing it");
+                return Ok(());
+            }
+            self.count_gathered_segments(&header)?;
+            self.record_tide(header, &dropped)?;
+        }
+    }
+
+    /// Records a manifest that some place has been given. That place may be behind.
+    fn published_in_quorum(&mut self, new: Manifest) -> Result<(), Violation> {
+        let rank = |it: &Manifest| (it.generation, it.terms.takeovers);
+        let (generation, header) = (new.generation, new.header.clone());
+        match self.manifest.clone() {
+            Some(old) if rank(&new) < rank(&old) => return Ok(()),
+            Some(old) if rank(&new) == rank(&old) => {
+                ensure!(new == *old, Manifest, "two manifests have generation {generation}");
+                return Ok(());
+            }
+            Some(old) => {
+                let forward = new.epoch >= old.epoch
+                    && header.tide >= old.header.tide
+                    && new.terms.takeovers >= old.terms.takeovers;
+                ensure!(forward, Manifest, "generation {generation} replaces {}", old.generation);
+                self.tally.epochs += u64::from(new.epoch > old.epoch);
+                self.tally.terms += new.terms.takeovers - old.terms.takeovers;
+                for tide in old.header.tide + 1..=self.newest_tide().tide {
+                    let term = self.tide(tide).map(|it| it.header.term);
+                    let is_kept = new.terms.holding(tide).is_none_or(|it| Some(it.id) == term);
+                    ensure!(is_kept, Tides, "a takeover has cut off tide {tide}, which was stored");
+                }
+            }
+            None => self.tides.push(TrueTide::new(header.clone())),
+        }
+        for key in new.files().map(|file| file.key()) {
+            ensure!(self.copies.is_stored(key), Manifest, "it names {key}, which is not stored");
+        }
+        self.check_receipts_are_kept(&new)?;
+        self.manifest = Some(Arc::new(new));
+        self.count_stored_tides()?;
+        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
+        ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
+        Ok(())
+    }
+
+    /// Records that `key` was deleted from one place, where it `was_seal` or not.
+    pub fn deleted_in_quorum(&mut self, key: ObjectKey, was_seal: bool) -> Result<(), Violation> {
+        let is_repeated = !self.swept.insert(key);
+        let manifest = self.manifest();
+        let is_needed = match key {
+            ObjectKey::Segment(at) if was_seal => !self.newest_tide().vector.includes(at),
+            // A DELETE of a seal can land again, after a late PUT of a segment.
+            ObjectKey::Segment(at) if is_repeated && self.copies.seals.contains_key(&key) => {
+                !self.newest_tide().vector.includes(at)
+            }
+            ObjectKey::Segment(at) => {
+                let counts = self.logs.get(&at.log).is_some_and(|log| at.seq < log.end());
+                counts && !manifest.header.vector.includes(at)
+            }
+            ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) if !was_seal => {
+                tide > manifest.header.tide
+                    && self.tide(tide).is_some_and(|it| it.header.term == term)
+            }
+            ObjectKey::File(_) => manifest.names(key),
+            _ => key == ObjectKey::Manifest,
+        };
+        ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");
+        Ok(())
+    }
+}
