@@ -61,7 +61,7 @@ pub use self::fold::FOLD_SIZE;
 use self::fold::fold_tides;
 use self::job::Job;
 use self::large_rows::LargeRows;
-pub use self::live_files::LiveFiles;
+pub use self::live_files::{LiveFiles, PendingFiles};
 pub use self::options::CompactionOptions;
 use self::output::{JobContext, JobOutput};
 pub use self::plan::Policy;

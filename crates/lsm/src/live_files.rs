@@ -1,6 +1,6 @@
 //! The set of live files, which must not be deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,14 +17,15 @@ pub struct LiveFiles(Arc<Mutex<Names>>);
 #[derive(Default)]
 struct Names {
     in_runs: BTreeSet<FileName>,
-    pending: BTreeSet<FileName>,
+    /// How many [`PendingFiles`] have each name.
+    pending: BTreeMap<FileName, usize>,
 }
 
 impl LiveFiles {
     /// The files that are live now.
     pub fn names(&self) -> BTreeSet<FileName> {
         let names = self.0.lock();
-        &names.in_runs | &names.pending
+        names.in_runs.iter().chain(names.pending.keys()).copied().collect()
     }
 
     pub(crate) fn set_runs(&self, runs: &[Run]) {
@@ -33,29 +34,31 @@ impl LiveFiles {
     }
 }
 
-/// The names of the files that one job is writing. They stay live until this is dropped.
-pub(crate) struct PendingFiles {
+/// The names of the files that one job is writing, or will name. They stay live until this is dropped.
+pub struct PendingFiles {
     live_files: LiveFiles,
     names: Vec<FileName>,
 }
 
 impl PendingFiles {
+    /// No names yet.
     pub fn new(live_files: LiveFiles) -> Self {
         Self { live_files, names: Vec::new() }
     }
 
+    /// Adds a name that is new, or is still live.
     pub fn add(&mut self, name: FileName) {
-        self.live_files.0.lock().pending.insert(name);
+        *self.live_files.0.lock().pending.entry(name).or_default() += 1;
         self.names.push(name);
     }
 
     /// Takes over the names of `other`, which must be of the same tree.
-    pub fn append(&mut self, mut other: Self) {
+    pub(crate) fn append(&mut self, mut other: Self) {
         assert!(Arc::ptr_eq(&self.live_files.0, &other.live_files.0), "files of another tree");
         self.names.append(&mut other.names);
     }
 
-    pub fn names(&self) -> &[FileName] {
+    pub(crate) fn names(&self) -> &[FileName] {
         &self.names
     }
 }
@@ -64,7 +67,8 @@ impl Drop for PendingFiles {
     fn drop(&mut self) {
         let mut live = self.live_files.0.lock();
         for name in &self.names {
-            live.pending.remove(name);
+            live.pending.entry(*name).and_modify(|holders| *holders -= 1);
         }
+        live.pending.retain(|_, holders| *holders > 0);
     }
 }

@@ -30,7 +30,7 @@ impl Places {
     /// The file that `key` is, or is the twin of, if the newest known manifest names it.
     fn named_file(&self, key: ObjectKey) -> Option<File> {
         let (manifest, _) = self.home().known_manifest()?;
-        manifest.files().find(|file| file.name.keys().contains(&key)).cloned()
+        self.home().named_file(&manifest, key)
     }
 
     /// As [`Bucket::restore_file`]. If the file and its twin are both bad, a mirror's copy is used.

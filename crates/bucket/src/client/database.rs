@@ -45,6 +45,7 @@ pub(super) struct Database {
     pub pending_listing: PendingListing,
     pub retired_logs: crate::RetiredLogs,
     pub suspect_files: SuspectFiles,
+    pub held_pins: super::pins::HeldPins,
     halted: SetOnce<Error>,
 }
 

@@ -40,12 +40,13 @@ impl Bucket {
     /// Whether the manifest still names the file `key`, which was not found. The file is then lost,
     /// and was not swept. Sends no request if the known manifest does not name it.
     pub(crate) async fn is_in_snapshot(&self, key: ObjectKey) -> Result<bool> {
-        Ok(self.was_in_snapshot(key) && self.manifest().await?.value.names(key))
+        Ok(self.was_in_snapshot(key)
+            && self.named_file(&self.manifest().await?.value, key).is_some())
     }
 
     /// Whether the newest manifest that this process knows names the file `key`.
     pub(crate) fn was_in_snapshot(&self, key: ObjectKey) -> bool {
-        self.known_manifest().is_some_and(|(known, _)| known.names(key))
+        self.known_manifest().is_some_and(|(known, _)| self.named_file(&known, key).is_some())
     }
 
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {

@@ -15,6 +15,7 @@
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
+//! - `pins` knows which further files the manifest names through its pins.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod address;
@@ -33,6 +34,7 @@ mod manifest;
 mod manifest_copy;
 mod monitor;
 mod patience;
+mod pins;
 mod pool;
 mod throttling;
 mod twins;
@@ -396,6 +398,13 @@ impl Bucket {
     /// A whole object.
     pub async fn get(&self, key: ObjectKey) -> Result<Option<Bytes>> {
         Ok(self.get_versioned(key).await?.map(|got| got.value))
+    }
+
+    /// A whole slot, for a reader of old tides. It is asked for as a range, so that it takes no
+    /// connection from the reader of the newest.
+    pub async fn get_without_priority(&self, key: ObjectKey) -> Result<Option<Bytes>> {
+        let options = GetOptions { range: Some((0..).into()), ..GetOptions::default() };
+        Ok(self.fetch(key, options).await?.found().map(|got| got.value))
     }
 
     /// A whole object and its revision.

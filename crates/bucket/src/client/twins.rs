@@ -93,9 +93,7 @@ impl Bucket {
     /// the manifest still names it. Raises an alarm in that case, and fails if both are bad.
     pub async fn restore_file(&self, key: ObjectKey) -> Result<()> {
         let manifest = self.manifest().await?.value;
-        let Some(file) = manifest.files().find(|file| file.name.keys().contains(&key)) else {
-            return Ok(());
-        };
+        let Some(file) = &self.named_file(&manifest, key) else { return Ok(()) };
         let read = async |key| {
             Ok::<_, Error>(match self.get_file(file, key).await? {
                 Some(FileBytes { bytes, checked: Ok(()) }) => Ok(bytes),

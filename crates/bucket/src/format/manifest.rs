@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{KeyWindow, Span, TideNo};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
-use super::{Features, MirrorManifest, PlaceList, Retention, TideHeader, invariants};
+use super::{Features, History, MirrorManifest, PlaceList, Retention, TideHeader, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
+/// The tag of the extension that holds [`Manifest::history`].
+const HISTORY: u16 = 20;
 /// The tag of the extension that holds [`Manifest::retention`].
 const RETENTION: u16 = 1;
 /// The tag of the extension that holds each file's [`SstMeta::earliest_deadline_ms`], in order.
@@ -79,6 +81,9 @@ pub struct Manifest {
     /// The snapshot, oldest first. For any one key, the spans of the runs whose `keys` contain it
     /// cover every tide up to the header's, with no gap or overlap.
     pub runs: Vec<Run>,
+    /// What is kept of the past. It is stored as an extension.
+    #[serde(skip)]
+    pub history: History,
     /// What the sweeper still keeps. It is stored as an extension.
     #[serde(skip)]
     pub retention: Retention,
@@ -149,6 +154,7 @@ impl Manifest {
             settings,
             header,
             runs: vec![bottom],
+            history: History::default(),
             retention: Retention::default(),
             claim: None,
             ages: Ages::default(),
@@ -166,6 +172,11 @@ impl Manifest {
         self.runs.iter().flat_map(|run| &run.files)
     }
 
+    /// Every file of the snapshot, and those that the history lists.
+    pub fn all_files(&self) -> impl Iterator<Item = &File> {
+        self.files().chain(self.history.files())
+    }
+
     /// The object to store.
     pub fn encode(&self) -> Bytes {
         self.encode_with(Extensions::new())
@@ -179,6 +190,7 @@ impl Manifest {
     }
 
     fn encode_with(&self, mut extensions: Extensions) -> Bytes {
+        frame::put_extension(&mut extensions, HISTORY, &self.history);
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
         frame::put_extension(&mut extensions, CLAIM, &self.claim);
         frame::put_extension(&mut extensions, AGES, &self.ages);
@@ -207,6 +219,7 @@ impl Manifest {
             bytes,
             super::format3::manifest,
         )?;
+        manifest.history = frame::get_extension(ObjectKey::Manifest, &extensions, HISTORY)?;
         manifest.retention =
             frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
         manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;
@@ -220,9 +233,9 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Whether `key` is one of the snapshot's files, or the twin of one.
+    /// Whether `key` is one of [`Self::all_files`], or the twin of one.
     pub fn names(&self, key: ObjectKey) -> bool {
-        self.files().any(|file| file.name.keys().contains(&key))
+        self.all_files().any(|file| file.name.keys().contains(&key))
     }
 
     /// Whether `other` has the same epoch, tide and files. Extensions are not compared, since a

@@ -114,6 +114,11 @@ impl SstWriter {
         self.push_entry(key, encoded);
     }
 
+    /// Adds an entry whose value is not a row. Only a reader of whole entries can use it.
+    pub fn push_opaque(&mut self, key: &[u8], value: &[u8]) {
+        self.push_entry(key, value);
+    }
+
     /// Adds the next part of the row `key`. An SST may be finished after any part. If it starts
     /// with a part other than a row's first, it is a continuation and takes no other row.
     pub fn push_part(&mut self, key: &[u8], part: Part) {

@@ -115,6 +115,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     let [retire_after, snapshot_every, keep] = [61_000, 9_500, 301_000].map(Duration::from_millis);
     let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
     Manifest {
+        history: Default::default(),
         retention: Default::default(),
         claim: None,
         ages: Default::default(),

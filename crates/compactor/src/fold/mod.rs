@@ -8,9 +8,11 @@
 //! - `claim` stands by, and claims an epoch when the manifest stops changing.
 //! - `epoch` is one epoch's work: folding and publishing at each tick.
 //! - `backlog` supplies the tides, from memory when it can.
+//! - `archive` stores the packs and pins of the history.
 //! - `stall` decides when to give up the epoch, because folds, merges or sweeps keep failing.
 //! - `stand_in` lets a replica fold while no compactor does.
 
+mod archive;
 mod backlog;
 mod claim;
 mod epoch;

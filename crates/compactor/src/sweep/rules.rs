@@ -1,12 +1,15 @@
-//! Which objects may be deleted (rules S1 and S2 in `docs/protocol.md`). No I/O, and no clock.
+//! Which objects may be deleted (rules S1, S2 and H4 in `docs/protocol.md`). No I/O, and no clock.
 //!
 //! A delete can take effect at any time after it is sent, even after its sender has been replaced.
 //! So an object is garbage only if nothing that can still happen would make it needed again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidemark_bucket::format::{Manifest, may_be_seal};
 use tidemark_bucket::{FileName, Listed, Nonce, ObjectKey, generation_marks};
+
+use super::pins::PinnedFiles;
 
 /// The decision about an object. All but `Needed` are safe to delete at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,9 @@ pub(super) enum Verdict {
 pub(super) struct SweepRules<'a> {
     manifest: &'a Manifest,
     files: BTreeSet<FileName>,
+    pinned: Arc<PinnedFiles>,
+    /// A pin that has not been read may keep any file up to this epoch.
+    unread_epoch: Option<u64>,
     /// The nonces of the live logs' join requests.
     admitted: BTreeSet<Nonce>,
 }
@@ -34,9 +40,16 @@ impl<'a> SweepRules<'a> {
     /// `manifest` must have been published. To judge a file of its epoch, `live_files` must have
     /// been read after the file was listed, and `manifest` must be the latest one after that.
     pub fn new(manifest: &'a Manifest, mut live_files: BTreeSet<FileName>) -> Self {
-        live_files.extend(manifest.files().map(|file| file.name));
+        live_files.extend(manifest.all_files().map(|file| file.name));
         let admitted = manifest.header.owners.values().map(|owner| owner.nonce).collect();
-        Self { manifest, files: live_files, admitted }
+        let (pinned, unread_epoch) = Default::default();
+        Self { manifest, files: live_files, pinned, unread_epoch, admitted }
+            .with_pins(Arc::default())
+    }
+
+    /// Lets the files go that no pin keeps. Without this, every pin counts as unread.
+    pub fn with_pins(self, pinned: Arc<PinnedFiles>) -> Self {
+        Self { unread_epoch: pinned.unread_epoch(&self.manifest.history), pinned, ..self }
     }
 
     pub fn verdict(&self, object: Listed) -> Verdict {
@@ -75,6 +88,11 @@ impl<'a> SweepRules<'a> {
             {
                 Verdict::Needed
             }
+            ObjectKey::File(name) | ObjectKey::FileTwin(name)
+                if self.pinned.contains(name) || Some(name.epoch) <= self.unread_epoch =>
+            {
+                Verdict::Needed
+            }
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
             // The sweeper remembers it, and a reader that still needs it stores it again.
             ObjectKey::Lease => Verdict::Garbage,
@@ -92,8 +110,6 @@ impl<'a> SweepRules<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidemark_bucket::format::{File, JoinRequest, Owner, Seal, Settings, TideHeader};
     use tidemark_bucket::sst::SstMeta;
     use tidemark_crdt::{Position, VersionVector};

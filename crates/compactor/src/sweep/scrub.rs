@@ -32,7 +32,8 @@ pub(super) async fn scrub_files(places: Places) {
     loop {
         pause(&bucket, ROUND_PAUSE).await;
         let Some((manifest, _)) = bucket.known_manifest() else { continue };
-        let mut files = Vec::from_iter(manifest.files().map(|file| (file.name, file.size())));
+        let mut files =
+            Vec::from_iter(bucket.named_files(&manifest).iter().map(|it| (it.name, it.size())));
         drop(manifest);
         // A round can take hours. Compactors that live for less must not all check the same files.
         let first = bucket.env().random() as usize % files.len().max(1);
@@ -40,7 +41,10 @@ pub(super) async fn scrub_files(places: Places) {
         for (key, size) in
             files.into_iter().flat_map(|(name, size)| name.keys().map(|it| (it, size)))
         {
-            if bucket.known_manifest().is_some_and(|(known, _)| known.names(key)) {
+            if bucket
+                .known_manifest()
+                .is_some_and(|(known, _)| bucket.named_file(&known, key).is_some())
+            {
                 places.restore_at_home(key).await.unwrap_or_else(report_failure);
                 let time = Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
                 pause(&bucket, time.max(MIN_PAUSE)).await;

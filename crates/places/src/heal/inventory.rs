@@ -26,14 +26,17 @@ pub(super) struct Inventory {
     manifests: VecDeque<Arc<Manifest>>,
     /// The files that this process has stored at home and not copied yet. The last is the newest.
     fresh: Vec<File>,
+    /// The files that only the history names, and that the last listing lacked. The last is the newest.
+    history: Vec<File>,
     copying: BTreeSet<FileName>,
     retry_at: BTreeMap<FileName, Instant>,
 }
 
 impl Inventory {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (stored, fresh, copying, retry_at) = Default::default();
-        Self { stored, listed_at: None, manifests: [manifest].into(), fresh, copying, retry_at }
+        let (stored, fresh, history, copying, retry_at) = Default::default();
+        let manifests = [manifest].into();
+        Self { stored, listed_at: None, manifests, fresh, history, copying, retry_at }
     }
 
     pub fn newest(&self) -> &Arc<Manifest> {
@@ -62,13 +65,20 @@ impl Inventory {
         self.listed_at = Some(began);
     }
 
+    /// Notes which files the newest manifest has `named`, by itself or through its pins.
+    pub fn set_history(&mut self, mut named: Vec<File>) {
+        let live = BTreeSet::from_iter(self.newest().files().map(|file| file.name));
+        named.retain(|file| !live.contains(&file.name) && !self.has(file));
+        self.history = named;
+    }
+
     fn has(&self, file: &File) -> bool {
         self.stored.get(&file.name).is_some_and(|&(size, _)| size == file.size())
     }
 
     /// The files of the newest manifest that the mirror is not known to have.
     pub fn missing_files(&self) -> usize {
-        self.newest().files().filter(|file| !self.has(file)).count()
+        self.newest().files().chain(&self.history).filter(|file| !self.has(file)).count()
     }
 
     /// The next file to copy, if it has at most `max_size` bytes. The newest go first, since every
@@ -81,7 +91,8 @@ impl Inventory {
                 && !self.copying.contains(&file.name)
                 && !self.retry_at.contains_key(&file.name)
         };
-        let next = self.fresh.iter().rev().chain(runs.flat_map(|run| &run.files)).find(is_due);
+        let named = runs.flat_map(|run| &run.files).chain(self.history.iter().rev());
+        let next = self.fresh.iter().rev().chain(named).find(is_due);
         let file = next.filter(|file| file.size() <= max_size)?.clone();
         self.copying.insert(file.name);
         Some(file)
@@ -92,6 +103,7 @@ impl Inventory {
         if is_copied {
             self.stored.insert(file.name, (file.size(), now));
             self.fresh.retain(|fresh| fresh.name != file.name);
+            self.history.retain(|kept| kept.name != file.name);
         } else {
             self.retry_at.insert(file.name, now + RETRY_DELAY);
         }

@@ -223,7 +223,9 @@ impl Healer {
         if self.root().is_some() && self.is_listing_due(interval) {
             let began = Instant::now();
             let listed = self.mirror.list_files().await?;
-            self.state.lock().inventory.set_listing(listed, began);
+            let inventory = &mut self.state.lock().inventory;
+            inventory.set_listing(listed, began);
+            inventory.set_history(self.places.home().named_files(inventory.newest()));
             self.copy_wanted.notify_one();
         }
         Ok(())

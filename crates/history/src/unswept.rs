@@ -1,0 +1,40 @@
+//! Reading old tides from their slots, by number.
+//!
+//! A header's lineage says which term has each of the tides before it. So no seal needs to be
+//! followed, and any number of tides can be read at once.
+
+use std::sync::Arc;
+
+use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
+use tidemark_bucket::{Result, twice_if_corrupt};
+use tidemark_crdt::TideNo;
+use tidemark_places::Places;
+
+/// A header of the chain of `newest` whose lineage goes back to `tide`, unless that has been swept.
+pub async fn header_for(
+    places: &Places,
+    mut newest: Arc<TideHeader>,
+    tide: TideNo,
+) -> Result<Option<Arc<TideHeader>>> {
+    assert!(tide <= newest.tide, "tide {tide} is yet to come");
+    while newest.term_of(tide).is_none() {
+        match read(places, newest.lineage[0]).await? {
+            Some(older) if older.header.tide < newest.tide => newest = older.header,
+            _ => return Ok(None),
+        }
+    }
+    Ok(Some(newest))
+}
+
+/// The tide `id`, which is known to count, unless it has been swept. Its slot may then hold a false
+/// seal.
+pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
+    let attempt = || async {
+        let bytes = places.home().get_without_priority(id.key()).await?;
+        bytes.map(|bytes| Slot::<Tide>::decode(id.key(), bytes)).transpose()
+    };
+    Ok(match twice_if_corrupt(attempt).await? {
+        Some(Slot::Filled(tide)) => Some(tide),
+        Some(Slot::Sealed(_)) | None => None,
+    })
+}
