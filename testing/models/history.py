@@ -127,7 +127,7 @@ def operator_steps(sw, s):
         yield "the operator stores a pin", s._replace(command=command, files=s.files | {file})
     if s.command and not named:
         read, pin = s.command
-        if read == m or sw == "pin_older_manifest" and read.epoch == m.epoch:
+        if read == m or (sw == "pin_older_manifest" and read.epoch == m.epoch):
             new = swap(epoch=m.epoch + 1, pins=(*m.pins, pin))
             yield "the operator lists it", s._replace(manifest=new)
     if named:
