@@ -133,6 +133,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [old_manifest_and_pointer_start_second_history](old_manifest_and_pointer_start_second_history.md) | An old manifest with an old pointer began a second history |
 | [old_manifest_destroys_newer_data](old_manifest_destroys_newer_data.md) | An old manifest made restarted processes destroy newer data |
 | [old_manifest_without_list_starts_second_history](old_manifest_without_list_starts_second_history.md) | An old manifest with its old copy and pointer began a second history while LIST failed |
+| [old_reading_raises_timestamp](old_reading_raises_timestamp.md) | A write was stamped ten minutes ahead after two wrong dates |
 | [one_bad_date_header_jumps_clock](one_bad_date_header_jumps_clock.md) | One wrong `Date` header moved the database's clock for good |
 | [one_fast_error_starves_cold_reads](one_fast_error_starves_cold_reads.md) | Cold reads timed out long after one quick error |
 | [one_fast_timer_carries_clock_ahead](one_fast_timer_carries_clock_ahead.md) | A standby with a fast timer took over, and later register writes lost to earlier ones |

@@ -72,10 +72,14 @@ impl StoreClock {
     /// See [`crate::Bucket::corrected_time_ms`].
     pub(super) fn correct(&self, wall_ms: u64, date_in_tide_ms: u64) -> Option<u64> {
         let (mut state, now) = ((*self.state.lock())?, self.env.timer());
-        // The gatherer is a second witness for a jump, as after a suspension of this machine.
-        if let Some((_, jumped)) = state.jump
+        // The gatherer is a second witness for a jump, as after a suspension of this machine. It
+        // confirms no more than its own date, since the jump may be one wrong answer.
+        if let Some((from_ms, mut jumped)) = state.jump
             && date_in_tide_ms > state.believed.latest_ms(now)
         {
+            if jumped.date_ms < from_ms && date_in_tide_ms < jumped.earliest_ms(now) {
+                jumped.earliest = (date_in_tide_ms, now);
+            }
             state = State::believing(jumped);
         }
         let (earliest_ms, latest_ms) = state.range_ms(now).into_inner();
@@ -335,6 +339,14 @@ mod tests {
                 assert_eq!(clock.correct(0, date_ms), Some(date_ms));
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_date_in_a_tide_confirms_no_later_one() {
+        let clock = StoreClock::new(Env::system(0));
+        [5, 1_000, 1_600].into_iter().for_each(|date| clock.observe(Instant::now(), date));
+        let corrected = [0, 1_000_700, 1_600_000].map(|ms| clock.correct(ms, 1_000_000).unwrap());
+        assert_eq!(corrected, [1_000_000, 1_000_700, 1_000_000]);
     }
 
     #[tokio::test(start_paused = true)]

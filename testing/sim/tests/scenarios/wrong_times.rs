@@ -59,6 +59,41 @@ fn single_dates_that_are_years_early_lower_no_timestamp() {
 }
 
 #[test]
+fn a_date_that_is_ahead_raises_no_timestamp_although_the_first_one_was_too_early() {
+    for round in 0..10 {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, ..] = regions(world);
+            all_ready(world).await?;
+            us_east.skew_clock(-55_000);
+            us_east.spoil_next_date(-TEN_YEARS_MS);
+            us_east.restart();
+            all_ready(world).await?;
+            us_east.spoil_next_date(600_000);
+            sleep(millis(20 * round)).await;
+            world.client().write(us_east, set("S", "booked")).await.unwrap();
+            assert!(world.last_timestamp() <= world.true_time_ms());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_timestamp_that_was_far_ahead_is_not_given_again_when_the_true_time_comes_near_it() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        world.skew_store_clock(55_000);
+        all_ready(world).await?;
+        world.client().write(us_east, set("S", "ahead")).await.unwrap();
+        world.skew_store_clock(0);
+        sleep(secs(51)).await;
+        let sent_ms = world.true_time_ms();
+        world.client().write(us_east, set("S", "later")).await.unwrap();
+        assert_eq!(world.last_timestamp(), sent_ms);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_duration_is_refused_while_the_wall_clock_and_the_stores_are_far_apart() {
     for (wall_ms, store_ms) in [(17_000, 0), (-17_000, 0), (0, 17_000), (0, -17_000)] {
         run_scenario(Plan::default(), async |world| {

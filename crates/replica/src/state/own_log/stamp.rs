@@ -1,6 +1,7 @@
 //! What the own log stamps a write with.
 
 use tidemark_crdt::{LogId, Past, Seq, TideNo, Timestamp};
+use tokio::time::Instant;
 
 use crate::state::times::Times;
 
@@ -38,6 +39,8 @@ pub(crate) struct Rank {
 pub(crate) struct Ranks {
     arrivals: u32,
     last_arrival: (Timestamp, u32),
+    /// When the clocks showed that timestamp.
+    read_at: Option<Instant>,
     /// Above the tie of every arrival from before the timestamps last fell.
     first_tie: u32,
     highest_tie: u32,
@@ -46,11 +49,13 @@ pub(crate) struct Ranks {
 }
 
 impl Ranks {
-    /// The rank of a write that arrives `now`. It is above that of the last arrival, unless the clock
-    /// has been set back since.
-    pub fn of_arrival(&mut self, now: Times) -> Rank {
+    /// The rank of a write that arrives `at` an instant when the clocks show `now`. It is above that
+    /// of the last arrival, unless the clock has been set back since.
+    pub fn of_arrival(&mut self, now: Times, at: Instant) -> Rank {
         let (timestamp, tie) = self.last_arrival;
-        let (store_ms, tie) = match timestamp.checked_sub(now.store_ms) {
+        // The clock has also lost the time that has passed since it showed that timestamp.
+        let passed_ms = self.read_at.map_or(0, |read_at| (at - read_at).as_millis() as u64);
+        let (store_ms, tie) = match timestamp.checked_sub(now.store_ms).map(|ms| ms + passed_ms) {
             None => (now.store_ms, self.first_tie),
             Some(..=MAX_JITTER_MS) => (timestamp, tie.wrapping_add(1)),
             Some(_) => {
@@ -58,6 +63,9 @@ impl Ranks {
                 (now.store_ms, self.first_tie)
             }
         };
+        if store_ms == now.store_ms {
+            self.read_at = Some(at);
+        }
         (self.last_arrival, self.highest_tie) = ((store_ms, tie), self.highest_tie.max(tie));
         self.arrivals = self.arrivals.wrapping_add(1);
         Rank { times: Times { store_ms, ..now }, tie, arrival: self.arrivals }
@@ -89,16 +97,16 @@ mod tests {
 
     #[test]
     fn jitter_does_not_reorder_arrivals_a_lead_does_not_last_and_no_rank_repeats() {
-        let mut ranks = Ranks::default();
-        let given =
-            [9_000, 9_000, 8_000, 9_001, 1_000, 9_000].map(|ms| order(ranks.of_arrival(at(ms))));
+        let (mut ranks, now) = (Ranks::default(), Instant::now());
+        let given = [9_000, 9_000, 8_000, 9_001, 1_000, 9_000]
+            .map(|ms| order(ranks.of_arrival(at(ms), now)));
         assert_eq!(given, [(9_000, 0), (9_000, 1), (9_000, 2), (9_001, 0), (1_000, 3), (9_000, 3)]);
     }
 
     #[test]
     fn pulls_rank_by_what_they_have_seen_and_then_by_their_arrivals() {
         let mut ranks = Ranks::default();
-        let [slow, first, second] = [1, 2, 3].map(|ms| ranks.of_arrival(at(ms)));
+        let [slow, first, second] = [1, 2, 3].map(|ms| ranks.of_arrival(at(ms), Instant::now()));
         let second = order(ranks.of_pull(second, (7, 0), at(500)));
         let first = order(ranks.of_pull(first, (7, 0), at(501)));
         let slow = order(ranks.of_pull(slow, (8, 0), at(550)));
