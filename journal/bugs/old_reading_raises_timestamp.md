@@ -17,4 +17,6 @@ The planted bugs are `tide_confirms_any_date` and `old_lead_returns`.
 
 **Cost.** For 3 s after a suspension, a machine whose own clock is wrong too stamps with the date of its last tide. That is a second or two behind while somebody gathers.
 
+**Also seen.** `clocks` 2010006932 is one of the runs in which [a replica reported the time 0](../rare-failures.md), which means no reading. It now reports 1 ms (`a_clock_that_is_set_back_to_1970_still_counts`).
+
 **Found by** a random simulation.

@@ -94,6 +94,19 @@ fn a_timestamp_that_was_far_ahead_is_not_given_again_when_the_true_time_comes_ne
 }
 
 #[test]
+fn a_clock_that_is_set_back_to_1970_still_counts() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        us_east.skew_clock(-10 * TEN_YEARS_MS);
+        world.client().write(us_east, set("S", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        assert_eq!(world.newest_tide().clocks.slowest_s, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_duration_is_refused_while_the_wall_clock_and_the_stores_are_far_apart() {
     for (wall_ms, store_ms) in [(17_000, 0), (-17_000, 0), (0, 17_000), (0, -17_000)] {
         run_scenario(Plan::default(), async |world| {
