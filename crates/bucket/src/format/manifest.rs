@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{KeyWindow, Span, TideNo};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
-use super::{Features, MirrorManifest, PlaceList, Retention, TideHeader, invariants};
+use super::{Features, History, MirrorManifest, PlaceInfo, PlaceList, Retention, Term, Terms};
+use super::{TideHeader, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
+/// The tag of the extension that holds [`Manifest::history`].
+const HISTORY: u16 = 20;
 /// The tag of the extension that holds [`Manifest::retention`].
 const RETENTION: u16 = 1;
 /// The tag of the extension that holds each file's [`SstMeta::earliest_deadline_ms`], in order.
@@ -24,6 +27,10 @@ const TAKEOVER: u16 = 5;
 const AGES: u16 = 9;
 /// The tag of the extension that holds [`Manifest::places`].
 const PLACES: u16 = 12;
+/// The tag of the extension that holds the header's [`TideHeader::placement`].
+const PLACEMENT: u16 = 30;
+/// The tag of the extension that holds [`Manifest::terms`].
+const TERMS: u16 = 31;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +86,9 @@ pub struct Manifest {
     /// The snapshot, oldest first. For any one key, the spans of the runs whose `keys` contain it
     /// cover every tide up to the header's, with no gap or overlap.
     pub runs: Vec<Run>,
+    /// What is kept of the past. It is stored as an extension.
+    #[serde(skip)]
+    pub history: History,
     /// What the sweeper still keeps. It is stored as an extension.
     #[serde(skip)]
     pub retention: Retention,
@@ -92,6 +102,9 @@ pub struct Manifest {
     /// The database's buckets. They are stored as an extension, and change only between epochs.
     #[serde(skip)]
     pub places: PlaceList,
+    /// The terms of a quorum. They are stored as an extension.
+    #[serde(skip)]
+    pub terms: Terms,
 }
 
 /// The times on which a full compaction depends. They affect its cost, and never its correctness.
@@ -140,7 +153,7 @@ impl Manifest {
         let bottom = Run { span, tidemark: header.tidemark, keys: KeyRange::ALL, files: vec![] };
         Self {
             database,
-            features: Features::known(),
+            features: Features::usual(),
             generation: 0,
             epoch: 0,
             compactor: String::new(),
@@ -149,10 +162,23 @@ impl Manifest {
             settings,
             header,
             runs: vec![bottom],
+            history: History::default(),
             retention: Retention::default(),
             claim: None,
             ages: Ages::default(),
             places: PlaceList::default(),
+            terms: Terms::default(),
+        }
+    }
+
+    /// This manifest of an empty database, for a quorum of these `places`.
+    pub fn in_quorum(self, places: Vec<PlaceInfo>) -> Self {
+        let first = Term { id: self.header.term, first: self.header.tide, version: 0, home: 0 };
+        Self {
+            features: self.features.union(Features::QUORUM),
+            places: PlaceList { quorum: places, ..PlaceList::default() },
+            terms: Terms { takeovers: 0, list: vec![first] },
+            ..self
         }
     }
 
@@ -164,6 +190,11 @@ impl Manifest {
     /// Every file of the snapshot.
     pub fn files(&self) -> impl Iterator<Item = &File> {
         self.runs.iter().flat_map(|run| &run.files)
+    }
+
+    /// Every file of the snapshot, and those that the history lists.
+    pub fn all_files(&self) -> impl Iterator<Item = &File> {
+        self.files().chain(self.history.files())
     }
 
     /// The object to store.
@@ -179,10 +210,13 @@ impl Manifest {
     }
 
     fn encode_with(&self, mut extensions: Extensions) -> Bytes {
+        frame::put_extension(&mut extensions, HISTORY, &self.history);
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
         frame::put_extension(&mut extensions, CLAIM, &self.claim);
         frame::put_extension(&mut extensions, AGES, &self.ages);
         frame::put_extension(&mut extensions, PLACES, &self.places);
+        frame::put_extension(&mut extensions, PLACEMENT, &self.header.placement);
+        frame::put_extension(&mut extensions, TERMS, &self.terms);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
         if deadlines.iter().any(|&deadline| deadline > 0) {
             frame::put_extension(&mut extensions, DEADLINES, &deadlines);
@@ -207,12 +241,16 @@ impl Manifest {
             bytes,
             super::format3::manifest,
         )?;
+        manifest.history = frame::get_extension(ObjectKey::Manifest, &extensions, HISTORY)?;
         manifest.retention =
             frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
         manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;
         manifest.ages =
             frame::get_extension(ObjectKey::Manifest, &extensions, AGES).unwrap_or_default();
         manifest.places = frame::get_extension(ObjectKey::Manifest, &extensions, PLACES)?;
+        manifest.terms = frame::get_extension(ObjectKey::Manifest, &extensions, TERMS)?;
+        Arc::make_mut(&mut manifest.header).placement =
+            frame::get_extension(ObjectKey::Manifest, &extensions, PLACEMENT)?;
         let deadlines: Vec<u64> =
             frame::get_extension(ObjectKey::Manifest, &extensions, DEADLINES)?;
         let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);
@@ -220,9 +258,9 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Whether `key` is one of the snapshot's files, or the twin of one.
+    /// Whether `key` is one of [`Self::all_files`], or the twin of one.
     pub fn names(&self, key: ObjectKey) -> bool {
-        self.files().any(|file| file.name.keys().contains(&key))
+        self.all_files().any(|file| file.name.keys().contains(&key))
     }
 
     /// Whether `other` has the same epoch, tide and files. Extensions are not compared, since a

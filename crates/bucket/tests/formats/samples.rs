@@ -64,6 +64,7 @@ fn join_request() -> JoinRequest {
 
 fn header(tide: u64) -> TideHeader {
     TideHeader {
+        placement: Default::default(),
         term: TERM,
         gatherer: GathererInfo {
             role: Role::Replica,
@@ -115,10 +116,12 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     let [retire_after, snapshot_every, keep] = [61_000, 9_500, 301_000].map(Duration::from_millis);
     let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
     Manifest {
+        history: Default::default(),
         retention: Default::default(),
         claim: None,
         ages: Default::default(),
         places: Default::default(),
+        terms: Default::default(),
         database: Nonce(0xdb),
         features: Features::NONE,
         generation: 12,
