@@ -71,11 +71,11 @@ impl Compactor {
         let env = gather_bucket.env().clone();
 
         let tide_reader =
-            TideReader::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
+            TideReader::catching_up(gather_places.clone(), manifest.header.clone(), CATCH_UP);
         let gatherer = GathererInfo::new(Role::Compactor, &name);
         let config = tidemark_gatherer::Config { gatherer, settings: manifest.settings, tide_gap };
         let progress = tide_reader.progress();
-        let gathering = Gatherer::start(gather_bucket.clone(), progress.clone(), config);
+        let gathering = Gatherer::start(gather_places.clone(), progress.clone(), config);
         let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
         let restoring_files = env.spawn_background(places.clone().restore_reported_files());

@@ -51,6 +51,7 @@ use tidemark_crdt::LogId;
 use tidemark_log::{
     FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
 };
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
@@ -97,6 +98,7 @@ const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A process that is ready to gather.
 pub(crate) struct Standby {
+    pub places: Places,
     pub bucket: Bucket,
     /// How far this process's tide reader has got.
     pub progress: watch::Receiver<Progress>,

@@ -10,29 +10,28 @@
 //! which only a manifest read after the 404 can tell. Or the bucket may have lost the object, which
 //! `holes` (for tides) and `log_end` (for segments) rule out before anyone seals the slot.
 //!
-//! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term.
+//! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term, and
+//! a [`TideWriter`] stores those of one term.
 
 mod chain;
-mod confirmed;
 mod copies;
-mod copy_probes;
-mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
 mod log_end;
 mod old_seals;
-mod overdue;
 mod overlap;
 mod prefetch;
-mod recheck;
 mod rollback;
 mod saved_mark;
 mod schedule;
 mod seal;
 mod seal_log;
+mod source;
 mod tail;
 mod tide_reader;
+mod tide_source;
+mod tide_writer;
 mod trouble;
 mod withdraw;
 
@@ -58,6 +57,7 @@ pub use self::seal::{delete_seals, is_exactly_seal, seal_term};
 pub use self::seal_log::seal_log_at;
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
+pub use self::tide_writer::TideWriter;
 pub use self::trouble::{Trouble, TroubleReport};
 pub use self::withdraw::{WITHDRAWN_JOIN, withdraw_joins};
 

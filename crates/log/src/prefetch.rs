@@ -79,7 +79,7 @@ impl Estimates {
 }
 
 pub(super) struct Prefetcher {
-    bucket: Bucket,
+    pub bucket: Bucket,
     log: Log,
     budget: Arc<PrefetchBudget>,
     estimates: Arc<Estimates>,

@@ -19,6 +19,7 @@ use super::TroubleReport;
 use super::delay::Ms;
 use super::prefetch::{PrefetchBudget, Prefetched, Prefetcher};
 use super::schedule::{Probe, Schedule};
+use super::source::SlotSource;
 
 const UNREACHABLE_BACKOFF: Backoff = Backoff::from_millis(200);
 const CORRUPT_BACKOFF: Backoff = Backoff::from_millis(1000);
@@ -63,6 +64,8 @@ enum Answer<T> {
 
 /// Reads a log's slots in order.
 pub struct Tail<T> {
+    source: Arc<dyn SlotSource<T>>,
+    /// The source's pacing place, when probes were last sent.
     bucket: Bucket,
     log: Log,
     permits: Option<Arc<Semaphore>>,
@@ -96,9 +99,21 @@ impl<T: Entry> Tail<T> {
         max_window: u64,
         budget: Arc<PrefetchBudget>,
     ) -> Self {
+        Self::of_source(Arc::new(bucket), log, head, max_window, budget)
+    }
+
+    /// As [`Self::new`], for a log that is read from `source`.
+    pub(crate) fn of_source(
+        source: Arc<dyn SlotSource<T>>,
+        log: Log,
+        head: u64,
+        max_window: u64,
+        budget: Arc<PrefetchBudget>,
+    ) -> Self {
         Self {
-            prefetcher: Prefetcher::new(bucket.clone(), log, budget),
-            bucket,
+            prefetcher: Prefetcher::new(source.backlog_place(), log, budget),
+            bucket: source.pacing_place(),
+            source,
             log,
             permits: None,
             trouble: None,
@@ -147,6 +162,11 @@ impl<T: Entry> Tail<T> {
         self.schedule.head()
     }
 
+    /// See [`SlotSource::pacing_place`].
+    pub(super) fn pacing_place(&self) -> &Bucket {
+        &self.bucket
+    }
+
     /// When a probe was sent that found the slot after the head free, if any did.
     pub fn next_free_at(&self) -> Option<Instant> {
         self.instant(*self.free.get(&(self.head() + 1))?)
@@ -181,7 +201,7 @@ impl<T: Entry> Tail<T> {
     pub(super) fn probe_ahead(&mut self) {
         let now = self.now();
         for probe in self.schedule.probe_ahead(now) {
-            self.requests.push(request(&self.bucket, self.log, &self.permits, probe, now, None));
+            self.requests.push(request(&self.source, self.log, &self.permits, probe, now, None));
         }
     }
 
@@ -280,6 +300,8 @@ impl<T: Entry> Tail<T> {
 
     /// Sends the probes that are due, and returns when to call this again.
     fn send_due(&mut self) -> Instant {
+        (self.bucket, self.prefetcher.bucket) =
+            (self.source.pacing_place(), self.source.backlog_place());
         self.schedule.set_throttled(self.bucket.limits_reads());
         let floor =
             if self.bucket.limits_reads() { self.throttled_interval() } else { Duration::ZERO };
@@ -290,7 +312,7 @@ impl<T: Entry> Tail<T> {
                 Probe::Fetch(slot) => self.prefetcher.take(slot, head),
                 _ => None,
             };
-            let request = request(&self.bucket, self.log, &self.permits, probe, sent, prefetched);
+            let request = request(&self.source, self.log, &self.permits, probe, sent, prefetched);
             self.requests.push(match self.trouble.clone() {
                 Some(trouble) => {
                     let bucket = self.bucket.clone();
@@ -401,27 +423,28 @@ impl<T: Entry> Tail<T> {
 
 /// The request for `probe`, which is sent at `sent`.
 fn request<T: Entry>(
-    bucket: &Bucket,
+    source: &Arc<dyn SlotSource<T>>,
     log: Log,
     permits: &Option<Arc<Semaphore>>,
     probe: Probe,
     sent: Ms,
     prefetched: Option<Prefetched>,
 ) -> BoxFuture<'static, (Ms, Answer<T>)> {
-    let (bucket, permits) = (bucket.clone(), permits.clone());
+    let (source, permits) = (source.clone(), permits.clone());
     let request = async move {
+        // Only the source knows whether a seal in one place ends the log.
         if let Some((bytes, _memory)) = OptionFuture::from(prefetched).await.flatten()
-            && let Ok(held) = Slot::decode(log.slot(probe.slot()), bytes)
+            && let Ok(held @ Slot::Filled(_)) = Slot::decode(log.slot(probe.slot()), bytes)
         {
             return (sent, Answer::Fetched { slot: probe.slot(), result: Ok(Some(held)) });
         }
         let _permit = OptionFuture::from(permits.map(Semaphore::acquire_owned)).await;
         let answer = match probe {
             Probe::Fetch(slot) => {
-                Answer::Fetched { slot, result: read_slot(&bucket, log.slot(slot)).await }
+                Answer::Fetched { slot, result: source.fetch(log.slot(slot)).await }
             }
             Probe::Calibrate(slot) | Probe::Ahead(slot) | Probe::Nearer(slot) => {
-                Answer::Checked { probe, result: bucket.head(log.slot(slot)).await }
+                Answer::Checked { probe, result: source.size_of(log.slot(slot)).await }
             }
         };
         (sent, answer)

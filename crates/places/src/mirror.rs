@@ -7,6 +7,7 @@ use metrics::Gauge;
 use parking_lot::Mutex;
 use tidemark_bucket::format::PlaceInfo;
 use tidemark_bucket::{Bucket, Error, FileName, Listed, Nonce, ObjectKey, Prefix, Result};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::root::Root;
@@ -15,13 +16,15 @@ use crate::silence::Silence;
 /// Makes a client of a place, and sends nothing.
 pub(crate) type Connect = dyn Fn(&PlaceInfo) -> Result<Bucket> + Send + Sync;
 
-/// A place that has copies of the snapshot's files.
+/// A place that has copies of the snapshot's files, and of the tides.
 pub struct Mirror {
     info: PlaceInfo,
     database: Nonce,
     connect: Arc<Connect>,
     /// Made at its first use, since a replica needs the credentials of no mirror but its own.
     bucket: OnceLock<Result<Bucket>>,
+    /// Set once the bucket has been found to be no home, and not another database's.
+    checked: OnceCell<()>,
     silent_gauge: OnceLock<Gauge>,
     pub(crate) health: Mutex<Health>,
 }
@@ -40,8 +43,8 @@ pub(crate) struct Health {
 
 impl Mirror {
     pub(crate) fn new(info: PlaceInfo, database: Nonce, connect: Arc<Connect>) -> Self {
-        let (bucket, silent_gauge, health) = Default::default();
-        Self { info, database, connect, bucket, silent_gauge, health }
+        let (bucket, checked, silent_gauge, health) = Default::default();
+        Self { info, database, connect, bucket, checked, silent_gauge, health }
     }
 
     /// The mirror's entry in the manifest.
@@ -58,6 +61,12 @@ impl Mirror {
     pub fn bucket(&self) -> Result<&Bucket> {
         let connect = || Ok((self.connect)(&self.info)?.for_database(self.database));
         self.bucket.get_or_init(connect).as_ref().map_err(Clone::clone)
+    }
+
+    /// The mirror's client, for writing. The first call reads the root (rule M4).
+    pub async fn checked_bucket(&self) -> Result<&Bucket> {
+        self.checked.get_or_try_init(|| async { self.read_root().await.map(drop) }).await?;
+        self.bucket()
     }
 
     /// Reads the mirror's root. Fails if the bucket is a home, or belongs to another database.

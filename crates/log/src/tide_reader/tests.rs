@@ -1,10 +1,13 @@
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tidemark_bucket::Env;
-use tidemark_bucket::format::{SendTiming, Settings};
+use tidemark_bucket::format::{Seal, Settings};
+use tidemark_bucket::timing::MAX_FRESH_AGE;
+use tidemark_bucket::{Env, Error};
+use tidemark_crdt::TideNo;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::home_checks::explain_filled;
 use super::*;
 
 const GAP_MS: u16 = 70;
@@ -232,7 +235,7 @@ async fn a_slot_that_is_filled_again_far_before_the_end_of_the_log_verifies_no_4
         }
         let slot = TideId { term, tide: 2 };
         let check = explain_filled(bucket, slot, Instant::now(), term, GAP_MS).await.unwrap();
-        assert_eq!(matches!(check, ManifestCheck::Filled { .. }), is_verified);
+        assert_eq!(matches!(check, Finding::Filled { .. }), is_verified);
     }
 }
 
@@ -264,11 +267,8 @@ async fn a_far_reader_whose_gets_all_hit_looks_ahead_although_it_has_dropped_its
     });
     read_for(&mut reader, cut_at(last_late + 3) - start).await;
 
-    // This is how `check_estimate` leaves a reader whose last 404 is old.
     let (dropped_at, old) = (Instant::now(), Duration::from_secs(3));
-    reader.cut_time.move_back(old);
-    reader.progress.send_modify(|at| at.current_at = Some(dropped_at - old));
-    reader.verified_at = None;
+    reader.freshness.drop_estimate(old);
     while reader.pulled_at() < Some(dropped_at) && dropped_at.elapsed() < 10 * old {
         reader.next().await;
     }
@@ -294,8 +294,8 @@ async fn a_free_slot_beyond_a_seal_does_not_make_a_reader_current() {
         let mut reader = TideReader::new(bucket, first.clone());
         for read in 0..5 {
             if read == answered_after_tides {
-                let free = VerifiedFreeSlot { term: first.term, slot: 5, free_at: Instant::now() };
-                reader.on_check_done(ManifestCheck::FreeAhead(free));
+                let free = TideId { term: first.term, tide: 5 };
+                reader.on_finding(Finding::Absent(free, Instant::now()));
             }
             assert!(matches!(reader.next().await, Step::Tide(_)));
             assert_eq!(reader.progress.borrow().current_at, None);

@@ -8,6 +8,7 @@
 
 mod claim;
 mod inventory;
+mod tides;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -44,7 +45,7 @@ const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 pub trait Epoch: Send + Sync {
     /// The files that a manifest names, or may yet name.
     fn live_files(&self) -> BTreeSet<FileName>;
-    /// Those of a mirror's `files` that may be deleted now.
+    /// Those of a mirror's `files` or tides that may be deleted now.
     fn garbage_among(
         &self,
         files: Vec<Listed>,
@@ -118,7 +119,7 @@ impl Healer {
 
     /// Works for ever.
     pub async fn run(&self, epoch: impl Epoch) {
-        futures::join!(self.run_copies(&epoch), self.run_upkeep(&epoch), self.run_scrub());
+        futures::join!(self.run_copies(&epoch), self.run_upkeep(&epoch), self.run_tide_sweeps(&epoch), self.run_scrub());
     }
 
     async fn run_copies(&self, epoch: &impl Epoch) {
@@ -174,9 +175,7 @@ impl Healer {
     /// of request.
     async fn run_upkeep(&self, epoch: &impl Epoch) {
         loop {
-            let settings = self.state.lock().inventory.newest().settings;
-            let interval = (settings.snapshot_every * MANIFESTS_PER_LISTING)
-                .clamp(MIN_LISTING_INTERVAL, MAX_LISTING_INTERVAL);
+            let interval = self.listing_interval();
             let steps = [
                 self.report("open", self.open(interval).await),
                 self.report("list", self.list(interval).await),
@@ -194,6 +193,12 @@ impl Healer {
 
     fn root(&self) -> Option<Arc<Versioned<MirrorManifest>>> {
         self.state.lock().root.clone()
+    }
+
+    fn listing_interval(&self) -> Duration {
+        let settings = self.state.lock().inventory.newest().settings;
+        (settings.snapshot_every * MANIFESTS_PER_LISTING)
+            .clamp(MIN_LISTING_INTERVAL, MAX_LISTING_INTERVAL)
     }
 
     fn is_listing_due(&self, interval: Duration) -> bool {

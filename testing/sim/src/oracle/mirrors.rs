@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Manifest, MirrorManifest};
+use tidemark_bucket::format::{Entry, Manifest, MirrorManifest, Tide};
 use tidemark_bucket::{FileName, ObjectKey};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -56,6 +56,11 @@ impl MirrorOracle {
                 Ok(root) => root.snapshot.map_or(Ok(()), |it| self.check_snapshot(region, &it)),
                 Err(error) => bail!(Manifest, "{region:?} was given no mirror's manifest: {error}"),
             },
+            ObjectKey::Tide(..) => {
+                let is_tide = Tide::decode(key, bytes.clone()).is_ok();
+                ensure!(is_tide, Tides, "{region:?} was given a {key} that is no tide");
+                Ok(())
+            }
             ObjectKey::Scratch(_) => Ok(()),
             _ => bail!(Bounded, "{key} was stored in the mirror {region:?}"),
         }
@@ -76,7 +81,9 @@ impl MirrorOracle {
         keys: &[ObjectKey],
         manifest: &Manifest,
     ) -> Result<(), Violation> {
-        let needed = keys.iter().find(|&&key| key == ObjectKey::Manifest || manifest.names(key));
+        let is_unfolded = |key| matches!(key, ObjectKey::Tide(_, it) if it > manifest.header.tide);
+        let is_needed = |key| key == ObjectKey::Manifest || manifest.names(key) || is_unfolded(key);
+        let needed = keys.iter().find(|&&key| is_needed(key));
         ensure!(needed.is_none(), Manifest, "{needed:?} was deleted from {region:?} while needed");
         Ok(())
     }

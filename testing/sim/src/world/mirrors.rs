@@ -16,12 +16,13 @@ pub(super) fn all_places() -> PlaceList {
 }
 
 impl World {
-    /// Checks that within `limit` each mirror holds the snapshot and nothing else, and that a new
+    /// Checks that within `limit` each mirror holds the snapshot and only newer tides, and that a new
     /// replica beside it then reads no file from the home. The snapshot must have stopped changing.
     pub async fn mirrors_recover_within(&self, limit: Duration) -> Result<(), Violation> {
         let listed = self.manifest().places.mirrors.clone();
         let regions = Vec::from_iter(listed.iter().filter_map(|it| Region::of_bucket_url(&it.url)));
-        let all_match = || regions.iter().try_for_each(|&region| self.matches_the_home(region));
+        let folded = self.manifest().header.tide;
+        let all_match = || regions.iter().try_for_each(|&region| self.matches_the_home(region, folded));
         self.within(limit, Promise::Bounded, all_match).await?;
 
         for region in regions {
@@ -32,14 +33,16 @@ impl World {
         Ok(())
     }
 
-    fn matches_the_home(&self, region: Region) -> Result<(), String> {
+    fn matches_the_home(&self, region: Region, folded: u64) -> Result<(), String> {
         let (manifest, mirror) = (self.manifest(), self.bucket(region));
         let size_of = |key| mirror.network.objects.lock().size_of(key);
         if let Some(file) = manifest.files().find(|it| size_of(it.key()) != Some(it.size())) {
             return Err(format!("{region:?} lacks {}", file.key()));
         }
-        let is_garbage = |&key: &ObjectKey| {
-            !matches!(key, ObjectKey::Manifest | ObjectKey::Scratch(_)) && !manifest.names(key)
+        let is_garbage = |&key: &ObjectKey| match key {
+            ObjectKey::Manifest | ObjectKey::Scratch(_) => false,
+            ObjectKey::Tide(_, tide) => tide <= folded,
+            _ => !manifest.names(key),
         };
         if let Some(key) = mirror.objects().into_iter().find(is_garbage) {
             return Err(format!("{key} is still in {region:?}"));

@@ -11,6 +11,7 @@ mod cold_reads;
 mod compactors;
 mod damage;
 mod disk;
+mod early_tides;
 mod expiry;
 mod gathering;
 mod half_working;

@@ -1,7 +1,7 @@
 //! A lower bound on when a tide was cut, by the reader's clock. No I/O.
 //!
 //! A reader that is in step with the tides rarely finds a free slot, and its estimate of the usual
-//! [delay](super::delay) may have been learned from tides that were stored seconds late. So the
+//! [delay](crate::delay) may have been learned from tides that were stored seconds late. So the
 //! reader's age comes from this bound, which rests on no estimate:
 //!
 //! - If a slot was free at some time, a tide whose header acknowledges that slot was cut later.

@@ -13,7 +13,7 @@ use tidemark_bucket::{Backoff, Bucket, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{FreeSlot, Progress, check_reachable, restore_slot};
+use crate::{FreeSlot, Progress, check_reachable, restore_slot};
 
 /// The samples are checked this often, and at least one is taken in that time.
 const INTERVAL: Duration = Duration::from_secs(3);

@@ -1,0 +1,40 @@
+//! Where a [`Tail`](super::Tail) sends its probes.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tidemark_bucket::format::{Entry, Slot};
+use tidemark_bucket::{Bucket, ObjectKey, Result};
+
+use super::read_slot;
+
+/// Answers the probes of one log. A [`Bucket`] does so alone, and other sources ask several places.
+pub(crate) trait SlotSource<T>: Send + Sync {
+    /// The place that a probe waits for longest. Its distance and its throttling set the pace.
+    fn pacing_place(&self) -> Bucket;
+
+    /// The place from which a backlog is prefetched.
+    fn backlog_place(&self) -> Bucket {
+        self.pacing_place()
+    }
+
+    /// What the slot `key` holds. `None` means that the reader should ask again later.
+    fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<T>>>>;
+
+    /// The size of what the slot `key` holds.
+    fn size_of(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
+        let place = self.pacing_place();
+        async move { place.head(key).await }.boxed()
+    }
+}
+
+impl<T: Entry> SlotSource<T> for Bucket {
+    fn pacing_place(&self) -> Bucket {
+        self.clone()
+    }
+
+    fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<T>>>> {
+        async move { read_slot(&self, key).await }.boxed()
+    }
+}

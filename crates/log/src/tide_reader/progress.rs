@@ -1,0 +1,58 @@
+//! What a [`TideReader`](super::TideReader) tells its process.
+
+use std::sync::Arc;
+
+use tidemark_bucket::Nonce;
+use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader};
+use tidemark_crdt::LogId;
+use tokio::time::Instant;
+
+/// What a reader returns.
+pub enum Step {
+    /// The next tide.
+    Tide(Tide),
+    /// The next tides were swept, or are too many to be worth reading. This snapshot is ahead, and
+    /// *replaces* all older state, because the tombstones that a join with it would need may be
+    /// gone (rule R3).
+    Resync(Arc<Manifest>),
+    /// There is no new tide, as of [`Progress::current_at`].
+    Current,
+}
+
+/// The position and freshness of a reader.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// The header of the last tide.
+    pub header: Arc<TideHeader>,
+    /// The term in which the next tide is expected.
+    pub term: Nonce,
+    /// The send timing of the last tide. It is not steady once that tide's term is sealed.
+    pub send_timing: SendTiming,
+    /// The latest time at which the last tide is known to have been the newest.
+    pub current_at: Option<Instant>,
+    /// The send times of the first and the latest in an unbroken series of probes that found the
+    /// next slot free. A standby's failure detector measures this.
+    pub silence: Option<(Instant, Instant)>,
+    /// The last tide's [offer](tidemark_bucket::format::Announcements::offer), until its term is sealed.
+    pub offer: Option<Vec<LogId>>,
+    /// The term whose seal led to `term`, until `term` has a tide.
+    pub sealed_term: Option<Nonce>,
+    /// About when that seal was found in its copy, if its slot was still free then.
+    pub seal_begun_at: Option<Instant>,
+}
+
+impl Progress {
+    /// Just after the tide with `header` and `send_timing`.
+    pub fn after(header: Arc<TideHeader>, send_timing: SendTiming) -> Self {
+        Self {
+            term: header.term,
+            header,
+            send_timing,
+            current_at: None,
+            silence: None,
+            offer: None,
+            sealed_term: None,
+            seal_begun_at: None,
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Tides that have one home. A reader beside a mirror gets them as *early tides* (rule M8 in
+//! `docs/protocol.md`): the bytes come from the mirror, and only a HEAD crosses the ocean.
+//!
+//! A term has one writer, so a tide of the same size in the home's slot is the same tide. Every 404,
+//! seal and error that the reader sees is the home's.
+//!
+//! The HEAD is sent when a GET would have been. The mirror is asked later, so that both answers come
+//! at about the same time.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, maybe_done, pending};
+use tidemark_bucket::format::{Entry, Slot, Tide, may_be_seal};
+use tidemark_bucket::{Bucket, DownloadWatch, ObjectKey, Result};
+use tidemark_places::Places;
+use tokio::time::sleep;
+
+use super::TermSource;
+use super::detour::{Detour, until_late};
+use crate::read_slot;
+use crate::source::SlotSource;
+
+/// The mirror's answer is planned this much before the home's. A mirror has a tide that much sooner,
+/// since the home stores a copy first.
+const LEAD: Duration = Duration::from_millis(15);
+/// The time between two GETs of a tide that the home has and the mirror lacks.
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// The mirror gets as long as the home usually takes, and at least this.
+const MIN_PATIENCE: Duration = Duration::from_millis(100);
+
+pub(super) struct HomeTides {
+    places: Places,
+    detour: Detour,
+    /// Whether the last tide was empty, and no other was announced. Nearly all probes then miss, and
+    /// the rest find a few bytes, so asking the mirror would only add requests.
+    is_idle: AtomicBool,
+}
+
+impl HomeTides {
+    pub fn new(places: Places) -> Self {
+        Self { places, detour: Detour::default(), is_idle: true.into() }
+    }
+
+    fn mirror(&self) -> Option<Bucket> {
+        self.places.local_mirror()?.bucket().ok().cloned()
+    }
+
+    fn patience(&self) -> Duration {
+        self.places.home().round_trip().max(MIN_PATIENCE)
+    }
+
+    async fn fetch_early(&self, mirror: &Bucket, key: ObjectKey) -> Result<Option<Slot<Tide>>> {
+        let (home, watch) = (self.places.home(), DownloadWatch::default());
+        let get = || watch.watch(async { mirror.get(key).await.ok().flatten() });
+        let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + LEAD);
+        let mut first = pin!(maybe_done(sleep(delay).then(|()| get())));
+        let size = tokio::select! {
+            biased;
+            size = home.head(key) => size?,
+            never = first.as_mut().then(|()| pending()) => never,
+        };
+        let Some(size) = size else { return Ok(None) };
+        if may_be_seal(size) {
+            return read_slot(home, key).await;
+        }
+        let decode = |bytes: Option<Bytes>| {
+            Tide::decode(key, bytes.filter(|it| it.len() as u64 == size)?).ok()
+        };
+        let twice = async {
+            first.as_mut().await;
+            match first.as_mut().take_output().flatten() {
+                Some(bytes) => decode(Some(bytes)),
+                None => decode(get().await),
+            }
+        };
+        let mut twice = pin!(twice.fuse());
+        let is_late = tokio::select! {
+            biased;
+            tide = &mut twice => match tide {
+                Some(tide) => return Ok(Some(self.on_early(tide))),
+                None => false,
+            },
+            () = until_late(&watch, self.patience()) => true,
+        };
+        // The gatherer's PUT may only be a little late, so the mirror can still beat the home.
+        let once_more = async {
+            match is_late {
+                true => twice.await,
+                false => decode(sleep(RETRY_DELAY).then(|()| get()).await),
+            }
+        };
+        let reason = if is_late { "slow_tide" } else { "missing_tide" };
+        self.count_fallback(reason);
+        tokio::select! {
+            biased;
+            Some(tide) = once_more => Ok(Some(self.on_early(tide))),
+            held = read_slot(home, key) => {
+                self.detour.record(false);
+                held
+            }
+        }
+    }
+
+    fn on_early(&self, tide: Tide) -> Slot<Tide> {
+        self.detour.record(true);
+        Slot::Filled(tide)
+    }
+
+    fn count_fallback(&self, reason: &'static str) {
+        if let Some(place) = self.places.local_mirror().map(|it| it.name().to_owned()) {
+            metrics::counter!("tidemark_place_fallbacks_total", "place" => place, "reason" => reason)
+                .increment(1);
+        }
+    }
+}
+
+impl SlotSource<Tide> for HomeTides {
+    fn pacing_place(&self) -> Bucket {
+        self.places.home().clone()
+    }
+
+    fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
+        let is_used = !self.is_idle.load(Relaxed) && !self.detour.is_avoided();
+        match self.mirror().filter(|_| is_used) {
+            Some(mirror) => async move { self.fetch_early(&mirror, key).await }.boxed(),
+            None => async move { read_slot(self.places.home(), key).await }.boxed(),
+        }
+    }
+}
+
+impl TermSource for HomeTides {
+    fn on_returned(&self, tide: &Tide) {
+        let Some(mirror) = self.mirror() else { return };
+        let is_idle = is_idle_after(tide);
+        self.is_idle.store(is_idle, Relaxed);
+        if self.detour.is_avoided() && !is_idle {
+            self.count_fallback("missing_tide");
+            self.detour.try_again(&mirror, tide.header.id().key(), self.patience());
+        }
+    }
+}
+
+fn is_idle_after(tide: &Tide) -> bool {
+    tide.rows.is_none() && !tide.announcements.send_timing.steady && !tide.header.next_may_be_large
+}

@@ -1,0 +1,74 @@
+//! Stores the tides of one term.
+//!
+//! With one home, a tide goes into its copy and then into its slot (rule X3 in `docs/protocol.md`).
+//! It is sent to each mirror at the same time, and nothing waits for those (rule M8).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidemark_bucket::format::TideId;
+use tidemark_bucket::{Result, Task};
+use tidemark_places::{Mirror, Places};
+
+use crate::claim_slot;
+
+/// A PUT that nothing waits for is given up once this many later tides, or bytes of them, have been
+/// sent. So a place that hangs costs a bounded amount of memory and connections, and gets the newest
+/// tides as soon as it is back.
+const MAX_SPARE_TIDES: usize = 32;
+const MAX_SPARE_BYTES: usize = 64 << 20;
+
+/// The writer of one term's log. Clones share their PUTs, which end with the last of them.
+#[derive(Clone)]
+pub struct TideWriter {
+    places: Places,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// The PUTs of each recent tide that nothing waits for, with the size of that tide.
+    spare_puts: Mutex<VecDeque<(usize, Task<()>)>>,
+}
+
+impl TideWriter {
+    /// A writer that has sent nothing yet.
+    pub fn new(places: Places) -> Self {
+        Self { places, shared: Arc::default() }
+    }
+
+    /// Stores the tide `bytes` in `slot`, and retries until that is decided. Returns `false` if the
+    /// term has been sealed. Calls `on_failure` when a failed request has delayed the tide.
+    pub async fn store(&self, slot: TideId, bytes: Bytes, on_failure: impl Fn()) -> bool {
+        self.send_to_mirrors(slot, &bytes);
+        claim_slot(self.places.home(), slot, bytes, on_failure).await
+    }
+
+    fn send_to_mirrors(&self, slot: TideId, bytes: &Bytes) {
+        let send = |mirror: &Arc<Mirror>| put_early(mirror.clone(), slot, bytes.clone());
+        let puts = Vec::from_iter(self.places.mirrors().iter().map(send));
+        if !puts.is_empty() {
+            self.keep_sending(bytes.len(), async { drop(join_all(puts).await) });
+        }
+    }
+
+    /// Runs the `puts` of a tide of this `size` in the background, within the limits.
+    fn keep_sending(&self, size: usize, puts: impl Future<Output = ()> + Send + 'static) {
+        let mut spare = self.shared.spare_puts.lock();
+        let mut bytes = size + spare.iter().map(|(size, _)| size).sum::<usize>();
+        while let Some((size, _)) = (spare.len() >= MAX_SPARE_TIDES || bytes > MAX_SPARE_BYTES)
+            .then(|| spare.pop_front())
+            .flatten()
+        {
+            bytes -= size;
+        }
+        spare.push_back((size, self.places.env().spawn(puts)));
+    }
+}
+
+async fn put_early(mirror: Arc<Mirror>, slot: TideId, bytes: Bytes) -> Result<()> {
+    mirror.checked_bucket().await?.create_or_get(slot.key(), &bytes).await.map(drop)
+}
