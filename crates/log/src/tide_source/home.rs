@@ -57,13 +57,16 @@ impl HomeTides {
 
     async fn fetch_early(&self, mirror: &Bucket, key: ObjectKey) -> Result<Option<Slot<Tide>>> {
         let (home, watch) = (self.places.home(), DownloadWatch::default());
-        let get = || watch.watch(async { mirror.get(key).await.ok().flatten() });
+        let get = |delay| get_after(delay, mirror, key, &watch);
         let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + LEAD);
-        let mut first = pin!(maybe_done(sleep(delay).then(|()| get())));
+        let mut first = pin!(maybe_done(get(delay)));
         let size = tokio::select! {
             biased;
             size = home.head(key) => size?,
-            never = first.as_mut().then(|()| pending()) => never,
+            never = async {
+ first.as_mut().await;
+ pending().await
+ } => never,
         };
         let Some(size) = size else { return Ok(None) };
         if may_be_seal(size) {
@@ -76,7 +79,7 @@ impl HomeTides {
             first.as_mut().await;
             match first.as_mut().take_output().flatten() {
                 Some(bytes) => decode(Some(bytes)),
-                None => decode(get().await),
+                None => decode(get(Duration::ZERO).await),
             }
         };
         let mut twice = pin!(twice.fuse());
@@ -92,7 +95,7 @@ impl HomeTides {
         let once_more = async {
             match is_late {
                 true => twice.await,
-                false => decode(sleep(RETRY_DELAY).then(|()| get()).await),
+                false => decode(get(RETRY_DELAY).await),
             }
         };
         let reason = if is_late { "slow_tide" } else { "missing_tide" };
@@ -144,6 +147,13 @@ impl TermSource for HomeTides {
             self.detour.try_again(&mirror, tide.header.id().key(), self.patience());
         }
     }
+}
+
+async fn get_after(delay: Duration, mirror: &Bucket, key: ObjectKey, watch: &DownloadWatch) -> Option<Bytes> {
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+    watch.watch(mirror.get(key)).await.ok().flatten()
 }
 
 fn is_idle_after(tide: &Tide) -> bool {
