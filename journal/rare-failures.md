@@ -137,7 +137,7 @@ A fourth was found later: in `clocks` 100010033, eight tides that were cut over 
 |---|---|
 | Infer the age only from probes that missed | Not built. A replica in step with the tides rarely sends one, so it would need more GETs or would answer `stale` on a healthy system. |
 | Compare the tide's clock with the store's | Not built. With every machine's clock behind, all tides would look old and no write would be taken. |
-| **Check the estimate against a bound that needs no estimate** | [Built](../crates/log/src/cut_time.rs). A tide that acknowledges a slot was cut after that slot was last seen free, and send times carry that bound forward. |
+| **Check the estimate against a bound that needs no estimate** | [Built](../crates/log/src/tide_reader/cut_time.rs). A tide that acknowledges a slot was cut after that slot was last seen free, and send times carry that bound forward. |
 
 If the estimate is more than 2.5 s later than the bound, the reader verifies a free slot again, as it does when it starts. That costs no request on a healthy
 system. In 20 `faults` runs it happened three times, each after a pause or a takeover. All four seeds pass, and a unit test fails without the check.

@@ -13,7 +13,7 @@ within 1.3 s, but they became ready one after another, the last after 22 s.
 
 **Fix.** One rule: on a throttled store, a process that starts takes the snapshot in place of the tides.
 
-- While the store has a lasting shortage of reads, a reader that has never been current [estimates a replay](../../crates/log/src/tide_reader.rs)
+- While the store has a lasting shortage of reads, a reader that has never been current [estimates a replay](../../crates/log/src/tide_reader/mod.rs)
   from the rate at which its reads are served. It reads the manifest once in about 24 reads. With a local snapshot it resyncs if the replay would take
   3 s (5 s with `--hold all`), as before. It does not wait for the new snapshot's download.
 - The compactor [folds at once](../../crates/compactor/src/fold/backlog.rs) if a replica has been admitted, the tides report throttling, and over 64 of them wait.

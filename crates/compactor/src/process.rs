@@ -63,6 +63,7 @@ impl Compactor {
         let name = if name.is_empty() { "compactor".into() } else { name };
         let manifest = gather_bucket.open_manifest().await?;
         let places: Places = places.into();
+        let gather_places = places.clone().with_home(gather_bucket.clone());
         let background_bucket = places.home().sharing_database_with(&gather_bucket);
         // A merge that one 503 ended would have to read all its input again.
         let places = places.with_home(background_bucket.persistent());

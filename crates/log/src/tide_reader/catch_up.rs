@@ -55,7 +55,9 @@ impl TideReader {
         let Progress { send_timing, header, .. } = &*self.progress.borrow();
         let gap_ms =
             if send_timing.steady && !header.next_may_be_large { send_timing.gap_ms } else { 0 };
-        (self.cursor.tail.pacing_place().min_rtt().as_millis() as u64).checked_div(gap_ms.into()).unwrap_or(0)
+        (self.cursor.tail.pacing_place().min_rtt().as_millis() as u64)
+            .checked_div(gap_ms.into())
+            .unwrap_or(0)
     }
 
     /// The most tides to fetch at once, if the next ones are as large as `last`.
@@ -63,7 +65,8 @@ impl TideReader {
         let size = last.rows.as_ref().map_or(1, |rows| rows.object().len() as u64);
         let to_keep_up =
             WINDOW_MS.checked_div(last.announcements.send_timing.gap_ms.into()).unwrap_or(0);
-        let to_catch_up = if self.freshness.is_behind(Instant::now()) { REPLAY_WINDOW_BYTES / size } else { 0 };
+        let to_catch_up =
+            if self.freshness.is_behind(Instant::now()) { REPLAY_WINDOW_BYTES / size } else { 0 };
         let to_catch_up = to_catch_up.min(self.bucket.catch_up_connections() as u64);
         to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
     }
@@ -112,7 +115,12 @@ impl TideReader {
             + tides.div_ceil(self.cursor.tail.entries_per_round_trip(size))
             + ROUND_TRIPS_PER_TAKEOVER * takeovers;
         // The usual time of a GET may still include an outage.
-        let round_trip = self.cursor.tail.pacing_place().round_trip().min(2 * self.cursor.tail.pacing_place().min_rtt());
+        let round_trip = self
+            .cursor
+            .tail
+            .pacing_place()
+            .round_trip()
+            .min(2 * self.cursor.tail.pacing_place().min_rtt());
         (self.freshness.is_behind(Instant::now()) || !self.freshness.is_verified())
             && round_trip.mul_f64(round_trips as f64) >= max_replay
     }

@@ -68,7 +68,11 @@ impl Cursor {
 
     /// Starts anew at the slot `head`, with the window that `widen` sets. Tides without proof
     /// are discarded, since another term may have tides of their numbers (rule Q6).
-    pub fn move_to(&mut self, head: TideId, widen: impl FnOnce(Tail<Tide>, &Tail<Tide>) -> Tail<Tide>) {
+    pub fn move_to(
+        &mut self,
+        head: TideId,
+        widen: impl FnOnce(Tail<Tide>, &Tail<Tide>) -> Tail<Tide>,
+    ) {
         (self.term, self.source) = (head.term, self.sources.of_term(head));
         self.tail = widen(tail(&self.source, head, &self.budget), &self.tail);
         (self.unproven, self.proof) = Default::default();

@@ -101,7 +101,8 @@ impl Freshness {
         let is_reached = |slot: TideId| slot.term == header.term && slot.tide <= header.tide + 1;
         let reached = self.free_ahead.take_if(|(slot, _)| is_reached(*slot)).map(|it| it.1);
         // The estimate comes from 404s, which may also mean "already swept".
-        self.verified_at = self.verified_at.map(|at| at.max(newest_until.unwrap_or(at))).max(reached);
+        self.verified_at =
+            self.verified_at.map(|at| at.max(newest_until.unwrap_or(at))).max(reached);
         self.current_at = self.current_at.max(certain).max(reached);
     }
 

@@ -17,7 +17,11 @@ use crate::{FreeSlot, read_slot};
 const LATE_TIDES: u64 = 4;
 
 /// Finds out why the next slot of a reader that is `at` some tide was free at `free_at`.
-pub(super) async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<Finding> {
+pub(super) async fn explain_free(
+    bucket: Bucket,
+    at: Progress,
+    free_at: Instant,
+) -> Result<Finding> {
     let Progress { header: last, term, send_timing, current_at, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     // The search for a lost tide is slow on a throttled store, and needless for a covered slot.
@@ -104,10 +108,5 @@ pub(super) async fn probe_ahead(bucket: Bucket, slot: TideId) -> Result<Finding>
     let free_at = Instant::now();
     let is_free = bucket.head(slot.key()).await?.is_none()
         && bucket.manifest().await?.value.header.tide < slot.tide;
-    Ok(if is_free {
-        Finding::Absent(slot, free_at)
-    } else {
-        Finding::Inconclusive
-    })
+    Ok(if is_free { Finding::Absent(slot, free_at) } else { Finding::Inconclusive })
 }
-

@@ -145,7 +145,8 @@ impl TideReader {
             let head = self.cursor.head();
             let manifest_due = self.manifest_due_at_start().map(sleep_until);
             let cleared = self.loss_watch.as_mut().map(LossWatch::cleared);
-            let is_wanted = || self.freshness.confirmed.is_near_end() && !self.bucket.is_throttled();
+            let is_wanted =
+                || self.freshness.confirmed.is_near_end() && !self.bucket.is_throttled();
             let no_copy = self.copy_probes.as_mut().map(|it| it.next_miss(head, is_wanted));
             let step = tokio::select! {
                 biased;

@@ -39,7 +39,11 @@ impl TideReader {
 
     /// Makes sure of a 404 to verify, if there has been none. The last tide has come with
     /// `send_timing`, and was probably the newest until `newest_until`.
-    pub(super) fn seek_verification(&mut self, send_timing: SendTiming, newest_until: Option<Instant>) {
+    pub(super) fn seek_verification(
+        &mut self,
+        send_timing: SendTiming,
+        newest_until: Option<Instant>,
+    ) {
         // A throttled reader calibrates rarely, and would wait seconds for a 404.
         if !self.freshness.is_verified() && self.bucket.limits_reads() {
             self.cursor.tail.find_end();
@@ -49,7 +53,9 @@ impl TideReader {
         let expects_miss = send_timing.steady || self.progress.borrow().silence.is_some();
         let elapsed_ms = newest_until.map(|at| at.elapsed().as_millis() as u64);
         let tides_since = elapsed_ms.and_then(|ms| ms.checked_div(send_timing.gap_ms.into()));
-        if let Some(since) = tides_since.filter(|_| self.freshness.needs_free_slot() && !expects_miss) {
+        if let Some(since) =
+            tides_since.filter(|_| self.freshness.needs_free_slot() && !expects_miss)
+        {
             self.probe_ahead(since + 1);
         }
     }

@@ -61,13 +61,13 @@ impl HomeTides {
         let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + LEAD);
         let mut first = pin!(maybe_done(get(delay)));
         let size = tokio::select! {
-            biased;
-            size = home.head(key) => size?,
-            never = async {
- first.as_mut().await;
- pending().await
- } => never,
-        };
+                   biased;
+                   size = home.head(key) => size?,
+                   never = async {
+        first.as_mut().await;
+        pending().await
+        } => never,
+               };
         let Some(size) = size else { return Ok(None) };
         if may_be_seal(size) {
             return read_slot(home, key).await;
@@ -149,7 +149,12 @@ impl TermSource for HomeTides {
     }
 }
 
-async fn get_after(delay: Duration, mirror: &Bucket, key: ObjectKey, watch: &DownloadWatch) -> Option<Bytes> {
+async fn get_after(
+    delay: Duration,
+    mirror: &Bucket,
+    key: ObjectKey,
+    watch: &DownloadWatch,
+) -> Option<Bytes> {
     if !delay.is_zero() {
         sleep(delay).await;
     }

@@ -119,7 +119,12 @@ impl Healer {
 
     /// Works for ever.
     pub async fn run(&self, epoch: impl Epoch) {
-        futures::join!(self.run_copies(&epoch), self.run_upkeep(&epoch), self.run_tide_sweeps(&epoch), self.run_scrub());
+        futures::join!(
+            self.run_copies(&epoch),
+            self.run_upkeep(&epoch),
+            self.run_tide_sweeps(&epoch),
+            self.run_scrub()
+        );
     }
 
     async fn run_copies(&self, epoch: &impl Epoch) {

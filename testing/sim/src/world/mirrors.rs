@@ -22,7 +22,8 @@ impl World {
         let listed = self.manifest().places.mirrors.clone();
         let regions = Vec::from_iter(listed.iter().filter_map(|it| Region::of_bucket_url(&it.url)));
         let folded = self.manifest().header.tide;
-        let all_match = || regions.iter().try_for_each(|&region| self.matches_the_home(region, folded));
+        let all_match =
+            || regions.iter().try_for_each(|&region| self.matches_the_home(region, folded));
         self.within(limit, Promise::Bounded, all_match).await?;
 
         for region in regions {

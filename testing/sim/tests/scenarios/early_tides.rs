@@ -70,12 +70,12 @@ fn tides_are_read_in_their_region_and_show_no_later_than_with_one_bucket() {
 
 #[test]
 fn a_mirror_that_fails_delays_few_tides_and_only_in_its_region() {
-    let harms: [&dyn Fn(&World); 5] = [
-        &|world| world.bucket(Sydney).fail_requests(RequestKind::Put, Failure::Hang),
-        &|world| world.bucket(Sydney).fail_requests(RequestKind::Get, Failure::Hang),
-        &|world| world.bucket(Sydney).fail_requests(RequestKind::Get, Failure::Error),
-        &|world| world.bucket(Sydney).fail_requests(RequestKind::Put, Failure::Delay(secs(2))),
-        &|world| world.bucket(Sydney).throttle(Partition { writes: 2, reads: 2 }),
+    let harms: [fn(&World); 5] = [
+        |world| world.bucket(Sydney).fail_requests(RequestKind::Put, Failure::Hang),
+        |world| world.bucket(Sydney).fail_requests(RequestKind::Get, Failure::Hang),
+        |world| world.bucket(Sydney).fail_requests(RequestKind::Get, Failure::Error),
+        |world| world.bucket(Sydney).fail_requests(RequestKind::Put, Failure::Delay(secs(2))),
+        |world| world.bucket(Sydney).throttle(Partition { writes: 2, reads: 2 }),
     ];
     for harm in harms {
         run_scenario(mirrored(), async |world| {
@@ -113,7 +113,8 @@ fn a_tide_in_both_mirrors_does_not_count_if_a_seal_has_won_at_home() {
         let writing = fill_tides(world, &world.replicas[0]);
         sleep(secs(3)).await;
         let is_gathering = |it: &&Node| it.compactor_status().is_some_and(|it| it.gathering);
-        let (old, term) = (world.compactors.iter().find(is_gathering).unwrap(), world.newest_tide().term);
+        let (old, term) =
+            (world.compactors.iter().find(is_gathering).unwrap(), world.newest_tide().term);
         old.link_to(UsEast).impair(tidemark_sim::PartialFault::denying(RequestKind::Put, ""));
         expect(world, secs(10), "a takeover", || world.newest_tide().term != term).await?;
 
