@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tidemark_bucket::format::{Role, TideHeader};
 use tidemark_bucket::{Bucket, Nonce};
 use tidemark_log::Progress;
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -34,6 +35,7 @@ use crate::term::Term;
 
 /// A process that is ready to gather.
 pub(crate) struct Standby {
+    pub places: Places,
     pub bucket: Bucket,
     /// How far this process's tide reader has got.
     pub progress: watch::Receiver<Progress>,
@@ -59,12 +61,13 @@ pub(crate) struct Takeover {
 
 impl Standby {
     pub fn new(
-        bucket: Bucket,
+        places: Places,
         progress: watch::Receiver<Progress>,
         config: Config,
         active: Arc<AtomicBool>,
     ) -> Self {
-        Self { bucket, progress, config, active, stay_out: StayOut::default(), jitter: 0.0 }
+        let (bucket, stay_out) = (places.home().clone(), StayOut::default());
+        Self { places, bucket, progress, config, active, stay_out, jitter: 0.0 }
     }
 
     /// Stands by and gathers in turn. If any step fails, the process stands by again.
