@@ -137,7 +137,13 @@ fn writes(
         let receipt = Some((key.receipt_row().clone(), receipt));
         let seen = owner.floor + random.random_range(0..2);
         let write = Write::new(seen, timestamp, workload(random, &mut shipments));
-        (log, Write { commit_mode: CommitMode { is_proposal: false, receipt }, ..write })
+        (
+            log,
+            Write {
+                commit_mode: CommitMode { is_proposal: false, receipt, ..CommitMode::default() },
+                ..write
+            },
+        )
     };
     let mut writes: Vec<_> = (0..count).map(write).collect();
     for of_log in writes.chunk_by_mut(|a, b| a.0 == b.0) {

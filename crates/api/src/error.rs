@@ -27,6 +27,10 @@ pub enum Code {
     MethodNotAllowed,
     /// A row that the write requires does not exist.
     NoSuchRow,
+    /// A condition of the write was false.
+    ConditionFailed,
+    /// The rows of a conditional write kept changing until its time was up.
+    Contended,
     /// The write's idempotency key is older than the database remembers.
     KeyExpired,
     /// A different write has used this idempotency key.
@@ -64,7 +68,7 @@ impl Code {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::NoSuchRow => StatusCode::CONFLICT,
+            Self::NoSuchRow | Self::ConditionFailed => StatusCode::CONFLICT,
             Self::KeyExpired => StatusCode::GONE,
             // Not 409, which programs take to mean that the row is missing and the answer final.
             Self::KeyReused | Self::RowDeleted => StatusCode::UNPROCESSABLE_ENTITY,
@@ -75,6 +79,7 @@ impl Code {
             | Self::BehindSession
             | Self::Unavailable
             | Self::Corrupt
+            | Self::Contended
             | Self::Other => StatusCode::SERVICE_UNAVAILABLE,
             Self::Timeout => StatusCode::GATEWAY_TIMEOUT,
         }
@@ -82,7 +87,7 @@ impl Code {
 
     /// Whether a keyed write gets this answer from its receipt, so that it holds for every attempt.
     pub fn is_from_receipt(self) -> bool {
-        matches!(self, Self::NoSuchRow | Self::RowDeleted | Self::KeyReused)
+        matches!(self, Self::NoSuchRow | Self::ConditionFailed | Self::RowDeleted | Self::KeyReused)
     }
 }
 
@@ -97,6 +102,18 @@ pub enum Outcome {
     /// The write may appear, once. A client must also assume this of an outcome it does not know.
     #[serde(other)]
     Unknown,
+}
+
+/// The extra fields of [`Code::ConditionFailed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "program", derive(utoipa::ToSchema))]
+pub struct FalseCondition {
+    /// For `condition_failed`: the index in `if` of the first condition that was false.
+    #[cfg_attr(feature = "program", schema(required = false))]
+    pub index: usize,
+    /// For `condition_failed`: the tide at which it was false.
+    #[cfg_attr(feature = "program", schema(required = false))]
+    pub tide: u64,
 }
 
 /// An error that the API can report to a client.

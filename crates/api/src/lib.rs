@@ -1,17 +1,20 @@
 //! The wire types of the HTTP API that the server and the Rust client share. No I/O.
 //!
 //! - [`JsonOp`] is one operation of a write, and [`Pull`] the consistency level of a request.
+//! - [`JsonCondition`] and [`IfExists`] say what a write requires.
 //! - [`Query`] asks a secondary index for rows.
 //! - [`Code`] says why a request failed, and [`Outcome`] whether a failed write may still appear.
 //!
 //! The test harnesses define these types again, so that they notice a change to the JSON.
 
+mod condition;
 mod error;
 mod op;
 mod pull;
 mod query;
 
-pub use error::{ApiError, Code, Outcome, how_to_read_large_row};
-pub use op::{JsonOp, OpKind, parse_batch};
+pub use condition::{IfExists, JsonCondition, JsonRow, parse_conditions};
+pub use error::{ApiError, Code, FalseCondition, Outcome, how_to_read_large_row};
+pub use op::{JsonOp, OpKind, parse_batch, present};
 pub use pull::Pull;
 pub use query::Query;

@@ -46,7 +46,9 @@ pub struct JsonOp {
 }
 
 /// Distinguishes `"value": null`, which sets a register to null, from no value at all.
-fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+pub fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Option<T>, D::Error> {
     T::deserialize(from).map(Some)
 }
 

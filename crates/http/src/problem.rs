@@ -3,7 +3,7 @@
 use http::HeaderValue;
 use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use serde::Serialize;
-use tidemark_api::{ApiError, Code, Outcome};
+use tidemark_api::{ApiError, Code, FalseCondition, Outcome};
 use utoipa::ToSchema;
 
 use super::{Response, respond};
@@ -27,6 +27,10 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub session: Option<String>,
+    /// Present if a condition was false.
+    #[serde(flatten)]
+    #[schema(inline, value_type = FalseCondition)]
+    pub false_condition: Option<Box<FalseCondition>>,
     /// Present for a keyed write.
     #[serde(flatten)]
     #[schema(inline, value_type = KeyedFields)]
@@ -75,6 +79,7 @@ impl Problem {
             detail,
             outcome: None,
             session: None,
+            false_condition: None,
             keyed: None,
         }
     }

@@ -36,6 +36,16 @@ pub(crate) fn encode(json: &str, out: &mut Vec<u8>) {
     encode_nested(json, 0, out);
 }
 
+/// Whether two compact JSON texts are the same value, however each was written.
+pub fn are_equal(a: &str, b: &str) -> bool {
+    let encoded = |json| {
+        let mut out = Vec::new();
+        encode(json, &mut out);
+        out
+    };
+    a == b || encoded(a) == encoded(b)
+}
+
 fn encode_nested(json: &str, depth: usize, out: &mut Vec<u8>) {
     if try_encode(json, depth, out).is_none() {
         encode_text(Tag::Unparsed, json.as_bytes(), out);

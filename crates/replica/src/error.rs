@@ -2,7 +2,7 @@
 
 pub use tidemark_api::Outcome;
 use tidemark_api::{ApiError, Code};
-use tidemark_crdt::{Invalid, RowKey, limits};
+use tidemark_crdt::{Invalid, RowKey, TideNo, limits};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +25,17 @@ pub enum Error {
          should start a new row"
     )]
     RowDeleted(RowKey),
+    /// A condition of the write was false.
+    #[error("the condition if[{index}] is false, so nothing was changed")]
+    ConditionFailed {
+        /// The first condition that was false.
+        index: usize,
+        /// The tide at which it was false.
+        tide: TideNo,
+    },
+    /// The rows of a conditional write changed each time before it was decided.
+    #[error("the rows of this conditional write kept changing; send it again")]
+    Contended,
     /// The database no longer knows whether a write with this idempotency key took effect.
     #[error(
         "this idempotency key is older than the database remembers, so the write may or may not \
@@ -77,6 +88,7 @@ impl Error {
             self,
             Self::NoSuchRow(_)
                 | Self::RowDeleted(_)
+                | Self::ConditionFailed { .. }
                 | Self::KeyReused
                 | Self::KeyExpired
                 | Self::TooLarge
@@ -118,6 +130,8 @@ impl ApiError for Error {
             Self::TooLarge | Self::RowTooLarge(_) => Code::TooLarge,
             Self::NoSuchRow(_) => Code::NoSuchRow,
             Self::RowDeleted(_) => Code::RowDeleted,
+            Self::ConditionFailed { .. } => Code::ConditionFailed,
+            Self::Contended => Code::Contended,
             Self::KeyExpired => Code::KeyExpired,
             Self::KeyReused => Code::KeyReused,
             Self::Overloaded => Code::Overloaded,

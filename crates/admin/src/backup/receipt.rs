@@ -22,12 +22,15 @@ struct Line {
     /// Only a plain key has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     until: Option<u64>,
-    /// If `if_exists` failed, the index of the operation whose row did not exist.
+    /// If `if_exists` failed, the index of the required row that did not exist.
     #[serde(skip_serializing_if = "Option::is_none")]
     no_such_row: Option<u64>,
     /// If a strong write was refused, the index of the operation whose row was deleted.
     #[serde(skip_serializing_if = "Option::is_none")]
     row_deleted: Option<u64>,
+    /// If a condition was false, its index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    condition_failed: Option<u64>,
 }
 
 /// Appends the line for the receipt `row`, unless it has expired in `window`.
@@ -42,13 +45,15 @@ pub(crate) fn write_line(key: &RowKey, row: &Row, window: &KeyWindow, out: &mut 
     else {
         return;
     };
-    let (no_such_row, row_deleted) = match decision {
-        Decision::NoSuchRow(index) => (Some(index), None),
-        Decision::RowDeleted(index) => (None, Some(index)),
-        Decision::SavedAtHome(_) | Decision::SavedInTide(_) => (None, None),
+    let (no_such_row, row_deleted, condition_failed) = match decision {
+        Decision::NoSuchRow(index) => (Some(index), None, None),
+        Decision::RowDeleted(index) => (None, Some(index), None),
+        Decision::ConditionFailed { index, .. } => (None, None, Some(index)),
+        Decision::SavedAtHome(_) | Decision::SavedInTide(_) => (None, None, None),
     };
     let tidemark_receipt = key.into_iter().map(char::from).collect();
-    let line = Line { tidemark_receipt, checksum, until, no_such_row, row_deleted };
+    let line =
+        Line { tidemark_receipt, checksum, until, no_such_row, row_deleted, condition_failed };
     serde_json::to_writer(&mut *out, &line).expect("a vector takes any bytes");
     out.push(b'\n');
 }
@@ -79,7 +84,7 @@ impl Parser {
 
     /// The row that an import stores for `line`.
     pub fn parse_line(&self, line: &[u8]) -> Result<(RowKey, Row), String> {
-        let Line { tidemark_receipt, checksum, until, no_such_row, row_deleted } =
+        let Line { tidemark_receipt, checksum, until, no_such_row, row_deleted, condition_failed } =
             serde_json::from_slice(line).map_err(|why| why.to_string())?;
         let bytes: Option<Vec<u8>> =
             tidemark_receipt.chars().map(|it| it.try_into().ok()).collect();
@@ -90,7 +95,9 @@ impl Parser {
         let until = until.map(|until| until.max(self.min_until));
         let refusal =
             no_such_row.map(Decision::NoSuchRow).or(row_deleted.map(Decision::RowDeleted));
-        let decision = refusal.unwrap_or(Decision::SavedInTide(IMPORTED_TIDE));
+        let failed =
+            condition_failed.map(|index| Decision::ConditionFailed { index, tide: IMPORTED_TIDE });
+        let decision = refusal.or(failed).unwrap_or(Decision::SavedInTide(IMPORTED_TIDE));
         let receipt = Receipt { decision, checksum, proposal: None, until };
         Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
     }

@@ -24,7 +24,8 @@ async fn with_ungathered_keyed_writes() -> TestDb {
             proposal: None,
             until: None,
         };
-        let commit_mode = CommitMode { is_proposal, receipt: Some((row, receipt)) };
+        let commit_mode =
+            CommitMode { is_proposal, receipt: Some((row, receipt)), ..CommitMode::default() };
         let write = Write::new(db.header.tide, BORN * 1000 + 500, vec![incr(name, 1)]);
         Arc::new(Write { commit_mode, ..write })
     };

@@ -241,7 +241,11 @@ async fn the_plan_counts_and_names_a_keyed_write_that_only_its_carrier_has() {
         let row = WriteKey::from_bytes(b"once").unwrap().receipt_row().clone();
         let decision = Decision::SavedInTide(0);
         let receipt = Receipt { decision, checksum: 0, proposal: None, until: None };
-        let commit_mode = CommitMode { is_proposal: true, receipt: Some((row, receipt)) };
+        let commit_mode = CommitMode {
+            is_proposal: true,
+            receipt: Some((row, receipt)),
+            ..CommitMode::default()
+        };
         let writes = vec![Arc::new(Write { commit_mode, ..write })];
         let segment = Segment { writes, ..Segment::decode(key, db.bytes(key).await).unwrap() };
         db.bucket.put(key, segment.encode(position)).await.unwrap();

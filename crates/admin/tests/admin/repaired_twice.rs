@@ -23,7 +23,7 @@ async fn dropped(db: &mut TestDb, seen: TideNo) -> Dot {
 
 async fn store_proposal(db: &TestDb, key: ObjectKey, seen: TideNo, timestamp: u64) -> Dot {
     let ObjectKey::Segment(position) = key else { unreachable!() };
-    let commit_mode = CommitMode { is_proposal: true, receipt: None };
+    let commit_mode = CommitMode { is_proposal: true, receipt: None, ..CommitMode::default() };
     let write = Write { commit_mode, ..Write::new(seen, timestamp, vec![incr("once", 1)]) };
     let segment = Segment::decode(key, db.bytes(key).await).unwrap();
     let segment = Segment { writes: vec![Arc::new(write)], ..segment };

@@ -38,8 +38,11 @@ fn header() -> TideHeader {
 fn keyed_write(key: &str, is_proposal: bool) -> Write {
     let row = key.parse::<WriteKey>().unwrap().receipt_row().clone();
     let proposal = is_proposal.then_some(Dot { position: POSITION, index: 1 });
-    let commit_mode =
-        CommitMode { is_proposal, receipt: Some((row, Receipt { proposal, ..RECEIPT })) };
+    let commit_mode = CommitMode {
+        is_proposal,
+        receipt: Some((row, Receipt { proposal, ..RECEIPT })),
+        ..CommitMode::default()
+    };
     Write { commit_mode, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
 }
 

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::sst::Joined;
 use tidemark_crdt::{ElementRange, Row, RowKey, TideNo};
@@ -106,7 +107,8 @@ pub(super) async fn with_rows_from<T>(
             (state.layers().view_of(missing.map(|(key, _)| key)), state.header().tide)
         };
         // Boxed, so that the future of a warm read stays small.
-        Box::pin(read_view(shared, &view, deadline, fetch(shared, &view, tide, keys, &mut rows)))
+        read_view(shared, &view, deadline, fetch(shared, &view, tide, keys, &mut rows))
+            .boxed()
             .await?;
     }
 }

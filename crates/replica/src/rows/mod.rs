@@ -2,12 +2,26 @@
 //!
 //! - `fetch` takes rows from the row cache, or fetches them and brings them up to date.
 //! - `exists` checks `if_exists`, also for rows that are too large to be held whole.
+//! - `conditions` judges the conditions of a conditional write.
 //! - `view` handles the failures of any read from the layers.
 
+mod conditions;
 mod exists;
 mod fetch;
 mod view;
 
+use tidemark_crdt::RowKey;
+
+pub(crate) use self::conditions::check_conditions;
 pub(crate) use self::exists::check_existence;
 pub(crate) use self::fetch::{Fetched, with_rows};
 pub(crate) use self::view::read_view;
+
+/// Why a write's precondition does not hold. The default means that it holds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Verdict<'a> {
+    /// The row at fault, if it does not exist.
+    pub missing: Option<&'a RowKey>,
+    /// The index of the first condition that is false.
+    pub false_condition: Option<usize>,
+}

@@ -74,6 +74,41 @@ pub enum Op {
     },
 }
 
+/// One test of one row.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged, deny_unknown_fields)]
+pub enum Condition {
+    /// Whether the row exists.
+    Row { table: Name, key: Key, exists: bool },
+    /// Whether a register has a value.
+    Register { table: Name, key: Key, register: FieldName, exists: bool },
+    /// A register has this value. Numbers compare by value, and the order of an object's members
+    /// makes no difference.
+    Equals { table: Name, key: Key, register: FieldName, equals: serde_json::Value },
+    /// A counter is this or more. An absent one is 0.
+    AtLeast { table: Name, key: Key, counter: FieldName, at_least: i128 },
+    /// A counter is this or less. An absent one is 0.
+    AtMost { table: Name, key: Key, counter: FieldName, at_most: i128 },
+    /// Whether a set has a member.
+    Member { table: Name, key: Key, set: FieldName, member: Member, exists: bool },
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum IfExists {
+    All(bool),
+    /// 1 to 1,000 rows.
+    Rows(Vec<RequiredRow>),
+}
+
+/// A row that must exist.
+#[derive(Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RequiredRow {
+    table: Name,
+    key: Key,
+}
+
 /// The segment that holds a write.
 #[derive(ToSchema)]
 pub struct Position {
@@ -195,8 +230,8 @@ pub struct Freshness {
 #[into_params(parameter_in = Query)]
 pub struct WriteFreshness {
     /// With `strong`, the write first sees every write that was saved anywhere before it arrived.
-    /// With `recent`, the default, only a keyed `if_exists` that finds no row does that, and then
-    /// looks again. With `none`, no write does.
+    /// With `recent`, the default, only a condition or a keyed `if_exists` that fails on a missing
+    /// row does that, and then looks again. With `none`, no write does.
     #[param(inline)]
     pull: Option<Pull>,
 }
@@ -278,7 +313,7 @@ pub enum Failures {
     #[response(status = 429, content_type = "application/problem+json")]
     Overloaded(Problem),
     /// `bucket_unreachable`, `not_ready`, `behind_session`, `unavailable` or `corrupt`: try
-    /// another replica
+    /// another replica. `contended`: send the conditional write again
     #[response(status = 503, content_type = "application/problem+json")]
     Unavailable(Problem),
     /// `timeout`

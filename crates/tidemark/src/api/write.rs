@@ -2,8 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_access::AuditLog;
-use tidemark_api::{Code, JsonOp, Outcome, parse_batch};
-use tidemark_crdt::{Batch, Position, WriteKey, limits};
+use tidemark_api::{
+    Code, FalseCondition, IfExists, JsonCondition, JsonOp, JsonRow, Outcome, parse_batch,
+    parse_conditions, present,
+};
+use tidemark_crdt::{Batch, Invalid, Position, WriteKey, limits};
 use tidemark_replica::{
     Arrival, Error, KeyedAnswer, Replica, RequestKind, RequestOptions, Session, WriteError,
 };
@@ -23,9 +26,26 @@ struct WriteRequest {
     /// A write may not both delete a row and change it.
     #[schema(value_type = Vec<schema::Op>, min_items = 1, max_items = 1000)]
     ops: Vec<Object<JsonOp>>,
-    /// Refuse the write unless every row it names exists, so that it cannot re-create one.
+    /// Save the write only if all of these hold. Such writes are linearizable across regions, as
+    /// long as no write without `if` changes what they test or change. One may test and change 16
+    /// rows in all, and cannot also have `if_exists`.
+    #[serde(rename = "if", default, deserialize_with = "present")]
+    #[schema(value_type = Vec<schema::Condition>, required = false, min_items = 1, max_items = 16)]
+    conditions: Option<Vec<Object<JsonCondition>>>,
+    /// Refuse the write unless every row it names exists, so that it cannot re-create one. A list
+    /// requires only the rows in it.
     #[serde(default)]
-    if_exists: bool,
+    #[schema(inline, value_type = schema::IfExists)]
+    if_exists: IfExists<Object<JsonRow>>,
+}
+
+impl WriteRequest {
+    fn into_batch(self) -> Result<Batch, Invalid> {
+        let batch = parse_batch(self.ops.into_iter().map(|Object(op)| op))?;
+        let batch = batch.only_if(self.if_exists.parse(|Object(row)| row)?)?;
+        let Some(conditions) = self.conditions else { return Ok(batch) };
+        batch.only_if(parse_conditions(conditions.into_iter().map(|Object(it)| it))?)
+    }
 }
 
 /// The write is in the bucket, and will never be lost.
@@ -55,7 +75,8 @@ struct WriteAnswer {
     request_body = WriteRequest,
     responses(
         (status = 200, description = "Saved", body = WriteAnswer),
-        (status = 409, description = "`no_such_row`: `if_exists` named a row that does not exist",
+        (status = 409, description = "`no_such_row`: `if_exists` named a row that does not exist. \
+            `condition_failed`: the condition `index` was false at `tide`",
             body = Problem, content_type = "application/problem+json"),
         (status = 410, description = "`key_expired`: a dated key is older than the database remembers",
             body = Problem, content_type = "application/problem+json"),
@@ -76,18 +97,17 @@ pub async fn write(
     let may_be_old =
         input.peer.may_predate(replica.resumed_at()) || input.peer.has_waited_in_pipeline();
     let (request, _permit) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
-    let batch = parse_batch(request.ops.into_iter().map(|Object(op)| op))?;
-    let (key, if_exists) = (input.write_key()?, request.if_exists);
+    let (batch, key) = (request.into_batch()?, input.write_key()?);
 
     let record = audit.map(|log| log.record(input.grant, batch.ops()));
     let answer = async {
-        let replica = replica.for_rows(batch.ops().iter().map(|op| &op.row))?;
+        let replica = replica.for_rows(batch.named_rows())?;
         if let Some(record) = &record {
             Box::pin(record.log_attempt(deadline)).await?;
         }
         timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
         let options = input.admit(replica, RequestKind::Write, &params).await?;
-        let write = Admitted { batch, key, if_exists, options, arrival, may_be_old };
+        let write = Admitted { batch, key, options, arrival, may_be_old };
         save(replica, input, write, shutdown).await
     }
     .await;
@@ -105,7 +125,6 @@ pub async fn write(
 struct Admitted {
     batch: Batch,
     key: Option<WriteKey>,
-    if_exists: bool,
     options: RequestOptions,
     arrival: Arrival,
     /// Whether it may have waited for long before the server saw it.
@@ -115,7 +134,7 @@ struct Admitted {
 async fn save(
     replica: &Replica,
     input: &Input<'_>,
-    Admitted { batch, key, if_exists, options, arrival, may_be_old }: Admitted,
+    Admitted { batch, key, options, arrival, may_be_old }: Admitted,
     shutdown: &Shutdown,
 ) -> Result<WriteAnswer, Problem> {
     let disconnected = || input.peer.has_disconnected();
@@ -126,13 +145,12 @@ async fn save(
             let failure = WriteError { outcome: Outcome::Refused, error: Error::NotReady };
             (Err(failure), key.as_ref().map(|_| keyed_fields(replica, false, shutdown)))
         }
-        None => (replica.write_unless(batch, if_exists, &options, arrival, abandoned).await, None),
+        None => (replica.write_unless(batch, &options, arrival, abandoned).await, None),
         Some(key) => {
             // Boxed, so that a write without a key does not carry this state around.
-            let KeyedAnswer { result, replayed } = Box::pin(
-                replica.write_keyed_unless(key, batch, if_exists, &options, arrival, abandoned),
-            )
-            .await;
+            let KeyedAnswer { result, replayed } =
+                Box::pin(replica.write_keyed_unless(key, batch, &options, arrival, abandoned))
+                    .await;
             (result, Some(keyed_fields(replica, replayed, shutdown)))
         }
     };
@@ -149,7 +167,13 @@ async fn save(
             Problem::new(Code::Timeout, detail)
         }
         Err(WriteError { outcome, error }) => {
-            problem_in_session(replica, error, &options).with_outcome(outcome)
+            let false_condition = match error {
+                Error::ConditionFailed { index, tide } => Some(FalseCondition { index, tide }),
+                _ => None,
+            };
+            let mut problem = problem_in_session(replica, error, &options).with_outcome(outcome);
+            problem.false_condition = false_condition.map(Box::new);
+            problem
         }
     };
     problem.keyed = keyed.map(Box::new);

@@ -71,6 +71,8 @@ const COUNTERS: &[(&str, &str)] = &[
     ("tides_total", "Tides that this process has gathered."),
     ("gathered_writes_total", "Writes in those tides."),
     ("proposals_total", "Keyed writes and purges that this gatherer has accepted or dropped."),
+    ("conditional_writes_total", "Conditional writes that this replica has answered, by result."),
+    ("condition_conflicts_total", "Times a conditional write was dropped by the gatherer."),
     ("expired_rows_total", "Deletes of due rows that this process has accepted as the gatherer."),
     ("compactions_total", "Folds and merges finished."),
     ("folded_bytes_total", "Bytes of tides folded into the snapshot."),

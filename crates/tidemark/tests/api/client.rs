@@ -177,6 +177,12 @@ impl Answer {
     #[track_caller]
     pub fn ok(&self) -> Value {
         assert_eq!(self.status, 200, "{}", self.body);
+        self.json()
+    }
+
+    /// The JSON of any answer.
+    #[track_caller]
+    pub fn json(&self) -> Value {
         serde_json::from_str(&self.body).unwrap()
     }
 

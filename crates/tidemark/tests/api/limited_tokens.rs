@@ -72,6 +72,11 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
             let ops = [count.clone(), set_in(table, key)];
             add("write", "write", json!({"ops": ops, "if_exists": if_exists}), may);
         }
+        let mark = json!({"op": "incr", "table": "t", "key": "acme/2", "field": "tested", "by": 1});
+        let (ops, row) = ([mark], json!({"table": table, "key": key}));
+        add("write", "write", json!({"ops": ops, "if_exists": [row]}), may);
+        let condition = json!({"table": table, "key": key, "exists": true});
+        add("write", "write", json!({"ops": ops, "if": [condition]}), may);
         for (call, rest) in [
             ("get", "rows/"),
             ("fields", "fields?key="),
@@ -118,6 +123,7 @@ async fn no_call_shows_or_changes_anything_beyond_the_limits() {
     }
     let row = async |key| root.get(&format!("/v1/tables/t/rows/{key}")).await.ok()["row"].take();
     assert_eq!(row("acme/2").await["counters"]["n"], 2, "only the allowed writes count");
+    assert_eq!(row("acme/2").await["counters"]["tested"], 2);
     assert_eq!(row("globex/1").await["registers"]["f"], "globex/1");
 
     for node in [FIRST, Node::Compactor(0)] {

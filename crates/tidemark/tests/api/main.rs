@@ -5,6 +5,7 @@ mod audit;
 mod client;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod clock;
+mod conditions;
 mod cut_off;
 mod dev;
 mod drain;

@@ -85,7 +85,7 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
                     Receipt { decision, checksum, proposal: None, until: None },
                 )
             });
-            let commit_mode = CommitMode { is_proposal, receipt };
+            let commit_mode = CommitMode { is_proposal, receipt, ..CommitMode::default() };
             let past = plus.into_iter().fold(Past::of_tides(seen), Past::with);
             (log, Write { past, seq, tie, commit_mode, ..Write::new(seen, timestamp, ops) })
         })

@@ -6,20 +6,33 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_crdt::{Batch, Change, Json};
+use serde::Serialize;
+use tidemark_crdt::{Batch, Change, Condition, Json, Precondition, Test};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A hash that is equal for any two requests with the same meaning.
-pub(super) fn request_hash(batch: &Batch, if_exists: bool) -> u64 {
-    batch.ops().iter().fold(if_exists.into(), |hash, op| {
-        let bytes = match &op.change {
-            Change::Set { field, value } => {
-                postcard::to_stdvec(&(true, &op.row, field, value_hash(value)))
-            }
-            _ => postcard::to_stdvec(&(false, op)),
-        };
-        xxh3_64_with_seed(&bytes.expect("a vector takes any bytes"), hash)
+pub(super) fn request_hash(batch: &Batch) -> u64 {
+    let start = match batch.precondition() {
+        Precondition::None => 0,
+        Precondition::AllExist => 1,
+        Precondition::Exist(rows) => extend(2, rows),
+        Precondition::Conditions(conditions) => {
+            conditions.iter().fold(3, |hash, Condition { row, test }| match test {
+                Test::Equals { field, value } => {
+                    extend(hash, &(true, row, field, value_hash(value)))
+                }
+                _ => extend(hash, &(false, row, test)),
+            })
+        }
+    };
+    batch.ops().iter().fold(start, |hash, op| match &op.change {
+        Change::Set { field, value } => extend(hash, &(true, &op.row, field, value_hash(value))),
+        _ => extend(hash, &(false, op)),
     })
+}
+
+fn extend(hash: u64, part: &impl Serialize) -> u64 {
+    xxh3_64_with_seed(&postcard::to_stdvec(part).expect("a vector takes any bytes"), hash)
 }
 
 /// An array or an object whose end has not been reached, with the hash of its contents so far.

@@ -1,0 +1,156 @@
+//! What a write requires, as JSON.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text};
+
+use crate::op::present;
+
+/// A condition as the HTTP API encodes it. [`parse_conditions`] checks it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JsonCondition {
+    /// The row's table.
+    pub table: Text,
+    /// The row's key.
+    pub key: Text,
+    /// The register to test, with `exists` or `equals`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub register: Option<Text>,
+    /// The counter to test, with `at_least` or `at_most`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub counter: Option<Text>,
+    /// The set to test, with `member` and `exists`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub set: Option<Text>,
+    /// For a set.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub member: Option<Text>,
+    /// For the row, a register or a member.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub exists: Option<bool>,
+    /// For a register.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub equals: Option<Json>,
+    /// For a counter.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub at_least: Option<i128>,
+    /// For a counter.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub at_most: Option<i128>,
+}
+
+/// The precondition for a write's `if`.
+pub fn parse_conditions(
+    conditions: impl IntoIterator<Item = JsonCondition>,
+) -> Result<Precondition, Invalid> {
+    let parse = |(index, it): (usize, JsonCondition)| it.parse().map_err(|why| why.at("if", index));
+    conditions
+        .into_iter()
+        .enumerate()
+        .map(parse)
+        .collect::<Result<_, _>>()
+        .map(Precondition::Conditions)
+}
+
+impl JsonCondition {
+    fn parse(self) -> Result<Condition, Invalid> {
+        let row = RowKey::new(&self.table, &self.key)?;
+        let subject = (self.register, self.counter, self.set, self.member);
+        let test = match (subject, (self.exists, self.equals, self.at_least, self.at_most)) {
+            ((None, None, None, None), (Some(exists), None, None, None)) => Test::Row { exists },
+            ((Some(field), None, None, None), (Some(exists), None, None, None)) => {
+                Test::Register { field, exists }
+            }
+            ((Some(field), None, None, None), (None, Some(value), None, None)) => {
+                Test::Equals { field, value }
+            }
+            ((None, Some(field), None, None), (None, None, Some(bound), None)) => {
+                Test::AtLeast { field, bound }
+            }
+            ((None, Some(field), None, None), (None, None, None, Some(bound))) => {
+                Test::AtMost { field, bound }
+            }
+            ((None, None, Some(field), Some(member)), (Some(exists), None, None, None)) => {
+                Test::Member { field, member, exists }
+            }
+            _ => {
+                let why = "a condition takes `table`, `key` and exactly one test: `exists`; \
+                           `register` with `exists` or `equals`; `counter` with `at_least` or \
+                           `at_most`; or `set` with `member` and `exists`";
+                return Err(Invalid::Malformed(why.into()));
+            }
+        };
+        Ok(Condition { row, test })
+    }
+}
+
+/// Names a row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JsonRow {
+    /// The row's table.
+    pub table: Text,
+    /// The row's key.
+    pub key: Text,
+}
+
+/// A write's `if_exists`, whose rows are of the type `R`.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum IfExists<R> {
+    /// Whether every row that the write changes must exist.
+    All(bool),
+    /// Only these rows must exist.
+    Rows(Vec<R>),
+}
+
+impl<R> Default for IfExists<R> {
+    fn default() -> Self {
+        Self::All(false)
+    }
+}
+
+impl<R> IfExists<R> {
+    /// The precondition for this, given the name of each row.
+    pub fn parse(self, name: impl Fn(R) -> JsonRow) -> Result<Precondition, Invalid> {
+        let rows = match self {
+            Self::All(false) => return Ok(Precondition::None),
+            Self::All(true) => return Ok(Precondition::AllExist),
+            Self::Rows(rows) => rows.into_iter().map(name).enumerate(),
+        };
+        let parse = |(index, JsonRow { table, key })| {
+            RowKey::new(&table, &key).map_err(|why| why.at("if_exists", index))
+        };
+        rows.map(parse).collect::<Result<_, _>>().map(Precondition::Exist)
+    }
+}
+
+// By hand, since the derived error for an untagged enum does not say what is wrong.
+impl<'de, R: Deserialize<'de>> Deserialize<'de> for IfExists<R> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Either<R>(PhantomData<R>);
+
+        impl<'de, R: Deserialize<'de>> Visitor<'de> for Either<R> {
+            type Value = IfExists<R>;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("`if_exists` to be a boolean or a list of rows")
+            }
+
+            fn visit_bool<E>(self, all: bool) -> Result<Self::Value, E> {
+                Ok(IfExists::All(all))
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, rows: A) -> Result<Self::Value, A::Error> {
+                Vec::deserialize(SeqAccessDeserializer::new(rows)).map(IfExists::Rows)
+            }
+        }
+
+        deserializer.deserialize_any(Either(PhantomData))
+    }
+}

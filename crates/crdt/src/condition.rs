@@ -1,0 +1,137 @@
+//! What must be true for a write to be saved.
+
+use std::collections::BTreeSet;
+
+use crate::key::check_length;
+use crate::{ElementKey, FieldKind, Invalid, Json, Op, RowKey, Text, check_name, limits};
+
+/// What a write requires of the database.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Precondition {
+    /// Nothing.
+    #[default]
+    None,
+    /// Every row that the write changes exists, as far as its replica knows.
+    AllExist,
+    /// These rows exist, as far as its replica knows.
+    Exist(Vec<RowKey>),
+    /// These conditions hold in the tide before the write's own. The write is *conditional*.
+    Conditions(Vec<Condition>),
+}
+
+/// A test of one row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Condition {
+    /// The row to test.
+    pub row: RowKey,
+    /// What must be true of it.
+    pub test: Test,
+}
+
+/// What a [`Condition`] requires of its row.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+#[allow(missing_docs, reason = "the fields are named in each variant's description")]
+pub enum Test {
+    /// Whether the row `exists`.
+    Row { exists: bool },
+    /// Whether the register `field` `exists`.
+    Register { field: Text, exists: bool },
+    /// The register `field` exists, and has this `value`.
+    Equals { field: Text, value: Json },
+    /// The counter `field` is `bound` or more. An absent counter is 0.
+    AtLeast { field: Text, bound: i128 },
+    /// The counter `field` is `bound` or less. An absent counter is 0.
+    AtMost { field: Text, bound: i128 },
+    /// Whether `member` `exists` in the set `field`.
+    Member { field: Text, member: Text, exists: bool },
+}
+
+impl Test {
+    /// The only element that the test looks at, unless it concerns the whole row.
+    pub fn element(&self) -> Option<ElementKey> {
+        let (kind, field, member) = match self {
+            Self::Row { .. } => return None,
+            Self::Register { field, .. } | Self::Equals { field, .. } => {
+                (FieldKind::Register, field, "")
+            }
+            Self::AtLeast { field, .. } | Self::AtMost { field, .. } => {
+                (FieldKind::Counter, field, "")
+            }
+            Self::Member { field, member, .. } => (FieldKind::Set, field, member.as_str()),
+        };
+        Some(ElementKey { kind, field: field.clone(), member: member.into() })
+    }
+}
+
+impl Condition {
+    fn check(&self) -> Result<(), Invalid> {
+        check_row(&self.row)?;
+        if let Some(ElementKey { field, member, .. }) = self.test.element() {
+            check_name("field", &field).and(check_length("member", &member))?;
+        }
+        if let Test::Equals { value, .. } = &self.test { value.check() } else { Ok(()) }
+    }
+}
+
+impl Precondition {
+    /// The conditions, which only a conditional write has.
+    pub fn conditions(&self) -> &[Condition] {
+        if let Self::Conditions(conditions) = self { conditions } else { &[] }
+    }
+
+    /// The rows that must exist for a write with `ops`. A receipt names one by its place here.
+    pub fn required_rows<'a>(&'a self, ops: &'a [Op]) -> impl Iterator<Item = &'a RowKey> {
+        let (ops, listed): (&[Op], &[RowKey]) = match self {
+            Self::AllExist => (ops, &[]),
+            Self::Exist(rows) => (&[], rows),
+            Self::None | Self::Conditions(_) => (&[], &[]),
+        };
+        ops.iter().map(|op| &op.row).chain(listed)
+    }
+
+    /// Every row that a write with `ops` changes or tests. A row may be repeated.
+    pub fn named_rows<'a>(&'a self, ops: &'a [Op]) -> impl Iterator<Item = &'a RowKey> {
+        let tested = self.conditions().iter().map(|condition| &condition.row);
+        ops.iter().map(|op| &op.row).chain(self.required_rows(&[])).chain(tested)
+    }
+
+    /// Checks this against every limit, for a write with `ops`.
+    pub(crate) fn check(&self, ops: &[Op]) -> Result<(), Invalid> {
+        match self {
+            Self::None | Self::AllExist => Ok(()),
+            Self::Exist(rows) => check_list("if_exists", rows, limits::OPS, check_row),
+            Self::Conditions(conditions) => {
+                check_list("if", conditions, limits::CONDITIONS, Condition::check)?;
+                match BTreeSet::from_iter(self.named_rows(ops)).len() {
+                    ..=limits::GUARDED_ROWS => Ok(()),
+                    rows => Err(Invalid::Malformed(format!(
+                        "a conditional write may test and change {} rows in all, and this one \
+                         names {rows}",
+                        limits::GUARDED_ROWS
+                    ))),
+                }
+            }
+        }
+    }
+}
+
+fn check_row(row: &RowKey) -> Result<(), Invalid> {
+    RowKey::new(row.table(), row.key()).map(drop)
+}
+
+/// An empty list is an error, since a program that builds one by mistake would write unchecked.
+fn check_list<T>(
+    name: &str,
+    items: &[T],
+    max: usize,
+    check: impl Fn(&T) -> Result<(), Invalid>,
+) -> Result<(), Invalid> {
+    if !(1..=max).contains(&items.len()) {
+        let why = format!("`{name}` takes 1 to {max} entries, and this one has {}", items.len());
+        return Err(Invalid::Malformed(why));
+    }
+    items
+        .iter()
+        .enumerate()
+        .try_for_each(|(index, item)| check(item).map_err(|it| it.at(name, index)))
+}

@@ -1,0 +1,109 @@
+//! Judging a conditional write's conditions on the last tide applied (rule K6 in
+//! `docs/protocol.md`).
+//!
+//! A row that is too large to be held whole is judged without the lock, on the one element that the
+//! test names. That verdict stands if no tide has changed the row meanwhile.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use tidemark_crdt::{Condition, Row, Test};
+use tokio::time::Instant;
+
+use super::fetch::{Fetched, with_rows_from};
+use super::{Verdict, read_view};
+use crate::Error;
+use crate::cache::View;
+use crate::shared::Shared;
+use crate::state::State;
+
+/// What one condition finds.
+#[derive(Clone, Copy)]
+struct Finding {
+    holds: bool,
+    is_row_missing: bool,
+}
+
+/// Calls `finish` under the lock, with the verdict on `conditions` as of the last tide applied.
+pub(crate) async fn check_conditions<T>(
+    shared: &Shared,
+    conditions: &[Condition],
+    deadline: Instant,
+    finish: impl FnOnce(&mut State, Verdict<'_>) -> T,
+) -> Result<T, Error> {
+    let keys = Vec::from_iter(BTreeSet::from_iter(conditions.iter().map(|it| it.row.clone())));
+    let (mut finish, mut rows) = (finish, vec![None; keys.len()]);
+    // A condition on a large row, with what it found and the tide as of which that is.
+    let mut of_large = vec![None; conditions.len()];
+    let mut _pin = None;
+    loop {
+        let check = |state: &mut State, rows: Vec<Fetched>| {
+            for (index, Condition { row, test }) in conditions.iter().enumerate() {
+                let fetched = &rows[keys.partition_point(|key| key < row)];
+                let finding = match of_large[index] {
+                    _ if fetched.is_whole() => find(test, &fetched.row),
+                    Some((finding, tide)) if !state.layers().may_have_changed(row, tide) => finding,
+                    _ => {
+                        _pin = Some(state.pin_new_tides());
+                        let (view, tide) = (state.layers().view(), state.header().tide);
+                        return ControlFlow::Continue((finish, rows, index, view, tide));
+                    }
+                };
+                if !finding.holds {
+                    let missing = finding.is_row_missing.then_some(row);
+                    let verdict = Verdict { missing, false_condition: Some(index) };
+                    return ControlFlow::Break(finish(state, verdict));
+                }
+            }
+            ControlFlow::Break(finish(state, Verdict::default()))
+        };
+        let (held, next, view, tide);
+        (finish, held, next, view, tide) =
+            match with_rows_from(shared, rows, &keys, deadline, check).await? {
+                ControlFlow::Break(finished) => return Ok(finished),
+                ControlFlow::Continue(unfinished) => unfinished,
+            };
+        if Instant::now() >= deadline {
+            return Err(Error::Contended);
+        }
+        let is_large = |&index: &usize| {
+            !held[keys.partition_point(|key| *key < conditions[index].row)].is_whole()
+        };
+        let large = Vec::from_iter((next..conditions.len()).filter(is_large));
+        let reads = Vec::from_iter(large.iter().map(|&at| find_in_large(&view, &conditions[at])));
+        let findings = read_view(shared, &view, deadline, try_join_all(reads)).boxed().await?;
+        for (index, finding) in large.into_iter().zip(findings.unwrap_or_default()) {
+            of_large[index] = Some((finding, tide));
+        }
+        rows = held.into_iter().map(Some).collect();
+    }
+}
+
+/// What `test` finds in the whole `row`.
+fn find(test: &Test, row: &Row) -> Finding {
+    let holds = match test {
+        Test::Row { exists } => row.exists() == *exists,
+        Test::Register { field, exists } => row.register(field).is_some() == *exists,
+        Test::Equals { field, value } => row
+            .register(field)
+            .is_some_and(|found| tidemark_index::are_equal(found.as_str(), value.as_str())),
+        Test::AtLeast { field, bound } => row.counter(field).unwrap_or(0) >= *bound,
+        Test::AtMost { field, bound } => row.counter(field).unwrap_or(0) <= *bound,
+        Test::Member { field, member, exists } => row.has_member(field, member) == *exists,
+    };
+    Finding { holds, is_row_missing: !row.exists() }
+}
+
+async fn find_in_large(view: &View, condition: &Condition) -> tidemark_bucket::Result<Finding> {
+    let joined = view.all_joined(&[&condition.row]).await?.remove(0);
+    let first = joined.clone().first_visible().await?;
+    let is_row_missing = first.is_none();
+    let chunk = match condition.test.element().or(first) {
+        Some(element) => joined.read_from(element).next().await?,
+        None => None,
+    };
+    let part = chunk.map(|chunk| chunk.row).unwrap_or_default();
+    Ok(Finding { is_row_missing, ..find(&condition.test, &part) })
+}
