@@ -39,6 +39,14 @@ pub enum Error {
         /// What is wrong and what to do, for people.
         detail: String,
     },
+    /// A condition of the write was false. The session has moved on, so a read shows why.
+    #[error("the condition with the index {index} is false")]
+    ConditionFailed {
+        /// The first condition that was false, from 0.
+        index: usize,
+        /// The tide at which it was false.
+        tide: u64,
+    },
     /// No connection was made, so nothing was sent.
     #[error("cannot connect to {replica}: {why}")]
     Unreachable {
@@ -72,6 +80,7 @@ impl Error {
     pub fn code(&self) -> Option<Code> {
         match self {
             Self::Answered { code, .. } => Some(*code),
+            Self::ConditionFailed { .. } => Some(Code::ConditionFailed),
             _ => None,
         }
     }
@@ -88,7 +97,7 @@ impl Error {
                     )
             }
             Self::Unreachable { .. } | Self::Unanswered { .. } => true,
-            Self::RowTooLarge { .. } | Self::Usage(_) => false,
+            Self::ConditionFailed { .. } | Self::RowTooLarge { .. } | Self::Usage(_) => false,
         }
     }
 }

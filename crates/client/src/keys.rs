@@ -72,17 +72,22 @@ impl Keys {
 
     /// A new key, whose first attempt will go to `replica`.
     pub fn make(&self, replica: usize) -> String {
+        let key = self.make_without_home();
+        match self.state().homes[replica].trusted() {
+            Some(home) => format!("{key}@{home}"),
+            None => key,
+        }
+    }
+
+    /// A new key that names no home, as that of a conditional write must.
+    pub fn make_without_home(&self) -> String {
         let mut state = self.state();
         state.counter += 1;
         let now = match state.clock {
             Some((clock, at)) => clock.saturating_add(at.elapsed()),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
-        let key = format!("tidemark:{}.{:012x}{:x}", now.as_secs(), state.nonce, state.counter);
-        match state.homes[replica].trusted() {
-            Some(home) => format!("{key}@{home}"),
-            None => key,
-        }
+        format!("tidemark:{}.{:012x}{:x}", now.as_secs(), state.nonce, state.counter)
     }
 
     /// Records the hints in an answer from `replica`. A replica that has no log yet may not know

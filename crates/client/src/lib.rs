@@ -29,6 +29,7 @@
 
 mod answer;
 mod client;
+mod condition;
 mod error;
 mod events;
 mod fleet;
@@ -48,6 +49,7 @@ pub use tidemark_crdt::Json;
 
 pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};
 pub use self::client::{Client, Scan};
+pub use self::condition::Condition;
 pub use self::error::{Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;

@@ -4,12 +4,13 @@ use std::sync::{Mutex, PoisonError};
 
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
+use tidemark_api::IfExists;
 use tidemark_crdt::WriteKey;
 
 use crate::client::json_body;
 use crate::fleet::{Attempt, ExpectedLatency, Failure, check_token};
 use crate::keys::Hints;
-use crate::{Client, Code, Error, Op, Pull, Saved, WriteError};
+use crate::{Client, Code, Condition, Error, Op, Pull, RowId, Saved, WriteError};
 
 /// How to make a write.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +21,11 @@ pub struct WriteOptions {
     // cannot create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
     // bucket. Turn it on to update a row that someone else may delete. See journal/keyed-writes.md.
     pub if_exists: bool,
+    /// As [`Self::if_exists`], and in its place, for only these rows.
+    pub if_rows_exist: Option<Vec<RowId>>,
+    /// Refuse the write with [`Error::ConditionFailed`] unless these 1 to 16 conditions hold. See
+    /// [`Client::write_if`].
+    pub only_if: Option<Vec<Condition>>,
     /// The write's idempotency key, if the client should not make one: a message's id or any other
     /// text of 1 to 255 bytes without control characters, or the key of a [`WriteError::Unknown`].
     ///
@@ -89,16 +95,32 @@ impl Client {
         self.write_with(ops, WriteOptions { if_exists: true, ..WriteOptions::default() }).await
     }
 
+    /// As [`Self::write`], but only if all `conditions` hold. Otherwise the write is refused with
+    /// [`Error::ConditionFailed`].
+    ///
+    /// Such writes are linearizable across regions, as long as no unconditional write changes what
+    /// they test or change. One may test and change 16 rows in all.
+    pub async fn write_if(
+        &mut self,
+        conditions: impl IntoIterator<Item = Condition>,
+        ops: impl IntoIterator<Item = Op>,
+    ) -> Result<Saved, WriteError> {
+        let only_if = Some(conditions.into_iter().collect());
+        self.write_with(ops, WriteOptions { only_if, ..WriteOptions::default() }).await
+    }
+
     /// As [`Self::write`], with options.
     pub async fn write_with(
         &mut self,
         ops: impl IntoIterator<Item = Op>,
-        WriteOptions { if_exists, key, pull }: WriteOptions,
+        WriteOptions { if_exists, if_rows_exist, only_if, key, pull }: WriteOptions,
     ) -> Result<Saved, WriteError> {
         #[derive(Serialize)]
         struct Write {
             ops: Vec<Op>,
-            if_exists: bool,
+            if_exists: IfExists<RowId>,
+            #[serde(rename = "if", skip_serializing_if = "Option::is_none")]
+            only_if: Option<Vec<Condition>>,
         }
         #[derive(Deserialize)]
         struct Written {
@@ -112,13 +134,16 @@ impl Client {
         key.as_deref().map_or(Ok(()), check_key).map_err(WriteError::Refused)?;
         let ops: Vec<_> = ops.into_iter().collect();
         ops.iter().try_for_each(Op::check).map_err(WriteError::Refused)?;
+        only_if.iter().flatten().try_for_each(Condition::check).map_err(WriteError::Refused)?;
         let attempts = Attempts { may_be_stored: key.is_some(), key, ..Attempts::default() };
         let sent = self.session_token();
         let sent = sent.as_deref();
         if let Err(error) = check_token(sent) {
             return Err(attempts.into_error(error));
         }
-        let body = json_body(&Write { ops, if_exists });
+        let if_exists = if_rows_exist.map_or(IfExists::All(if_exists), IfExists::Rows);
+        let is_conditional = only_if.is_some();
+        let body = json_body(&Write { ops, if_exists, only_if });
         if attempts.key.is_none() {
             self.fleet.prepare_first_key().await;
         }
@@ -130,7 +155,9 @@ impl Client {
             let Attempt { replica, .. } = attempt;
             let mut attempts = lock();
             let key = attempts.key.take().filter(|_| attempts.may_be_stored);
-            let key = attempts.key.insert(key.unwrap_or_else(|| keys.make(replica)));
+            let make =
+                || if is_conditional { keys.make_without_home() } else { keys.make(replica) };
+            let key = attempts.key.insert(key.unwrap_or_else(make));
             let request = attempt.request(Method::POST, "/v1/write", sent);
             let request = body(request).query(&[("pull", pull)]);
             let request = request.header("Idempotency-Key", key_header(key));
@@ -146,8 +173,8 @@ impl Client {
             self.note_failure(sent, failure);
             lock().on_failure(failure);
         };
-        let expected =
-            if pull == Pull::Strong { ExpectedLatency::Slow } else { ExpectedLatency::Quick };
+        let is_slow = pull == Pull::Strong || is_conditional;
+        let expected = if is_slow { ExpectedLatency::Slow } else { ExpectedLatency::Quick };
         match self.fleet.retry_with(None, expected, attempt, on_failure).await {
             Ok((Written { saved, session, replayed, .. }, replica)) => {
                 self.fleet.record_freshness(replica, false);

@@ -19,6 +19,7 @@ for, each with a transport of its own. The transports share `_http` and `_pool`,
 
 from ._async import AsyncClient, AsyncWatch
 from ._errors import (
+    ConditionFailed,
     KeyExpired,
     NoSuchRow,
     ReadFailed,
@@ -31,6 +32,7 @@ from ._errors import (
 from ._model import (
     Answer,
     Change,
+    Condition,
     Digest,
     Event,
     Fields,
@@ -53,6 +55,8 @@ __all__ = [
     "AsyncWatch",
     "Change",
     "Client",
+    "Condition",
+    "ConditionFailed",
     "Digest",
     "Event",
     "Fields",

@@ -12,7 +12,7 @@ from ._async_transport import Connection, Transport
 from ._calls import Call, KeyRange, Pages, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
-from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
 from ._session import Session
 from ._watch import WatchCursor
@@ -60,16 +60,17 @@ class AsyncClient:
         self,
         ops: Iterable[Op],
         *,
+        only_if: Iterable[Condition] | None = None,
         # Keeps a deleted row deleted, a gain that has no figure. Off because such a write cannot
         # create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
         # bucket. Turn it on to update a row that someone else may delete. See
         # journal/keyed-writes.md.
-        if_exists: bool = False,
+        if_exists: bool | Iterable[RowId] = False,
         idempotency_key: str | None = None,
         pull: Pull = "recent",
     ) -> Saved:
         """As `Client.write`. Cancelling it leaves the write's outcome unknown."""
-        return await self._call(_calls.write(ops, if_exists, idempotency_key, pull))
+        return await self._call(_calls.write(ops, only_if, if_exists, idempotency_key, pull))
 
     async def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""

@@ -14,6 +14,7 @@ from ._http import Response
 from ._model import (
     Answer,
     Change,
+    Condition,
     Digest,
     Fields,
     KeyChange,
@@ -51,6 +52,7 @@ class Call(Generic[T]):
     is_write: bool = False
     key: str | None = None
     """A write's idempotency key, if the caller has chosen it."""
+    is_conditional: bool = False
     is_stream: bool = False
     index: str | None = None
     """The secondary index that the replica must have."""
@@ -59,7 +61,7 @@ class Call(Generic[T]):
     def is_quick(self) -> bool:
         """Whether a healthy replica answers it within about a second."""
         is_strong = self.params.get("pull") == "strong"
-        return not (self.is_stream or is_strong or self.path == "/v1/digest")
+        return not (self.is_stream or self.is_conditional or is_strong or self.path == "/v1/digest")
 
     def target(self, timeout: float) -> str:
         """The path and the query, for an attempt that gives the replica `timeout` seconds."""
@@ -112,11 +114,22 @@ class Pages:
                 on_too_large(row)
 
 
-def write(ops: Iterable[Op], if_exists: bool, key: str | None, pull: Pull) -> Call[Saved]:
+def write(
+    ops: Iterable[Op],
+    only_if: Iterable[Condition] | None,
+    if_exists: bool | Iterable[RowId],
+    key: str | None,
+    pull: Pull,
+) -> Call[Saved]:
     if key is not None:
         _check_key(key)
-    body = _encode({"ops": [op.json for op in ops], "if_exists": if_exists})
-    return Call("/v1/write", _saved, {"pull": pull}, body=body, is_write=True, key=key)
+    required = if_exists if isinstance(if_exists, bool) else _names(if_exists)
+    body: dict[str, object] = {"ops": [op.json for op in ops], "if_exists": required}
+    if only_if is not None:
+        body["if"] = [condition.json for condition in only_if]
+    call = Call("/v1/write", _saved, {"pull": pull}, body=_encode(body), is_write=True, key=key)
+    call.is_conditional = only_if is not None
+    return call
 
 
 def get(row: RowId, pull: Pull) -> Call[Answer[Row | None]]:
@@ -213,8 +226,12 @@ def too_large(data: bytes) -> TooLarge:
 
 
 def _fetch(rows: Iterable[RowId], pull: Pull, value: Callable[[Any], T]) -> Call[Answer[T]]:
-    body = _encode({"rows": [{"table": row.table, "key": row.key} for row in rows]})
+    body = _encode({"rows": _names(rows)})
     return Call("/v1/read", _answer(value), {"pull": pull}, body=body)
+
+
+def _names(rows: Iterable[RowId]) -> list[dict[str, str]]:
+    return [{"table": row.table, "key": row.key} for row in rows]
 
 
 def _query(

@@ -3,7 +3,7 @@
 from ._model import RowId
 
 # A receipt gives these answers, and they hold for every attempt at the write.
-FROM_RECEIPT = {"no_such_row", "row_deleted", "key_reused"}
+FROM_RECEIPT = {"no_such_row", "condition_failed", "row_deleted", "key_reused"}
 PERMANENT = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *FROM_RECEIPT}
 
 
@@ -60,6 +60,16 @@ class WriteRefused(TidemarkError):
 
 class NoSuchRow(WriteRefused):
     """A write with `if_exists` named a row that does not exist."""
+
+
+class ConditionFailed(WriteRefused):
+    """The condition `only_if[index]` was false at `tide`. The session's next read shows why."""
+
+    def __init__(self, code: str, detail: str, replica: str, index: int, tide: int) -> None:
+        super().__init__(code, detail, replica)
+        self.args = (code, detail, replica, index, tide)
+        self.index = index
+        self.tide = tide
 
 
 class RowDeleted(WriteRefused):

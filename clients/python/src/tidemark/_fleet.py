@@ -16,6 +16,7 @@ from ._admission import Admission, Lane
 from ._calls import MALFORMED, Call
 from ._errors import (
     FROM_RECEIPT,
+    ConditionFailed,
     KeyExpired,
     NoSuchRow,
     ReadFailed,
@@ -80,6 +81,9 @@ class Failure:
             if self.code == "key_expired":
                 return KeyExpired(self.code, self.detail, replica)
             return WriteUnknown(self.code, self.detail, replica, attempts.key)
+        if self.code == "condition_failed":
+            index, tide = self.problem["index"], self.problem["tide"]
+            return ConditionFailed(self.code, self.detail, replica, index, tide)
         kind = {"no_such_row": NoSuchRow, "row_deleted": RowDeleted}.get(self.code, WriteRefused)
         return kind(self.code, self.detail, replica)
 
@@ -168,7 +172,7 @@ class Fleet:
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
-            key = attempts.key_for(index) if attempts else None
+            key = attempts.key_for(None if call.is_conditional else index) if attempts else None
             reply = yield self._request(self.origins[index], call, token, key, timeout, deadline)
             assert reply is not None
             try:
@@ -236,7 +240,7 @@ class Fleet:
         """
         if failure.code in REPLICA_FAULTS:
             self._avoid(index, REPLICA_FAULTS[failure.code])
-        elif failure.code != "overloaded" and len(self.origins) > 1:
+        elif failure.code not in ("overloaded", "contended") and len(self.origins) > 1:
             is_ready = yield from self._is_ready(index, READY_CHECK_TIMEOUT, deadline)
             if not is_ready:
                 self._avoid(index, Condition.DEGRADED)

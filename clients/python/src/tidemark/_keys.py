@@ -52,11 +52,12 @@ class Keys:
         # A replica's `clock` minus the monotonic one.
         self._offset: float | None = None
 
-    def make(self, replica: int) -> str:
-        """A new key, whose first attempt will go to `replica`."""
+    def make(self, replica: int | None) -> str:
+        """A new key, whose home is at `replica`, if there is one."""
         now = time.time() if self._offset is None else time.monotonic() + self._offset
         name = f"{self._nonce.get()}{next(self._counter):x}"
-        return f"tidemark:{max(int(now), 0)}.{name}{self._homes[replica].suffix()}"
+        home = "" if replica is None else self._homes[replica].suffix()
+        return f"tidemark:{max(int(now), 0)}.{name}{home}"
 
     def learn(self, replica: int, answer: dict[str, Any]) -> None:
         """Notes an answer from `replica`. A replica with no log yet may not know the time."""
@@ -82,7 +83,7 @@ class Attempts:
         # If the caller chose the key, another call may have sent it.
         self.may_be_stored = key is not None
 
-    def key_for(self, replica: int) -> str:
+    def key_for(self, replica: int | None) -> str:
         """While no attempt may be stored, each gets a new key with its own replica as home."""
         if not self.may_be_stored:
             self.key = self._keys.make(replica)

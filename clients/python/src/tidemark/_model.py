@@ -23,9 +23,19 @@ class Op:
     json: dict[str, Any]
 
 
+@dataclass(frozen=True, slots=True)
+class Condition:
+    """One test of one row, for a write's `only_if`. `RowId` makes them."""
+
+    json: dict[str, Any]
+
+    def __bool__(self) -> bool:
+        raise TypeError("a condition reads nothing by itself; pass it to `write` in `only_if`")
+
+
 @dataclass(frozen=True, slots=True, order=True)
 class RowId:
-    """Names a row, and makes the operations that change it."""
+    """Names a row, and makes the operations that change it and the conditions that test it."""
 
     table: str
     key: str
@@ -61,6 +71,45 @@ class RowId:
         """
         seconds = after_s.total_seconds() if isinstance(after_s, timedelta) else after_s
         return self._op("expire", after_s=math.ceil(seconds))
+
+    def exists(self) -> Condition:
+        """The row exists."""
+        return self._test(exists=True)
+
+    def is_missing(self) -> Condition:
+        """The row does not exist."""
+        return self._test(exists=False)
+
+    def is_set(self, field: str) -> Condition:
+        """A register has a value, which may be `None`."""
+        return self._test(register=field, exists=True)
+
+    def is_unset(self, field: str) -> Condition:
+        """A register has no value."""
+        return self._test(register=field, exists=False)
+
+    def equals(self, field: str, value: object) -> Condition:
+        """A register has this value."""
+        return self._test(register=field, equals=value)
+
+    def at_least(self, field: str, bound: int) -> Condition:
+        """A counter is `bound` or more. An absent one is 0."""
+        return self._test(counter=field, at_least=bound)
+
+    def at_most(self, field: str, bound: int) -> Condition:
+        """A counter is `bound` or less. An absent one is 0."""
+        return self._test(counter=field, at_most=bound)
+
+    def contains(self, field: str, member: str) -> Condition:
+        """A set has this member."""
+        return self._test(set=field, member=member, exists=True)
+
+    def lacks(self, field: str, member: str) -> Condition:
+        """A set does not have this member."""
+        return self._test(set=field, member=member, exists=False)
+
+    def _test(self, **test: object) -> Condition:
+        return Condition({"table": self.table, "key": self.key, **test})
 
     def _op(self, op: str, **details: object) -> Op:
         return Op({"op": op, "table": self.table, "key": self.key, **details})

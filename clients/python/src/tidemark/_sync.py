@@ -11,7 +11,7 @@ from ._admission import Admission
 from ._calls import Call, KeyRange, Pages, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
-from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
 from ._session import Session
 from ._sync_transport import Connection, Transport
@@ -75,18 +75,23 @@ class Client:
         self,
         ops: Iterable[Op],
         *,
+        only_if: Iterable[Condition] | None = None,
         # Keeps a deleted row deleted, a gain that has no figure. Off because such a write cannot
         # create a row, and a miss waits as a strong read does: 559 ms in place of 114 near the
         # bucket. Turn it on to update a row that someone else may delete. See
         # journal/keyed-writes.md.
-        if_exists: bool = False,
+        if_exists: bool | Iterable[RowId] = False,
         idempotency_key: str | None = None,
         pull: Pull = "recent",
     ) -> Saved:
         """Saves operations in the bucket, exactly once. They apply in order and show together.
 
-        With `if_exists` it raises `NoSuchRow` unless every row that it names exists, so it can
-        never bring a deleted row back.
+        With `only_if` it raises `ConditionFailed` unless those 1 to 16 conditions hold. Such writes
+        are linearizable across regions, while no unconditional write changes what they test or
+        change. One may test and change 16 rows in all.
+
+        With `if_exists=True` it raises `NoSuchRow` unless every row that it names exists, so it can
+        never bring a deleted row back. With a list, only those rows must exist.
 
         With `pull="strong"` it first sees every write that was saved anywhere before. By default
         only an `if_exists` that finds no row does that, and with `pull="none"` no write does.
@@ -100,7 +105,7 @@ class Client:
                 this is raised even if every attempt of this call was refused.
             KeyExpired: The write must not be sent again, and may have been saved.
         """
-        return self._call(_calls.write(ops, if_exists, idempotency_key, pull))
+        return self._call(_calls.write(ops, only_if, if_exists, idempotency_key, pull))
 
     def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""

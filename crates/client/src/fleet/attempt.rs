@@ -132,7 +132,7 @@ impl Attempt<'_> {
         let is_degraded = match error.code() {
             None => return Some(Condition::Unresponsive),
             Some(Code::NotReady | Code::BucketUnreachable) => true,
-            Some(Code::Overloaded) => false,
+            Some(Code::Overloaded | Code::Contended) => false,
             Some(_) => self.fleet.replicas.len() > 1 && !self.fleet.is_ready(self.replica).await,
         };
         is_degraded.then_some(Condition::Degraded)
@@ -153,15 +153,22 @@ impl Attempt<'_> {
             detail: String,
             outcome: Option<Outcome>,
             session: Option<Box<str>>,
+            index: Option<usize>,
+            tide: Option<u64>,
             #[serde(flatten)]
             hints: Hints,
         }
         let (status, retry_after) = (response.status(), retry_after(&response));
         // Only a replica's own answer makes a write refused. A proxy's 502 proves nothing.
-        let Ok(Problem { code, detail, outcome, session, hints }) = response.json().await else {
+        let Ok(Problem { code, detail, outcome, session, index, tide, hints }) =
+            response.json().await
+        else {
             return self.bare_status(status);
         };
-        let error = Error::Answered { replica: self.url(), code, detail };
+        let error = match (code, index.zip(tide)) {
+            (Code::ConditionFailed, Some((index, tide))) => Error::ConditionFailed { index, tide },
+            _ => Error::Answered { replica: self.url(), code, detail },
+        };
         let refused = outcome == Some(Outcome::Refused);
         Failure { refused, hints, session, retry_after, ..Failure::unsent(error) }
     }

@@ -4,6 +4,7 @@
 //! The read also brings writes that were made after the write had arrived. If one of those is a
 //! delete, the write would bring its row back, and is refused instead.
 
+use futures::FutureExt;
 use tidemark_crdt::{Op, RowKey, Tombstone, changed_rows};
 
 use super::WriteRequest;
@@ -48,7 +49,7 @@ pub(super) async fn pull_before_write(
         // The write holds the tidemark back, so the snapshot still has the deletes that it lacks.
         if deleted.is_none() && !to_fetch.is_empty() {
             let read = read_view(shared, &view, request.stamp_by, view.all_joined(&to_fetch));
-            let Some(stored) = Box::pin(read).await? else { continue };
+            let Some(stored) = read.boxed().await? else { continue };
             let found = stored.iter().position(|row| row.tombstone().is_some_and(has_later_delete));
             deleted = found.map(|at| to_fetch[at]);
         }

@@ -31,7 +31,7 @@ async fn every_verb_prints_json() -> Result<()> {
         "set shipments S1 celsius -18.5",
         r#"set shipments S1 postcode "2000""#,
         r#"set shipments S1 route ["JFK",null] --if-exists"#,
-        "set shipments S1 note gone",
+        r#"set shipments S1 note gone --if {"register":"status","equals":"booked"}"#,
         "unset shipments S1 note",
         "incr shipments S1 pallets",
         "incr shipments S1 pallets -3",
@@ -75,6 +75,9 @@ async fn the_exit_status_tells_refused_from_unknown() -> Result<()> {
         anyhow::Ok(())
     };
     fails("incr shipments S1 scans --if-exists", 1, "does not exist").await?;
+    let guarded = r#"incr shipments S1 n --if {"exists":false} --if {"key":"S2","exists":true}"#;
+    fails(guarded, 1, "index 1 is false").await?;
+    fails(r#"incr shipments S1 n --if {"exist":true}"#, 2, "unknown field").await?;
     fails("incr shipments S1 scans many", 2, "invalid value").await?;
     fails(r#"set shipments S1 note {"$serde_json::private::RawValue":1}"#, 1, "").await?;
     cluster.pause(REPLICA)?;
@@ -132,7 +135,7 @@ async fn bash_completes_verbs_and_flags() -> Result<()> {
     let script = succeed(tidemark(&cluster, "completions bash")).await?;
     let file = cluster.dir().join("completions");
     std::fs::write(&file, script)?;
-    for (before, typed, expected) in [("tidemark", "inc", "incr"), ("incr", "--if", "--if-exists")]
+    for (before, typed, expected) in [("tidemark", "inc", "incr"), ("incr", "--if-", "--if-exists")]
     {
         let words = if before == "tidemark" { "tidemark" } else { "tidemark incr" };
         let press_tab = format!(

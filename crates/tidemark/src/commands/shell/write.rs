@@ -1,9 +1,10 @@
 //! `tidemark set`, `unset`, `incr`, `add`, `remove`, `delete` and `expire`
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tidemark_client::{Code, Error, Json, Op, RowId, WriteError, WriteOptions};
+use tidemark_client::{Code, Condition, Error, Json, Op, RowId, WriteError, WriteOptions};
 
 use super::RowArgs;
 use super::target::{Target, UNREACHABLE_ADVICE};
@@ -26,7 +27,7 @@ pub struct Set {
 impl Set {
     pub async fn run(self) -> Result<()> {
         let op = self.row.id().set_json(&self.field, json_or_string(&self.value)?);
-        self.write.save(op).await
+        self.write.save(self.row.id(), op).await
     }
 }
 
@@ -42,7 +43,7 @@ pub struct Unset {
 
 impl Unset {
     pub async fn run(self) -> Result<()> {
-        self.write.save(self.row.id().unset(&self.field)).await
+        self.write.save(self.row.id(), self.row.id().unset(&self.field)).await
     }
 }
 
@@ -61,7 +62,7 @@ pub struct Incr {
 
 impl Incr {
     pub async fn run(self) -> Result<()> {
-        self.write.save(self.row.id().incr(&self.field, self.by)).await
+        self.write.save(self.row.id(), self.row.id().incr(&self.field, self.by)).await
     }
 }
 
@@ -80,7 +81,7 @@ pub struct Member {
 
 impl Member {
     pub async fn run(self, op: fn(&RowId, &str, &str) -> Op) -> Result<()> {
-        self.write.save(op(&self.row.id(), &self.field, &self.member)).await
+        self.write.save(self.row.id(), op(&self.row.id(), &self.field, &self.member)).await
     }
 }
 
@@ -94,7 +95,7 @@ pub struct Delete {
 
 impl Delete {
     pub async fn run(self) -> Result<()> {
-        self.write.save(self.row.id().delete()).await
+        self.write.save(self.row.id(), self.row.id().delete()).await
     }
 }
 
@@ -111,12 +112,28 @@ pub struct Expire {
 
 impl Expire {
     pub async fn run(self) -> Result<()> {
-        self.write.save(self.row.id().expire(self.after)).await
+        self.write.save(self.row.id(), self.row.id().expire(self.after)).await
     }
 }
 
 fn seconds_or_duration(text: &str) -> Result<Duration, String> {
     text.parse().map(Duration::from_secs).or_else(|_| flags::duration(text))
+}
+
+/// A condition that may still lack its row.
+type ConditionFields = BTreeMap<String, Json>;
+
+fn condition(text: &str) -> Result<ConditionFields> {
+    let fields = serde_json::from_str(text)?;
+    condition_on(&RowId::new("t", "k"), &fields).map(|_| fields)
+}
+
+fn condition_on(row: &RowId, fields: &ConditionFields) -> Result<Condition> {
+    let mut all = ConditionFields::new();
+    all.insert("table".into(), Json::of(&row.table)?);
+    all.insert("key".into(), Json::of(&row.key)?);
+    all.extend(fields.clone());
+    Ok(serde_json::from_str(&serde_json::to_string(&all)?)?)
 }
 
 #[derive(Debug, clap::Args)]
@@ -128,6 +145,12 @@ struct WriteFlags {
     #[arg(long, env = "TIDEMARK_IF_EXISTS")]
     if_exists: bool,
 
+    /// Refuse the write unless this holds, such as '{"register": "status", "equals": "open"}'. It
+    /// tests the write's row, unless it has a `table` or a `key`. May be repeated
+    #[arg(long = "if", env = "TIDEMARK_IF", value_name = "CONDITION", value_parser = condition)]
+    #[arg(conflicts_with = "if_exists")]
+    conditions: Vec<ConditionFields>,
+
     /// Take effect only once, however often this is run: any string of up to 255 bytes [default: a
     /// new key]
     #[arg(long, env = "TIDEMARK_IDEMPOTENCY_KEY", value_name = "KEY")]
@@ -138,10 +161,12 @@ struct WriteFlags {
 }
 
 impl WriteFlags {
-    async fn save(self, op: Op) -> Result<()> {
+    async fn save(self, row: RowId, op: Op) -> Result<()> {
         let mut client = self.target.client()?;
         let is_key_new = self.idempotency_key.is_none();
+        let conditions = self.conditions.iter().map(|fields| condition_on(&row, fields));
         let options = WriteOptions {
+            only_if: Some(conditions.collect::<Result<Vec<_>>>()?).filter(|all| !all.is_empty()),
             if_exists: self.if_exists,
             key: self.idempotency_key,
             ..WriteOptions::default()
