@@ -17,6 +17,10 @@ impl Places {
     }
 
     async fn restore_reported(&self, key: ObjectKey) -> Result<()> {
+        if let Some(quorum) = self.quorum() {
+            let Some(file) = self.named_file(key) else { return Ok(()) };
+            return quorum.restore_file(&file).await;
+        }
         let (ObjectKey::File(name), Some(mirror)) = (key, self.local_mirror()) else {
             return self.restore_at_home(key).await;
         };
@@ -30,7 +34,7 @@ impl Places {
     /// The file that `key` is, or is the twin of, if the newest known manifest names it.
     fn named_file(&self, key: ObjectKey) -> Option<File> {
         let (manifest, _) = self.home().known_manifest()?;
-        manifest.files().find(|file| file.name.keys().contains(&key)).cloned()
+        self.home().named_file(&manifest, key)
     }
 
     /// As [`Bucket::restore_file`]. If the file and its twin are both bad, a mirror's copy is used.
