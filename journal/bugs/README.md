@@ -308,3 +308,4 @@ script that first showed them on real processes. Such a script gives way to a re
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
+| [slowest_clock_is_ahead](slowest_clock_is_ahead.md) | The time by which rows and keys expire was later than the one clock that should have held it back |

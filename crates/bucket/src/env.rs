@@ -61,9 +61,10 @@ impl Env {
         }))
     }
 
-    /// See [`Host::wall_clock_ms`].
+    /// See [`Host::wall_clock_ms`]. A clock before 1970 shows 1, because in a segment 0 stands for
+    /// no reading.
     pub fn wall_clock_ms(&self) -> u64 {
-        self.0.wall_clock_ms()
+        self.0.wall_clock_ms().max(1)
     }
 
     /// See [`Host::timer`].

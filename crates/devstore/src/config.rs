@@ -86,6 +86,9 @@ pub enum Latency {
     /// As cloud, but a write takes effect only at the end of its service time, and the window of an
     /// idle connection shrinks
     Harsh,
+    /// As cloud, with the service times of S3 Express One Zone. Listings are in no order, and cannot
+    /// start after a key
+    Express,
     /// No delay
     None,
 }
@@ -101,14 +104,14 @@ impl Latency {
         };
         Duration::from_millis(match self {
             Self::Standard | Self::Tail => standard_ms,
-            Self::Cloud | Self::Harsh => wire_ms,
+            Self::Cloud | Self::Harsh | Self::Express => wire_ms,
             Self::None => 0,
         })
     }
 
     /// Whether connections have a handshake, slow start and a limited life.
     pub(crate) const fn models_connections(self) -> bool {
-        matches!(self, Self::Cloud | Self::Harsh)
+        matches!(self, Self::Cloud | Self::Harsh | Self::Express)
     }
 }
 
@@ -119,6 +122,7 @@ impl fmt::Display for Latency {
             Self::Tail => "tail",
             Self::Cloud => "cloud",
             Self::Harsh => "harsh",
+            Self::Express => "express",
             Self::None => "none",
         })
     }

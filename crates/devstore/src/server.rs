@@ -77,7 +77,7 @@ impl Server {
         raise_open_file_limit();
         let disk = Disk::open_sharing(&data, share_files.as_deref());
         let disk = Arc::new(disk.map_err(|cause| Error::Data { dir: data, cause })?);
-        let backend = Backend::new(disk.clone(), upstream);
+        let backend = Backend::new(disk.clone(), upstream, latency);
         let network = Arc::new(Network::new(region, latency, partition, backend));
 
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);

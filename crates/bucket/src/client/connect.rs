@@ -109,6 +109,7 @@ impl Bucket {
             clock: Some(context.clock),
             lacks_pool: context.lacks_pool,
             is_http: true,
+            lists_only_from_start: false.into(),
             origin: Some((address.clone(), resources)),
             sharing_replicas: 1.into(),
         };

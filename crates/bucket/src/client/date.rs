@@ -16,6 +16,7 @@ use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::repeated_date::RepeatedDate;
 use crate::Env;
 use crate::timing::{MAX_TIMER_DRIFT, surely_elapsed};
 
@@ -31,6 +32,7 @@ const MAX_WIDTH_MS: u64 = 5000;
 #[derive(Clone)]
 pub struct StoreClock {
     state: Arc<Mutex<Option<State>>>,
+    repeated: Arc<Mutex<Option<RepeatedDate>>>,
     env: Env,
     skew: Gauge,
 }
@@ -40,7 +42,7 @@ impl StoreClock {
     /// of `env` against it.
     pub fn new(env: Env) -> Self {
         let skew = metrics::gauge!("tidemark_clock_skew_seconds");
-        Self { state: Arc::default(), env, skew }
+        Self { state: Arc::default(), repeated: Arc::default(), env, skew }
     }
 
     /// Records the answer to a request that was sent at `sent`, by [`Env::timer`]. Its `Date` is
@@ -51,6 +53,7 @@ impl StoreClock {
         let answer = Bounds::of_answer(sent, now, seconds, wall_clock_ms);
         let new = state.map_or(State::believing(answer), |old| old.after(answer, now));
         *state = Some(new);
+        RepeatedDate::record(&mut self.repeated.lock(), answer.date_ms, new.believed.date_ms);
         drop(state);
 
         let bounds = new.range_ms(now);
@@ -66,7 +69,7 @@ impl StoreClock {
 
     /// See [`crate::Bucket::store_date_ms`].
     pub(super) fn date_ms(&self) -> Option<u64> {
-        self.state.lock().map(|state| state.believed.date_ms)
+        self.repeated.lock().map(|repeated| repeated.date_ms)
     }
 
     /// See [`crate::Bucket::corrected_time_ms`].

@@ -1,7 +1,14 @@
-//! Listing a folder page by page. After a failure, a listing goes on from its last key.
+//! Listing a folder, on a store that may list in any order, as an S3 directory bucket does.
+//!
+//! Callers get their objects sorted. The store's own order only saves requests, and is relied on
+//! only after many names have come in order: a listing may then end early, and go on from its last
+//! name after a failure. Any other listing is read to its end, and begins again after a failure.
 
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
@@ -9,20 +16,51 @@ use super::PAGE_SIZE;
 use super::class::RequestClass;
 use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result};
 
+/// A store that gives this many names in order has sorted them.
+const MIN_ORDERED_NAMES: usize = 256;
+
 type Objects = BoxStream<'static, object_store::Result<ObjectMeta>>;
 
-/// A listing in progress, in the order of the objects' names.
+/// A listing in progress.
 pub struct Listing {
     bucket: Bucket,
     folder: Prefix,
-    /// The name of the last object taken from the store.
+    /// Only the names after this one are wanted.
     after: Option<Path>,
     /// The open request, and the number of objects that it has given.
     request: Option<(Objects, usize)>,
-    /// The objects of the next page that have come so far.
-    page: Vec<Listed>,
-    is_ordered: bool,
+    /// The objects that have come and have not been returned.
+    page: BTreeMap<Path, Listed>,
+    order: Order,
     has_ended: bool,
+}
+
+/// What the names so far have shown of the store's order.
+enum Order {
+    /// How many there were, and the last.
+    Rising(usize, Path),
+    None,
+}
+
+impl Order {
+    fn new() -> Self {
+        Self::Rising(0, Path::default())
+    }
+
+    fn record(&mut self, name: &Path) {
+        *self = match self {
+            Self::Rising(count, last) if &*last < name => Self::Rising(*count + 1, name.clone()),
+            _ => Self::None,
+        };
+    }
+
+    /// A name up to which the listing is complete.
+    fn complete_to(&self) -> Option<&Path> {
+        match self {
+            Self::Rising(MIN_ORDERED_NAMES.., last) => Some(last),
+            _ => None,
+        }
+    }
 }
 
 impl Bucket {
@@ -33,15 +71,15 @@ impl Bucket {
             folder,
             after: None,
             request: None,
-            page: Vec::new(),
-            is_ordered: true,
+            page: BTreeMap::new(),
+            order: Order::new(),
             has_ended: false,
         }
     }
 
-    /// The first `limit` of Tidemark's objects in `folder`.
+    /// The first `limit` of Tidemark's objects in `folder`, in the order of their names.
     pub async fn list(&self, folder: Prefix, limit: usize) -> Result<Vec<Listed>> {
-        self.listing(folder).take(limit).await
+        self.listing(folder).first(limit).await
     }
 
     /// As [`Self::list`], for the objects whose names sort after that of `key`.
@@ -51,31 +89,49 @@ impl Bucket {
         key: ObjectKey,
         limit: usize,
     ) -> Result<Vec<Listed>> {
-        Listing { after: Some(self.path(key).await?), ..self.listing(folder) }.take(limit).await
+        Listing { after: Some(self.path(key).await?), ..self.listing(folder) }.first(limit).await
     }
 }
 
 impl Listing {
-    /// The next objects, as many as one bulk delete takes, or `None` at the end.
+    /// Some more objects, as many as one bulk delete takes, or `None` at the end.
     ///
-    /// After an error this can be called again, and then neither skips nor repeats an object.
+    /// After an error this can be called again, and then skips no object. It may repeat some.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Listed>>> {
-        Ok(Some(self.take(PAGE_SIZE).await?).filter(|page| !page.is_empty()))
+        self.read_until(|it| it.page.len() >= PAGE_SIZE).await?;
+        let page = Vec::from_iter(std::mem::take(&mut self.page).into_values());
+        Ok(Some(page).filter(|page| !page.is_empty()))
     }
 
-    async fn take(&mut self, limit: usize) -> Result<Vec<Listed>> {
+    async fn first(mut self, limit: usize) -> Result<Vec<Listed>> {
+        self.read_until(|it| it.page.len() >= limit && it.order.complete_to().is_some()).await?;
+        Ok(self.page.into_values().take(limit).collect())
+    }
+
+    async fn read_until(&mut self, has_enough: impl Fn(&Self) -> bool) -> Result<()> {
         let (bucket, mut failures) = (self.bucket.clone(), 0);
-        while self.page.len() < limit && !self.has_ended {
+        while !has_enough(self) && !self.has_ended {
             match self.advance().await {
-                // Each page has its own attempts, so a listing of any length can succeed.
-                Ok(()) => failures = 0,
+                // Each page then has its own attempts, so a listing of any length can succeed.
+                Ok(()) if self.order.complete_to().is_some() => failures = 0,
+                Ok(()) => {}
                 Err(error) => {
                     (self.request, failures) = (None, failures + 1);
-                    bucket.shared.sender.wait_to_retry(RequestClass::List, error, failures).await?;
+                    if !self.has_learned_from(&error) {
+                        let sender = &bucket.shared.sender;
+                        sender.wait_to_retry(RequestClass::List, error, failures).await?;
+                    }
                 }
             }
         }
-        Ok(std::mem::take(&mut self.page))
+        Ok(())
+    }
+
+    /// Whether `error` is the first to show that the store cannot start a listing after a key.
+    fn has_learned_from(&self, error: &Error) -> bool {
+        self.after.is_some()
+            && error.to_string().contains("501 Not Implemented")
+            && !self.bucket.shared.lists_only_from_start.swap(true, Relaxed)
     }
 
     /// Takes one object from the store.
@@ -84,46 +140,34 @@ impl Listing {
             self.request = Some((self.send().await?, 0));
         }
         let (objects, given) = self.request.as_mut().expect("a request was just sent");
-        let next = self.bucket.shared.sender.with_timeout(0, objects.try_next()).await??;
-        let Some(ObjectMeta { location, size, .. }) = next else {
+        let sender = &self.bucket.shared.sender;
+        let Some(ObjectMeta { location, size, .. }) =
+            sender.with_timeout(0, objects.try_next()).await??
+        else {
             self.has_ended = true;
             return Ok(());
         };
         *given += 1;
-        self.bucket
-            .shared
-            .sender
-            .count_requests(RequestClass::List, usize::from(given.is_multiple_of(PAGE_SIZE)));
-        self.page.extend(
-            ObjectKey::parse_stored(location.as_ref()).map(|(_, key)| Listed { key, size }),
-        );
-        self.is_ordered &= self.after.as_ref().is_none_or(|last| *last < location);
-        self.after = Some(location);
+        sender.count_requests(RequestClass::List, usize::from(given.is_multiple_of(PAGE_SIZE)));
+        if self.after.as_ref().is_none_or(|after| *after < location) {
+            self.order.record(&location);
+            if let Some((_, key)) = ObjectKey::parse_stored(location.as_ref()) {
+                self.page.insert(location, Listed { key, size });
+            }
+        }
         Ok(())
     }
 
     async fn send(&mut self) -> Result<Objects> {
-        if !self.is_ordered {
-            self.has_ended = true;
-            let why = "a listing failed, and cannot go on because the store does not list in order";
-            return Err(Error::Misconfigured(why.into()));
+        match self.order.complete_to() {
+            Some(last) => self.after = Some(last.clone()),
+            None => self.order = Order::new(),
         }
-        let prefix = self.bucket.folder_path(self.folder).await?;
-        let store = &self.bucket.shared.store;
-        self.bucket.shared.sender.count_requests(RequestClass::List, 1);
-        let objects = match &self.after {
-            Some(after) => store.list_with_offset(Some(&prefix), after),
-            None => store.list(Some(&prefix)),
-        };
-        Ok(if self.bucket.shared.sender.is_local() { sorted(objects) } else { objects })
+        let (prefix, shared) = (self.bucket.folder_path(self.folder).await?, &self.bucket.shared);
+        shared.sender.count_requests(RequestClass::List, 1);
+        Ok(match self.after.as_ref().filter(|_| !shared.lists_only_from_start.load(Relaxed)) {
+            Some(after) => shared.store.list_with_offset(Some(&prefix), after),
+            None => shared.store.list(Some(&prefix)),
+        })
     }
-}
-
-/// A file system lists in no order, so its whole listing is read first.
-fn sorted(objects: Objects) -> Objects {
-    let sort = |mut all: Vec<ObjectMeta>| {
-        all.sort_unstable_by(|a, b| a.location.cmp(&b.location));
-        stream::iter(all).map(Ok)
-    };
-    objects.try_collect().map_ok(sort).try_flatten_stream().boxed()
 }

@@ -15,7 +15,7 @@
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
-//! - `date` bounds the store's clock, and `clock` checks this machine's.
+//! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's.
 
 mod address;
 mod class;
@@ -34,6 +34,7 @@ mod manifest_copy;
 mod monitor;
 mod patience;
 mod pool;
+mod repeated_date;
 mod throttling;
 mod twins;
 mod upload;
@@ -111,6 +112,8 @@ struct Shared {
     /// Set once a request has been sent by the standard HTTP client, in place of the pool.
     lacks_pool: Arc<AtomicBool>,
     is_http: bool,
+    /// Set once the store has refused to start a listing after a key.
+    lists_only_from_start: AtomicBool,
     /// Where the store is, if it is reached by HTTP.
     origin: Option<(Address, connect::Resources)>,
     sharing_replicas: AtomicUsize,
@@ -156,6 +159,7 @@ impl Bucket {
             clock,
             lacks_pool: Arc::default(),
             is_http: false,
+            lists_only_from_start: false.into(),
             origin: None,
             sharing_replicas: 1.into(),
         };
@@ -193,7 +197,8 @@ impl Bucket {
         clock.now_ms().unwrap_or(0..=u64::MAX)
     }
 
-    /// The newest `Date` that is believed, in milliseconds since 1970. No timer has added to it.
+    /// The newest `Date` that is believed and that two answers have shown, in milliseconds since
+    /// 1970. No timer has added to it.
     pub fn store_date_ms(&self) -> u64 {
         let clock = self.shared.clock.as_ref();
         clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.date_ms().unwrap_or(0))

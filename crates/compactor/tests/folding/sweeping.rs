@@ -44,6 +44,15 @@ async fn put_orphans(rig: &Rig, count: u64) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listing_that_breaks_before_it_has_shown_its_order_is_not_taken_for_complete() {
+    let rig = database(NO_RETIREMENT).await;
+    put_orphans(&rig, 10).await;
+    let (bucket, faults) = rig.link();
+    faults.lock().break_listings_after = Some(3);
+    bucket.list(Prefix::Snapshots, 2).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_goes_on_from_its_last_key() {
     let rig = database(NO_RETIREMENT).await;
     put_orphans(&rig, 2500).await;

@@ -21,7 +21,7 @@ use s3s::service::S3Service;
 use super::tide_cache::TideCache;
 use super::{Answer, Disconnect};
 use crate::disk::Disk;
-use crate::s3;
+use crate::{Latency, s3};
 
 thread_local! {
     /// A pool for each thread, so that a request does not wait for another thread's runtime.
@@ -39,10 +39,10 @@ pub enum Backend {
 }
 
 impl Backend {
-    pub fn new(disk: Arc<Disk>, upstream: Option<SocketAddr>) -> Self {
+    pub fn new(disk: Arc<Disk>, upstream: Option<SocketAddr>, latency: Latency) -> Self {
         match upstream {
             Some(addr) => Self::Upstream(addr, Arc::new(TideCache::new())),
-            None => Self::Disk(disk.clone(), s3::service(disk)),
+            None => Self::Disk(disk.clone(), s3::service(disk, latency)),
         }
     }
 

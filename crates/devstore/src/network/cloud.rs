@@ -1,5 +1,5 @@
-//! The `cloud` profile's service times and errors, after published measurements of S3.
-//! Its connections are modelled in [`link`](super::link).
+//! The service times and errors of `cloud` and `express`, after published measurements of S3.
+//! Their connections are modelled in [`link`](super::link).
 
 use std::f64::consts::TAU;
 use std::time::Duration;
@@ -29,6 +29,7 @@ pub struct ServiceTime {
     standard_normal: f64,
     /// The share of the service time that passes before the request takes effect.
     effect_share: f64,
+    is_express: bool,
 }
 
 impl ServiceTime {
@@ -36,7 +37,7 @@ impl ServiceTime {
         // The Box-Muller transform.
         let radius = (-2.0 * (1.0 - random.random::<f64>()).ln()).sqrt();
         let standard_normal = radius * (TAU * random.random::<f64>()).cos();
-        Self { standard_normal, effect_share: random.random() }
+        Self { standard_normal, effect_share: random.random(), is_express: false }
     }
 
     /// The same time, for a request that takes effect only when it is over.
@@ -44,11 +45,20 @@ impl ServiceTime {
         Self { effect_share: 1.0, ..self }
     }
 
+    /// The same draw, for a request to S3 Express One Zone.
+    pub fn on_express(self) -> Self {
+        Self { is_express: true, ..self }
+    }
+
     pub fn total(self, class: RequestClass) -> Duration {
-        let (median_ms, sigma) = match class {
-            RequestClass::Write(bytes) => (60.0 + 20.0 * bytes as f64 / MIB, 0.29),
-            RequestClass::Read => (26.0, 0.51),
-            RequestClass::Lookup => (10.0, 0.41),
+        let for_size_ms = |bytes| 20.0 * bytes as f64 / MIB;
+        let (median_ms, sigma) = match (self.is_express, class) {
+            (false, RequestClass::Write(bytes)) => (60.0 + for_size_ms(bytes), 0.29),
+            (false, RequestClass::Read) => (26.0, 0.51),
+            (false, RequestClass::Lookup) => (10.0, 0.41),
+            // These give the published p99, which is 37 ms for a PUT and 9 ms for a GET.
+            (true, RequestClass::Write(bytes)) => (22.0 + for_size_ms(bytes), 0.2235),
+            (true, RequestClass::Read | RequestClass::Lookup) => (2.5, 0.5507),
         };
         Duration::from_secs_f64(median_ms / 1e3 * (sigma * self.standard_normal).exp())
     }
@@ -95,6 +105,18 @@ mod tests {
                 let drawn = times[(quantile * DRAWS as f64) as usize];
                 let ratio = drawn / (median_ms * f64::exp(sigma * z));
                 assert!((0.985..1.015).contains(&ratio), "{class:?} at {quantile}: {drawn} ms");
+            }
+        }
+    }
+
+    #[test]
+    fn express_has_its_published_median_and_p99() {
+        for (class, published_ms) in
+            [(RequestClass::Write(0), [22.0, 37.0]), (RequestClass::Read, [2.5, 9.0])]
+        {
+            let times = sorted_draws(|time| time.on_express().total(class).as_secs_f64() * 1e3);
+            for (rank, ms) in [DRAWS / 2, DRAWS / 100 * 99].into_iter().zip(published_ms) {
+                assert!((0.985..1.015).contains(&(times[rank] / ms)), "{class:?}: {ms} ms");
             }
         }
     }

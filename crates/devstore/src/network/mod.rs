@@ -3,8 +3,8 @@
 //! A request arrives whole, travels for half the round trip between its client's region and the
 //! store's, takes effect, and travels back. On the way it is counted ([`stats`]), and may meet the
 //! [`faults`] set for its client or a [`throttle`]. The [`tail`] profile adds rare delays and
-//! errors. The [`cloud`] and `harsh` profiles add a service time, and the costs of the connection
-//! ([`link`]).
+//! errors. The [`cloud`], `harsh` and `express` profiles add a service time, and the costs of the
+//! connection ([`link`]).
 //!
 //! As on a real network, a write that has been sent cannot be cancelled. It takes effect even if
 //! its client disconnects or dies while it is in flight.
@@ -84,7 +84,7 @@ impl Network {
     }
 
     pub fn stats(&self, usage: Usage) -> Stats {
-        self.clients.stats(self.region, usage)
+        Stats { latency: self.latency, ..self.clients.stats(self.region, usage) }
     }
 
     /// Sets the limits of each bucket, or lifts them.
@@ -169,12 +169,14 @@ impl Network {
                 plan.fault =
                     tail::draw_unavailable().then_some(InjectedFault::Unavailable).or(plan.fault);
             }
-            Latency::Cloud | Latency::Harsh => {
+            Latency::Cloud | Latency::Harsh | Latency::Express => {
                 let (random, bytes) = (&mut rand::rng(), body.len() as u64);
                 plan.arrival += link.upload(bytes, round_trip).duration();
                 let mut time = ServiceTime::draw(random);
                 if latency == Latency::Harsh && verb == Verb::Put {
                     time = time.with_effect_at_end();
+                } else if latency == Latency::Express {
+                    time = time.on_express();
                 }
                 plan.service = Some((time, self.expected_class(verb, head, bytes)));
                 plan.fault = cloud::draw_error(random).or(plan.fault);

@@ -17,12 +17,15 @@ use tidemark_bucket::prices;
 
 use super::faults::Access;
 use super::folders::{Folders, Gets};
-use crate::Region;
 use crate::disk::Usage;
+use crate::{Latency, Region};
 
 /// Running totals since the store started, and what it holds now.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
+    /// The store's profile.
+    #[serde(default)]
+    pub latency: Latency,
     /// Everyone's requests.
     pub requests: Requests,
     /// Bytes to and from clients in regions other than the store's.
@@ -36,7 +39,7 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// What the requests and the traffic so far would have cost, at a store in the region `store`.
+    /// What the requests and the traffic so far would have cost on S3 Standard, in the region `store`.
     pub fn dollars(&self, store: Region) -> f64 {
         let traffic = self.clients.values().filter_map(|client| {
             let region = client.region.filter(|&region| region != store)?;

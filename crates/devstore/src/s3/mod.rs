@@ -19,10 +19,13 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
+use self::list::Order;
+use crate::Latency;
 use crate::disk::{Condition, Disk, Meta, Object, WriteError};
 
-pub fn service(disk: Arc<Disk>) -> S3Service {
-    let mut builder = S3ServiceBuilder::new(Buckets { disk });
+pub fn service(disk: Arc<Disk>, latency: Latency) -> S3Service {
+    let order = if latency == Latency::Express { Order::Hashed } else { Order::Sorted };
+    let mut builder = S3ServiceBuilder::new(Buckets { disk, order });
     builder.set_validation(AnyBucketName);
     builder.build()
 }
@@ -37,6 +40,7 @@ impl NameValidation for AnyBucketName {
 
 struct Buckets {
     disk: Arc<Disk>,
+    order: Order,
 }
 
 type Answer<T> = S3Result<S3Response<T>>;
@@ -63,7 +67,7 @@ impl S3 for Buckets {
         &self,
         request: S3Request<ListObjectsV2Input>,
     ) -> Answer<ListObjectsV2Output> {
-        list::page(&self.disk, request.input).map(S3Response::new)
+        list::page(&self.disk, self.order, request.input).map(S3Response::new)
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {

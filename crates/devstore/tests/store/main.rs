@@ -3,6 +3,7 @@
 mod browsers;
 mod client;
 mod cloud;
+mod express;
 mod faults;
 mod kill;
 mod latency;

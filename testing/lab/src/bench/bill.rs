@@ -7,9 +7,23 @@ use serde::{Deserialize, Serialize};
 use super::clock::Micros;
 use crate::cluster::{ClientStats, Node, Region, StoreStats};
 
-// S3's list prices. The lab has its own copy, so that no build can change the bill it is judged by.
-const DOLLARS_PER_PUT_OR_LIST: f64 = 0.005 / 1e3;
-const DOLLARS_PER_GET: f64 = 0.0004 / 1e3;
+/// S3's list prices, in dollars for one request or byte. The lab has its own copy, so that no build
+/// can change the bill it is judged by.
+struct Prices {
+    put_or_list: f64,
+    get: f64,
+    byte_up: f64,
+    byte_down: f64,
+}
+
+const STANDARD: Prices =
+    Prices { put_or_list: 5.0 / 1e6, get: 0.4 / 1e6, byte_up: 0.0, byte_down: 0.0 };
+const EXPRESS: Prices = Prices {
+    put_or_list: 1.13 / 1e6,
+    get: 0.03 / 1e6,
+    byte_up: 0.0032 / 1e9,
+    byte_down: 0.0006 / 1e9,
+};
 
 fn dollars_per_byte_from(region: Region) -> f64 {
     match region {
@@ -38,6 +52,9 @@ pub struct Bucket {
     /// When the totals were read. A store that is slow to answer leaves them older than their
     /// sample.
     pub at: Micros,
+    is_express: bool,
+    bytes_up: MonotonicCounter,
+    bytes_down: MonotonicCounter,
     pub put: MonotonicCounter,
     pub get: MonotonicCounter,
     pub list: MonotonicCounter,
@@ -72,6 +89,9 @@ impl Bucket {
             };
             self.bytes_from.entry(from).or_default().read(sum(&sent));
         }
+        self.is_express = stats.latency == "express";
+        self.bytes_up.read(sum(&|client| client.bytes_up));
+        self.bytes_down.read(sum(&|client| client.bytes_down));
         self.connections.read(sum(&|client| client.connections));
         self.throttled.read(sum(&|client| client.throttled));
         let folders: BTreeSet<_> = stats.clients.values().flat_map(|it| it.gets.keys()).collect();
@@ -92,8 +112,11 @@ impl Bucket {
     pub fn dollars(&self) -> f64 {
         let traffic =
             self.bytes_from.iter().map(|(&from, it)| it.total as f64 * dollars_per_byte_from(from));
-        (self.put.total + self.list.total) as f64 * DOLLARS_PER_PUT_OR_LIST
-            + self.get.total as f64 * DOLLARS_PER_GET
+        let prices = if self.is_express { EXPRESS } else { STANDARD };
+        (self.put.total + self.list.total) as f64 * prices.put_or_list
+            + self.get.total as f64 * prices.get
+            + self.bytes_up.total as f64 * prices.byte_up
+            + self.bytes_down.total as f64 * prices.byte_down
             + traffic.sum::<f64>()
     }
 }
@@ -116,5 +139,25 @@ mod tests {
             (bucket.dollars() * 1e3).round()
         });
         assert_eq!(tenths_of_cents, [518.0, 518.0, 2_000.0]);
+    }
+
+    #[test]
+    fn express_has_its_own_prices_and_bills_every_byte() {
+        let (bytes_up, bytes_down) = (100_000_000_000, 100_000_000_000);
+        let clients = [("near".into(), ClientStats { bytes_up, bytes_down, ..Default::default() })];
+        let stats = StoreStats {
+            latency: "express".into(),
+            requests: crate::cluster::Requests {
+                put: 1_000_000,
+                get: 1_000_000,
+                list: 0,
+                delete: 9,
+            },
+            clients: clients.into(),
+            ..StoreStats::default()
+        };
+        let mut bucket = Bucket::default();
+        bucket.read(0, Region::UsEast, &stats, 0);
+        assert_eq!((bucket.dollars() * 100.0).round(), 113.0 + 3.0 + 32.0 + 6.0);
     }
 }

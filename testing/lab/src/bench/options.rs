@@ -93,7 +93,7 @@ pub struct ClusterOptions {
     #[arg(long, value_enum, default_value_t, conflicts_with = "fleet")]
     pub places: Places,
     /// Passed to the stores.
-    #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "harsh", "none"])]
+    #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "harsh", "express", "none"])]
     pub latency: String,
     /// Passed to the stores.
     #[arg(long, value_name = "WRITES,READS")]

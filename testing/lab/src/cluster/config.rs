@@ -167,7 +167,7 @@ pub struct ClusterConfig {
     pub compactors: usize,
     /// Which regions have a bucket.
     pub places: Places,
-    /// The local store's latency: `standard`, `tail`, `cloud`, `harsh` or `none`.
+    /// The local store's latency: `standard`, `tail`, `cloud`, `harsh`, `express` or `none`.
     pub latency: String,
     /// The local store's limit on writes and reads a second, such as `3500,5500`.
     pub partition: Option<String>,

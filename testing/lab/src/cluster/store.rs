@@ -67,6 +67,8 @@ impl ClientStats {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct StoreStats {
+    /// The store's profile.
+    pub latency: String,
     /// Requests from all clients.
     pub requests: Requests,
     /// Bytes that left or entered the bucket's region.

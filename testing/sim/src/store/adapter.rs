@@ -120,7 +120,7 @@ impl<B: Backend> ObjectStore for Adapter<B> {
         };
         let list = async move {
             match backend.send(Some(database), request).await {
-                Response::Listed(objects) => Ok(stream::iter(objects).map(entry)),
+                Response::Listed(objects) => Ok(stream::iter(in_no_order(objects)).map(entry)),
                 other => Err(failure(other)),
             }
         };
@@ -149,6 +149,13 @@ impl<B: Backend> ObjectStore for Adapter<B> {
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
         unreachable!("Tidemark copies nothing")
     }
+}
+
+/// A store may list in any order. This one uses no random number, so it changes no run.
+fn in_no_order<T>(objects: Vec<T>) -> impl Iterator<Item = T> {
+    let mut numbered = Vec::from_iter((1_u64..).zip(objects));
+    numbered.sort_by_key(|(number, _)| number.reverse_bits());
+    numbered.into_iter().map(|(_, object)| object)
 }
 
 fn parse(path: &Path) -> (Option<Nonce>, ObjectKey) {

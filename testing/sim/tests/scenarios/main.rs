@@ -42,6 +42,7 @@ mod scans;
 mod scrubbing;
 mod sessions;
 mod short_memory;
+mod slowest_clock;
 mod slowness;
 mod strong_reads;
 mod takeovers;

@@ -65,9 +65,9 @@ pub struct Write {
     /// The segment of another log that its session token names. The write has seen that log so far,
     /// but need not have seen the rest of the tide which brought that segment.
     pub token: Option<Dot>,
-    /// The write arrived after `sent_at`, and was saved by `answered_at`.
+    /// The write arrived after `sent_at`, and its replica knew it saved by `known_saved_at`.
     pub sent_at: Micros,
-    pub answered_at: Micros,
+    pub known_saved_at: Micros,
     pub changes: Vec<Change>,
 }
 
@@ -82,7 +82,7 @@ impl Write {
             seen: origin,
             token: None,
             sent_at: 0,
-            answered_at: 0,
+            known_saved_at: 0,
             changes: row.into_changes(),
         }
     }
@@ -126,7 +126,7 @@ impl Write {
             }
             // A write has seen its log only as far as that was saved at its arrival (rule W2).
             let was_there =
-                other.answered_at <= self.sent_at || other.tide.latest <= self.seen.earliest;
+                other.known_saved_at <= self.sent_at || other.tide.latest <= self.seen.earliest;
             return if was_there { Truth::Yes } else { Truth::Maybe };
         }
         let may_share_a_log =

@@ -41,11 +41,19 @@ pub struct WriteRecord {
     pub answered_at: Micros,
     /// A time before the first attempt, on the same clock. 0 if that is another machine's.
     pub sent_at: Micros,
+    /// Whether `replica` gave the answer. Another may get the write in a tide, and answer a resend
+    /// before `replica` has learned that it is saved.
+    pub is_answered_by_replica: bool,
     /// Set for one of the write's rows, so that a write to several is counted once.
     pub first_row: bool,
 }
 
 impl WriteRecord {
+    /// A time by which the replica that stamped the write knew that it was saved.
+    pub fn known_saved_at(&self) -> Micros {
+        if self.is_answered_by_replica { self.answered_at } else { Micros::MAX }
+    }
+
     /// The slots of other logs that the session knew, given where this write was `saved`: those
     /// that its token's tide includes, and the one segment that the token names beyond that tide.
     pub fn foreign_past(&self, saved: Dot) -> (Vec<Dot>, Option<Dot>) {

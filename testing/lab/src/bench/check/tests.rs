@@ -19,7 +19,7 @@ fn saved(log: u64, seen: u64, tide: u64, changes: &[Change]) -> Write {
         seen: Bounds { earliest: seen, latest: seen },
         token: None,
         sent_at: tide,
-        answered_at: tide,
+        known_saved_at: tide,
         changes: changes.to_vec(),
     }
 }
@@ -109,14 +109,35 @@ fn a_write_that_waits_has_seen_its_token_but_maybe_not_the_rest_of_that_tide() {
     assert!(allows(&after_delete_in(3), at(4, &[])), "a delete that came meanwhile may win");
 }
 
+fn record(saved: Dot) -> WriteRecord {
+    WriteRecord {
+        replica: None,
+        after: Version::default(),
+        saved: Some(saved),
+        answered_at: 0,
+        sent_at: 0,
+        is_answered_by_replica: true,
+        first_row: true,
+    }
+}
+
+#[test]
+fn a_write_need_not_have_seen_a_segment_of_its_log_that_only_another_replica_had_shown() {
+    for (is_answered_by_replica, may_stay) in [(true, false), (false, true)] {
+        let add = saved(1, 0, 2, &[member(true)]);
+        let record = WriteRecord { is_answered_by_replica, ..record(add.dot.unwrap()) };
+        let add = Write { known_saved_at: record.known_saved_at(), ..add };
+        let writes = [add, saved(1, 1, 3, &[member(false)])];
+        assert_eq!(allows(&writes, at(3, &[member(true)])), may_stay);
+    }
+}
+
 #[test]
 fn only_the_last_segment_of_a_session_is_beyond_its_tokens_tide() {
     let [tide, first, second, own] = [0, 1, 2, 3].map(|log| Dot { log, seq: 5 });
     let past = |plus: &[Dot]| {
         let after = Version { tide: 1, plus: plus.to_vec() };
-        let (replica, saved, first_row) = (None, Some(own), true);
-        WriteRecord { replica, after, saved, answered_at: 0, sent_at: 0, first_row }
-            .foreign_past(own)
+        WriteRecord { after, ..record(own) }.foreign_past(own)
     };
     assert_eq!(past(&[first, second]), (vec![first], Some(second)));
     assert_eq!(past(&[first, own]), (vec![first], None));

@@ -224,6 +224,7 @@ impl Attempts {
                     saved,
                     answered_at,
                     sent_at,
+                    is_answered_by_replica: replica == Some(call.replica),
                     first_row: id == first_row,
                 };
                 Entry::Wrote(record, changes)

@@ -204,6 +204,9 @@ impl Client {
         tally.failures.add(failure);
         if call.healthy {
             tally.failures_on_healthy.add(failure);
+            let request = if failure.failed_reads > 0 { "read" } else { "write" };
+            let kind = format!("{request}, {}", problem.code);
+            tally.causes.record(&kind, &problem.detail, call.replica, call.answered);
             tally.found_no_connection +=
                 u64::from(matches!(result, Err(TransportError::NoConnection)));
         }
@@ -223,7 +226,9 @@ pub(super) fn problem_of(result: &Outcome) -> Problem {
     match result {
         Err(TransportError::NoConnection) => problem("no_connection", "refused"),
         Err(TransportError::Unreachable) => problem("unreachable", "refused"),
-        Err(TransportError::Broken | TransportError::TimedOut) => problem("no_answer", "unknown"),
+        Err(error @ (TransportError::Broken | TransportError::TimedOut)) => {
+            Problem { detail: format!("{error:?}"), ..problem("no_answer", "unknown") }
+        }
         Ok(Response { status, body, .. }) => serde_json::from_slice(body).unwrap_or_else(|_| {
             Problem { status: Some(*status), ..problem(&format!("status_{status}"), "unknown") }
         }),

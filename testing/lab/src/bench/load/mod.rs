@@ -32,6 +32,7 @@ use super::check::journal::Journal;
 use super::check::scans::Scan;
 use super::clock::{Clock, Micros};
 use super::fleet::Fleet;
+use super::measure::causes::Causes;
 use super::measure::latency::{Durations, Latencies};
 use super::measure::throughput::Throughput;
 use super::measure::visibility::SavedWrite;
@@ -121,6 +122,8 @@ pub struct Tally {
     pub failures_on_healthy: Failures,
     /// Failures by error code.
     pub errors: BTreeMap<String, u64>,
+    /// Why the requests to healthy replicas failed.
+    pub causes: Causes,
     /// Answers that are wrong whatever the other answers say.
     pub wrong: Findings,
     /// Segments that a session knew of, each with the earliest tide that it was then served from.
@@ -169,6 +172,7 @@ impl Tally {
         for (code, count) in other.errors {
             *self.errors.entry(code).or_default() += count;
         }
+        self.causes.merge(other.causes);
         self.wrong.merge(other.wrong);
         other.must_include.into_iter().for_each(|(dot, tide)| self.note_must_include(dot, tide));
         self.visible_samples.extend(other.visible_samples);

@@ -49,6 +49,7 @@ pub struct WriteAnswer {
 #[serde(default)]
 pub struct Problem {
     pub code: String,
+    pub detail: String,
     pub outcome: String,
     /// Absent if no replica answered.
     pub status: Option<u16>,

@@ -1,8 +1,9 @@
-//! The numbers: how long requests took ([`latency`]), how many succeeded ([`throughput`]), and when
-//! writes showed everywhere ([`visibility`]). This module only computes; it does no I/O.
+//! The numbers: how long requests took ([`latency`]), how many succeeded ([`throughput`]), why the
+//! others failed ([`causes`]), and when writes showed everywhere ([`visibility`]). No I/O.
 //!
 //! Where a latency cannot be exact, it is overestimated.
 
+pub mod causes;
 pub mod latency;
 pub mod throughput;
 pub mod visibility;

@@ -31,6 +31,7 @@ use self::watch::WatchReport;
 use super::clock::{micros, seconds};
 use super::drive::Run;
 use super::load::Failures;
+use super::measure::causes::Cause;
 use super::measure::latency::{Measure, Percentiles, Window};
 use super::measure::rounded;
 use super::measure::visibility::Visibility;
@@ -59,6 +60,8 @@ pub struct Report {
     failed: Failures,
     failed_on_healthy_replicas: Failures,
     errors: BTreeMap<String, u64>,
+    /// Why the requests to healthy replicas failed, in those replicas' words.
+    failure_causes: Vec<Cause>,
     /// How often a write was sent again after a failure, and how many writes were given up.
     resends: u64,
     unsaved_writes: u64,
@@ -172,6 +175,7 @@ impl Report {
             failed: run.tally.failures,
             failed_on_healthy_replicas: run.tally.failures_on_healthy,
             errors: run.tally.errors.clone(),
+            failure_causes: run.tally.causes.most_frequent_first(),
             resends: run.tally.resends,
             unsaved_writes: run.tally.unsaved_writes,
             answers_checked: verdict.answers_checked,

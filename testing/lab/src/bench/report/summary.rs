@@ -59,7 +59,8 @@ impl Report {
             self.overloaded_ms,
             self.other_failure_ms,
         );
-        writeln!(out, "         {served}; {:.120}", errors.join(", "))
+        writeln!(out, "         {served}; {:.120}", errors.join(", "))?;
+        self.failure_causes.iter().take(3).try_for_each(|cause| writeln!(out, "cause    {cause}"))
     }
 
     fn latency(&self, out: &mut Formatter<'_>) -> fmt::Result {

@@ -14,7 +14,7 @@ use crate::cluster::Region;
 const METHOD: &str = "From when a write was due until the last healthy replica had given an answer \
     whose tide is known to include it; the write's own replica counts once it has answered saved. \
     Only answers to clients with no token from another replica are used, and a replica that is \
-    not note_answer from for 10 ms is probed, so each time is late by up to about that much and never \
+    not heard from for 10 ms is probed, so each time is late by up to about that much and never \
     early. A write that never shows counts until the end of the run. Writes taken by a replica \
     that was itself unhealthy are only in visible_ms_from_any_replica. visible_spot_checks \
     compares this method with reading the written rows themselves.";

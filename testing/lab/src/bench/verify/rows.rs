@@ -170,7 +170,7 @@ impl RowVerifier {
             seen,
             token,
             sent_at: record.sent_at,
-            answered_at: record.answered_at,
+            known_saved_at: record.known_saved_at(),
             changes,
         }
     }

@@ -1,0 +1,43 @@
+//! One clock is all that holds expiry back. The oracle checks the slowest clock of each tide.
+
+use tidemark_sim::Plan;
+use tokio::time::sleep;
+
+use crate::{TEN_YEARS_MS, all_ready, millis, run_scenario, secs, set};
+
+/// From the random run `clocks` 2010001104.
+#[test]
+fn a_replica_that_is_set_before_1970_does_not_keep_its_last_reading() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(15)).await;
+        let replica = &world.replicas[0];
+        replica.skew_clock(-10 * TEN_YEARS_MS);
+        sleep(secs(1)).await;
+        world.client().write(replica, set("S", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        assert_eq!(world.newest_tide().clocks.slowest_s, 0);
+        Ok(())
+    });
+}
+
+/// From the random run `keyed-mixed` 2010008185.
+#[test]
+fn one_wrong_date_after_a_jump_of_the_timer_does_not_confirm_machines_that_are_ahead() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let gatherer = &world.compactors[0];
+        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        all_ready(world).await?;
+        sleep(secs(15)).await;
+        for round in 0..200 {
+            gatherer.disturb_timer(secs(4), 1.0);
+            gatherer.spoil_next_date(4_000);
+            let mut client = world.client();
+            let write = client.write(&world.replicas[0], set("S", "a"));
+            futures::join!(write, sleep(millis(400 + round))).0.unwrap();
+        }
+        Ok(())
+    });
+}
