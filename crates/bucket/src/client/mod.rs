@@ -16,6 +16,8 @@
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's.
+//! - `pins` knows which further files the manifest names through its pins.
+//! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod address;
 mod class;
@@ -33,6 +35,7 @@ mod manifest;
 mod manifest_copy;
 mod monitor;
 mod patience;
+mod pins;
 mod pool;
 mod repeated_date;
 mod throttling;
@@ -401,6 +404,13 @@ impl Bucket {
     /// A whole object.
     pub async fn get(&self, key: ObjectKey) -> Result<Option<Bytes>> {
         Ok(self.get_versioned(key).await?.map(|got| got.value))
+    }
+
+    /// A whole slot, for a reader of old tides. It is asked for as a range, so that it takes no
+    /// connection from the reader of the newest.
+    pub async fn get_without_priority(&self, key: ObjectKey) -> Result<Option<Bytes>> {
+        let options = GetOptions { range: Some((0..).into()), ..GetOptions::default() };
+        Ok(self.fetch(key, options).await?.found().map(|got| got.value))
     }
 
     /// A whole object and its revision.
