@@ -61,10 +61,9 @@ impl Env {
         }))
     }
 
-    /// See [`Host::wall_clock_ms`]. A clock before 1970 shows 1, because in a segment 0 stands for
-    /// no reading.
+    /// See [`Host::wall_clock_ms`].
     pub fn wall_clock_ms(&self) -> u64 {
-        self.0.wall_clock_ms().max(1)
+        self.0.wall_clock_ms()
     }
 
     /// See [`Host::timer`].
@@ -95,6 +94,11 @@ impl Env {
         let (task, future) = Task::new(work);
         self.0.spawn(future);
         task
+    }
+
+    /// As [`Self::spawn`], for `work` that ends by itself and that nobody waits for.
+    pub fn spawn_detached(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(work.boxed());
     }
 
     /// See [`Host::spawn_background`].

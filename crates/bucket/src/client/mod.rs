@@ -17,7 +17,6 @@
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's.
 //! - `pins` knows which further files the manifest names through its pins.
-//! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod address;
 mod class;

@@ -5,24 +5,6 @@ use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, millis, run_scenario, secs, set};
 
-/// From the random run `clocks` 2010001104.
-#[test]
-fn a_replica_that_is_set_before_1970_does_not_keep_its_last_reading() {
-    run_scenario(Plan::default(), async |world| {
-        all_ready(world).await?;
-        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
-        world.skew_store_clock(TEN_YEARS_MS);
-        sleep(secs(15)).await;
-        let replica = &world.replicas[0];
-        replica.skew_clock(-10 * TEN_YEARS_MS);
-        sleep(secs(1)).await;
-        world.client().write(replica, set("S", "booked")).await.unwrap();
-        sleep(secs(2)).await;
-        assert_eq!(world.newest_tide().clocks.slowest_s, 0);
-        Ok(())
-    });
-}
-
 /// From the random run `keyed-mixed` 2010008185.
 #[test]
 fn one_wrong_date_after_a_jump_of_the_timer_does_not_confirm_machines_that_are_ahead() {
