@@ -21,6 +21,7 @@ mod holes;
 mod log_end;
 mod old_seals;
 mod overlap;
+mod passed_tides;
 mod prefetch;
 mod rollback;
 mod saved_mark;
@@ -48,6 +49,7 @@ pub use self::holes::{FreeSlot, examine_busy_slot, examine_free_slot, restore_ne
 pub use self::log_end::{LogEnd, NoSegment, Search, examine_log_end};
 pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
+pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{

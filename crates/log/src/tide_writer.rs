@@ -2,6 +2,8 @@
 //!
 //! With one home, a tide goes into its copy and then into its slot (rule X3 in `docs/protocol.md`).
 //! It is sent to each mirror at the same time, and nothing waits for those (rule M8).
+//!
+//! In a quorum it is sent to all places at once, and is stored when two have it (rule Q5).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,8 +12,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::TideId;
+use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_bucket::{Result, Task};
-use tidemark_places::{Mirror, Places};
+use tidemark_places::{Filled, Mirror, Places, Subset};
+use tokio::time::Instant;
 
 use crate::claim_slot;
 
@@ -32,6 +36,8 @@ pub struct TideWriter {
 struct Shared {
     /// The PUTs of each recent tide that nothing waits for, with the size of that tide.
     spare_puts: Mutex<VecDeque<(usize, Task<()>)>>,
+    /// When the last tide was sent, and when the tides began to come without a pause.
+    sent: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl TideWriter {
@@ -43,16 +49,34 @@ impl TideWriter {
     /// Stores the tide `bytes` in `slot`, and retries until that is decided. Returns `false` if the
     /// term has been sealed. Calls `on_failure` when a failed request has delayed the tide.
     pub async fn store(&self, slot: TideId, bytes: Bytes, on_failure: impl Fn()) -> bool {
+        if let Some(quorum) = self.places.quorum() {
+            let filled = quorum.fill_slot(slot.key(), bytes, Subset::ALL, on_failure).await;
+            return filled == Filled::Stored;
+        }
         self.send_to_mirrors(slot, &bytes);
         claim_slot(self.places.home(), slot, bytes, on_failure).await
     }
 
     fn send_to_mirrors(&self, slot: TideId, bytes: &Bytes) {
-        let send = |mirror: &Arc<Mirror>| put_early(mirror.clone(), slot, bytes.clone());
-        let puts = Vec::from_iter(self.places.mirrors().iter().map(send));
-        if !puts.is_empty() {
-            self.keep_sending(bytes.len(), async { drop(join_all(puts).await) });
+        if self.places.mirrors().is_empty() {
+            return;
         }
+        let (places, bytes, resumed_at) = (self.places.clone(), bytes.clone(), self.note_tide());
+        self.keep_sending(bytes.len(), async move {
+            // A mirror may have been removed while this process was paused.
+            let is_known = places.home().known_manifest().is_some_and(|it| it.1 >= resumed_at);
+            if is_known || places.home().manifest().await.is_ok() {
+                let send = |mirror: &Arc<Mirror>| put_early(mirror.clone(), slot, bytes.clone());
+                join_all(Vec::from_iter(places.mirrors().iter().map(send))).await;
+            }
+        });
+    }
+
+    /// Notes that a tide is sent now. Returns since when the tides have come without a pause.
+    fn note_tide(&self) -> Instant {
+        let (mut sent, now) = (self.shared.sent.lock(), Instant::now());
+        let unbroken = sent.filter(|&(last, _)| now - last <= VERIFY_404_AFTER);
+        sent.insert((now, unbroken.map_or(now, |(_, since)| since))).1
     }
 
     /// Runs the `puts` of a tide of this `size` in the background, within the limits.

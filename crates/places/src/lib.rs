@@ -41,5 +41,5 @@ pub use self::heal::{Epoch, Healer};
 pub use self::mirror::Mirror;
 pub use self::places::Places;
 pub use self::quorum::{Answers, Filled, Kind, Place, Quorum, Subset, Verdict};
-pub use self::read::ReadLimits;
+pub use self::read::{ReadLimits, until_late};
 pub use self::root::Root;

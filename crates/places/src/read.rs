@@ -279,7 +279,7 @@ pub(crate) fn patience_for(round_trip: Duration) -> Duration {
 }
 
 /// Returns when the read that `watch` counts is late. A large one is not while its bytes flow.
-pub(crate) async fn until_late(patience: Duration, watch: &DownloadWatch) {
+pub async fn until_late(patience: Duration, watch: &DownloadWatch) {
     let per_interval = MIN_BYTES_PER_MS * patience.as_millis() as u64;
     // The first interval includes the wait for the first byte. Bytes come in bursts, so a surplus
     // counts toward the next interval.

@@ -14,7 +14,7 @@ use tidemark_places::Places;
 use tokio::time::Instant;
 
 use super::cursor::Miss;
-use super::{Progress, home_checks};
+use super::{Progress, home_checks, quorum_checks};
 
 /// A check does not start sooner than this after the start of the previous one.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,6 +30,8 @@ pub(super) enum Finding {
     OnlyCopy(TideId, Instant),
     /// No tide counted in this slot at this time. The slot may be ahead of the reader.
     Absent(TideId, Instant),
+    /// At this time the reader had every tide that it could prove, and its term had not ended.
+    Undecided(Instant),
     /// The next slot has been filled, and the snapshot already covers this many tides from it on.
     /// That leaves the 404 unverified, since the slot may have been filled at any time.
     Overtaken(u64),
@@ -76,7 +78,9 @@ impl Checks {
     /// Finds out why a reader that is `at` some tide has had a `miss`.
     pub fn explain_miss(&mut self, at: Progress, miss: Miss) {
         let slot = TideId { term: at.term, tide: at.header.tide + 1 };
-        if self.start(home_checks::explain_free(self.home(), at, miss.sent_at)) {
+        if let Some(quorum) = self.places.quorum().cloned() {
+            self.start(quorum_checks::explain_miss(quorum, slot, miss));
+        } else if self.start(home_checks::explain_free(self.home(), at, miss.sent_at)) {
             self.examined = Some((slot, miss.sent_at));
         }
     }
@@ -98,7 +102,10 @@ impl Checks {
 
     /// Finds out whether `slot`, which is ahead of the reader, is still free.
     pub fn probe_ahead(&mut self, slot: TideId) {
-        self.start(home_checks::probe_ahead(self.home(), slot));
+        match self.places.quorum().cloned() {
+            Some(quorum) => self.start(quorum_checks::probe_ahead(quorum, slot)),
+            None => self.start(home_checks::probe_ahead(self.home(), slot)),
+        };
     }
 
     /// Asks for a resync if the snapshot has passed the tide `beyond`.
@@ -112,8 +119,13 @@ impl Checks {
     }
 
     pub fn read_manifest(&mut self) {
-        let bucket = self.home();
-        self.start(async move { Ok(Finding::Read(bucket.manifest().await?.value)) });
+        let places = self.places.clone();
+        self.start(async move {
+            Ok(Finding::Read(match places.quorum() {
+                Some(quorum) => quorum.nearby_manifest().await?,
+                None => places.home().manifest().await?.value,
+            }))
+        });
     }
 
     fn home(&self) -> Bucket {

@@ -55,7 +55,7 @@ pub(super) struct Cursor {
 impl Cursor {
     /// Starts at the slot `head`, and prefetches within `memory` bytes.
     pub fn new(sources: TideSources, head: TideId, memory: usize) -> Self {
-        let (source, budget) = (sources.of_term(head), PrefetchBudget::new(memory));
+        let (source, budget) = (sources.of_term(head.term), PrefetchBudget::new(memory));
         let tail = tail(&source, head, &budget);
         let (unproven, proof) = Default::default();
         Self { sources, term: head.term, source, tail, budget, unproven, proof }
@@ -73,7 +73,7 @@ impl Cursor {
         head: TideId,
         widen: impl FnOnce(Tail<Tide>, &Tail<Tide>) -> Tail<Tide>,
     ) {
-        (self.term, self.source) = (head.term, self.sources.of_term(head));
+        (self.term, self.source) = (head.term, self.sources.of_term(head.term));
         self.tail = widen(tail(&self.source, head, &self.budget), &self.tail);
         (self.unproven, self.proof) = Default::default();
     }

@@ -8,7 +8,8 @@
 //! - `checks` finds out why a slot is free, and restores what is lost.
 //!
 //! `catch_up` and `probes` decide on extra requests. `home_checks`, `loss_watch`, `recheck`,
-//! `copy_probes` and `confirmed` serve only tides that have one home.
+//! `copy_probes` and `confirmed` serve only tides that have one home, and `quorum_checks` only those
+//! of a quorum.
 
 mod catch_up;
 mod checks;
@@ -21,6 +22,7 @@ mod home_checks;
 mod loss_watch;
 mod probes;
 mod progress;
+mod quorum_checks;
 mod recheck;
 
 use std::sync::Arc;
@@ -83,7 +85,7 @@ impl TideReader {
         Self {
             cursor: Cursor::new(TideSources::new(&places), head, catch_up.memory),
             freshness: Freshness::default(),
-            loss_watch: Some(LossWatch::start(&bucket, progress.subscribe())),
+            loss_watch: places.quorum().is_none().then(|| LossWatch::start(&bucket, progress.subscribe())),
             checks: Checks::new(places),
             copy_probes: None,
             lost: None,
@@ -330,6 +332,10 @@ impl TideReader {
             }
             Finding::Absent(slot, free_at) => {
                 return self.freshness.on_absent(slot, free_at, head).then_some(Step::Current);
+            }
+            Finding::Undecided(sent_at) => {
+                self.freshness.on_pull(sent_at);
+                return Some(Step::Current);
             }
             // If snapshots are published about once in a round trip, every check can be overtaken.
             // So probe a slot that is far enough ahead that the snapshot will not have reached it.

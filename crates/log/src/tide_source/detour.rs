@@ -10,14 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::{Bucket, DownloadWatch, ObjectKey, Task};
-use tokio::time::{Instant, sleep, timeout};
+use tidemark_bucket::{Bucket, ObjectKey, Task};
+use tokio::time::{Instant, timeout};
 
 /// A place is avoided after this many failures in a row.
 const MAX_FAILURES: u32 = 2;
 const TRIAL_INTERVAL: Duration = Duration::from_millis(500);
-/// A download is late if its bytes come more slowly than this.
-const MIN_BYTES_PER_MS: u64 = 250;
 
 #[derive(Default)]
 pub(super) struct Detour {
@@ -50,18 +48,5 @@ impl Detour {
             };
             *trial = Some((Instant::now(), place.env().spawn(ask)));
         }
-    }
-}
-
-/// Returns once the read that `watch` counts has brought next to nothing for as long as `patience`.
-pub(super) async fn until_late(watch: &DownloadWatch, patience: Duration) {
-    // The first interval includes the wait for the first byte.
-    let mut needed = 1;
-    loop {
-        sleep(patience).await;
-        if watch.take_received() < needed {
-            return;
-        }
-        needed = MIN_BYTES_PER_MS * patience.as_millis() as u64;
     }
 }

@@ -18,21 +18,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, pending};
 use tidemark_bucket::format::{Entry, Slot, Tide, may_be_seal};
 use tidemark_bucket::{Bucket, DownloadWatch, ObjectKey, Result};
-use tidemark_places::Places;
+use tidemark_places::{Places, until_late};
 use tokio::time::sleep;
 
-use super::TermSource;
-use super::detour::{Detour, until_late};
+use super::detour::Detour;
+use super::{TermSource, count_fallback, is_idle_after};
 use crate::read_slot;
 use crate::source::SlotSource;
 
 /// The mirror's answer is planned this much before the home's. A mirror has a tide that much sooner,
 /// since the home stores a copy first.
 const LEAD: Duration = Duration::from_millis(15);
-/// The time between two GETs of a tide that the home has and the mirror lacks.
-const RETRY_DELAY: Duration = Duration::from_millis(25);
-/// The mirror gets as long as the home usually takes, and at least this.
-const MIN_PATIENCE: Duration = Duration::from_millis(100);
+/// How long a mirror may take is based on its usual answers, but is at most this.
+const MAX_PATIENCE: Duration = Duration::from_millis(100);
 
 pub(super) struct HomeTides {
     places: Places,
@@ -51,8 +49,9 @@ impl HomeTides {
         self.places.local_mirror()?.bucket().ok().cloned()
     }
 
-    fn patience(&self) -> Duration {
-        self.places.home().round_trip().max(MIN_PATIENCE)
+    /// How much later than the home's the mirror's answer may come.
+    fn patience(&self, mirror: &Bucket, key: ObjectKey) -> Duration {
+        mirror.slow_read_time(key).min(MAX_PATIENCE)
     }
 
     async fn fetch_early(&self, mirror: &Bucket, key: ObjectKey) -> Result<Option<Slot<Tide>>> {
@@ -75,31 +74,21 @@ impl HomeTides {
         let decode = |bytes: Option<Bytes>| {
             Tide::decode(key, bytes.filter(|it| it.len() as u64 == size)?).ok()
         };
-        let twice = async {
+        let mut first = pin!(async {
             first.as_mut().await;
-            match first.as_mut().take_output().flatten() {
-                Some(bytes) => decode(Some(bytes)),
-                None => decode(get(Duration::ZERO).await),
-            }
-        };
-        let mut twice = pin!(twice.fuse());
+            first.as_mut().take_output().flatten()
+        });
         let is_late = tokio::select! {
             biased;
-            tide = &mut twice => match tide {
+            bytes = &mut first => match decode(bytes) {
                 Some(tide) => return Ok(Some(self.on_early(tide))),
                 None => false,
             },
-            () = until_late(&watch, self.patience()) => true,
+            () = until_late(self.patience(mirror, key), &watch) => true,
         };
         // The gatherer's PUT may only be a little late, so the mirror can still beat the home.
-        let once_more = async {
-            match is_late {
-                true => twice.await,
-                false => decode(get(RETRY_DELAY).await),
-            }
-        };
-        let reason = if is_late { "slow_tide" } else { "missing_tide" };
-        self.count_fallback(reason);
+        let once_more = async { decode(if is_late { first.await } else { get(LEAD).await }) };
+        self.count_fallback(if is_late { "slow_tide" } else { "missing_tide" });
         tokio::select! {
             biased;
             Some(tide) = once_more => Ok(Some(self.on_early(tide))),
@@ -116,10 +105,7 @@ impl HomeTides {
     }
 
     fn count_fallback(&self, reason: &'static str) {
-        if let Some(place) = self.places.local_mirror().map(|it| it.name().to_owned()) {
-            metrics::counter!("tidemark_place_fallbacks_total", "place" => place, "reason" => reason)
-                .increment(1);
-        }
+        self.places.local_mirror().inspect(|mirror| count_fallback(mirror.name(), reason));
     }
 }
 
@@ -144,7 +130,7 @@ impl TermSource for HomeTides {
         self.is_idle.store(is_idle, Relaxed);
         if self.detour.is_avoided() && !is_idle {
             self.count_fallback("missing_tide");
-            self.detour.try_again(&mirror, tide.header.id().key(), self.patience());
+            self.detour.try_again(&mirror, tide.header.id().key(), MAX_PATIENCE);
         }
     }
 }
@@ -159,8 +145,4 @@ async fn get_after(
         sleep(delay).await;
     }
     watch.watch(mirror.get(key)).await.ok().flatten()
-}
-
-fn is_idle_after(tide: &Tide) -> bool {
-    tide.rows.is_none() && !tide.announcements.send_timing.steady && !tide.header.next_may_be_large
 }

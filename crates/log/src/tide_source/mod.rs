@@ -3,23 +3,31 @@
 //! | Source | The bytes come from | The proof is |
 //! |---|---|---|
 //! | `home` | The home, or this region's mirror | The home's slot |
+//! | `quorum` | The nearest place that has them | A second place, a later tide, or the manifest (`sightings`) |
 //!
 //! `detour` decides when a reader goes around a place that is late or lacks tides.
 
 mod detour;
+mod download;
 mod home;
+mod quorum;
+mod sightings;
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tidemark_bucket::Nonce;
-use tidemark_bucket::format::{Tide, TideId};
+use tidemark_bucket::format::Tide;
 use tidemark_crdt::TideNo;
 use tidemark_places::Places;
 use tokio::time::Instant;
 
+use self::detour::Detour;
+pub(crate) use self::download::{download, download_anywhere};
 use self::home::HomeTides;
+use self::quorum::QuorumTides;
+pub(crate) use self::sightings::{Held, settled_term};
 use crate::source::SlotSource;
 
 /// The tides of one term. The defaults suit a source whose every answer is final.
@@ -52,15 +60,31 @@ pub(crate) trait TermSource: SlotSource<Tide> {
 }
 
 /// Makes the sources of one reader. They share what they learn about the places.
-pub(crate) struct TideSources(Arc<HomeTides>);
+pub(crate) struct TideSources(Box<dyn Fn(Nonce) -> Arc<dyn TermSource> + Send + Sync>);
 
 impl TideSources {
     pub fn new(places: &Places) -> Self {
-        Self(Arc::new(HomeTides::new(places.clone())))
+        let Some(quorum) = places.quorum().cloned() else {
+            let home = Arc::new(HomeTides::new(places.clone()));
+            return Self(Box::new(move |_| home.clone()));
+        };
+        let detours: Arc<[_]> = quorum.places().iter().map(|_| Detour::default()).collect();
+        Self(Box::new(move |term| Arc::new(QuorumTides::new(quorum.clone(), term, detours.clone()))))
     }
 
-    /// The source of the tides of one term, from the slot `head` on.
-    pub fn of_term(&self, _head: TideId) -> Arc<dyn TermSource> {
-        self.0.clone()
+    /// The source of the tides of `term`.
+    pub fn of_term(&self, term: Nonce) -> Arc<dyn TermSource> {
+        self.0(term)
     }
+}
+
+/// Whether `tide` is empty, and announces no other.
+fn is_idle_after(tide: &Tide) -> bool {
+    tide.rows.is_none() && !tide.announcements.send_timing.steady && !tide.header.next_may_be_large
+}
+
+fn count_fallback(place: &str, reason: &'static str) {
+    let place = place.to_owned();
+    metrics::counter!("tidemark_place_fallbacks_total", "place" => place, "reason" => reason)
+        .increment(1);
 }

@@ -51,7 +51,7 @@ pub(crate) async fn read_view<T>(
     match error {
         tidemark_bucket::Error::Gone(key) => {
             shared.request_snapshot_check();
-            if let ObjectKey::Tide(term, tide) = key {
+            if let (ObjectKey::Tide(term, tide), None) = (key, shared.places.quorum()) {
                 // Tide readers that have passed the tide would never notice its loss.
                 let restore = restore_slot(&shared.bucket, TideId { term, tide }, true);
                 timeout_at(limit, Box::pin(restore)).await.ok();

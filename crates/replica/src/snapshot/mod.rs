@@ -17,11 +17,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use tidemark_bucket::format::{File, Manifest, Slot, TideId};
+use futures::future::ready;
+use futures::{StreamExt, TryStreamExt};
+use tidemark_bucket::format::{File, Manifest, Slot, Tide, TideId};
 use tidemark_bucket::sst::Source;
 use tidemark_bucket::{Error, Result};
-use tidemark_log::{restore_slot, slots_from};
+use tidemark_log::{passed_tides, restore_slot, slots_from};
 use tidemark_lsm::FOLD_SIZE;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -214,6 +215,17 @@ impl SnapshotManager {
         upto: u64,
     ) -> Result<Vec<(u64, Arc<CachedSst>)>> {
         let (bucket, header) = (&self.shared.bucket, &manifest.header);
+        let left_in_bucket = |tide: Tide| {
+            let sst = CachedSst::of_tide(tide.rows?, &self.shared.caches);
+            sst.release();
+            Some((tide.header.tide, sst))
+        };
+        if self.shared.places.quorum().is_some() {
+            let (passed, memory) = (self.shared.lock().header().clone(), self.shared.budget.backlog);
+            let tides = passed_tides(&self.shared.places, header, &passed, memory as u64);
+            let tides = tides.take((upto - header.tide) as usize);
+            return tides.try_filter_map(|tide| ready(Ok(left_in_bucket(tide)))).try_collect().await;
+        }
         let mut next = TideId { term: header.term, tide: header.tide + 1 };
         let mut slots = std::pin::pin!(slots_from(bucket, next, vec![next.term]));
         let mut ssts = Vec::new();
@@ -221,11 +233,7 @@ impl SnapshotManager {
             match slots.try_next().await {
                 Ok(Some(Slot::Sealed(seal))) => next.term = seal.successor,
                 Ok(Some(Slot::Filled(tide))) => {
-                    if let Some(rows) = tide.rows {
-                        let sst = CachedSst::of_tide(rows, &self.shared.caches);
-                        sst.release();
-                        ssts.push((next.tide, sst));
-                    }
+                    ssts.extend(left_in_bucket(tide));
                     next.tide += 1;
                 }
                 // Every tide reader may have passed this slot, so no other process would restore

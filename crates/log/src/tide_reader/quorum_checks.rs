@@ -1,0 +1,61 @@
+//! The checks of a reader of a quorum (rule Q11 in `docs/protocol.md`). They write nothing.
+//!
+//! A 404 is verified by the manifests of every place that is not silent, read after it. A place is
+//! swept only under a manifest that two places have, so one of those shows it.
+
+use std::sync::Arc;
+
+use tidemark_bucket::Result;
+use tidemark_bucket::format::{Manifest, TideId};
+use tidemark_places::{Kind, Place, Quorum};
+use tokio::time::Instant;
+
+use super::checks::Finding;
+use super::cursor::Miss;
+use crate::tide_source::{Held, download_anywhere};
+
+/// Finds out why a reader whose next slot is `head` has had a `miss`.
+pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Result<Finding> {
+    let (held, manifest) = futures::try_join!(ask(&quorum, miss.slot), newest_manifest(&quorum))?;
+    if manifest.header.tide >= head.tide {
+        // Reading the tide is better than a resync, which discards the caches.
+        let is_there = manifest.header.descends_from(head)
+            && download_anywhere(&quorum, head).await?.is_some();
+        let covered = manifest.header.tide + 1 - head.tide;
+        return Ok(if is_there { Finding::Overtaken(covered) } else { Finding::Resync(manifest) });
+    }
+    if !is_last_term(&manifest, head) {
+        return Ok(Finding::Inconclusive);
+    }
+    // If only one place has the tide, another may have had it, and have forgotten.
+    let is_in_doubt = held.iter().filter(|&&it| it == Held::Tide).count() == 1;
+    Ok(match miss.is_absent && !is_in_doubt && manifest.header.tide < miss.slot.tide {
+        true => Finding::Absent(miss.slot, miss.sent_at),
+        false => Finding::Undecided(miss.sent_at),
+    })
+}
+
+/// Probes `slot`, which is ahead of the reader, and verifies its absence.
+pub(super) async fn probe_ahead(quorum: Quorum, slot: TideId) -> Result<Finding> {
+    let sent_at = Instant::now();
+    if ask(&quorum, slot).await?.iter().any(|&held| held != Held::Nothing) {
+        return Ok(Finding::Inconclusive);
+    }
+    let manifest = newest_manifest(&quorum).await?;
+    let is_absent = manifest.header.tide < slot.tide && is_last_term(&manifest, slot);
+    Ok(if is_absent { Finding::Absent(slot, sent_at) } else { Finding::Inconclusive })
+}
+
+async fn ask(quorum: &Quorum, slot: TideId) -> Result<Vec<Held>> {
+    let head = |place: Place| async move { place.bucket().head(slot.key()).await };
+    let sizes = quorum.ask_all(Kind::TideRead, head).await?;
+    Ok(sizes.into_pairs().map(|(_, size)| Held::of_size(size)).collect())
+}
+
+async fn newest_manifest(quorum: &Quorum) -> Result<Arc<Manifest>> {
+    Ok(quorum.own().bucket().manifest().await?.value)
+}
+
+fn is_last_term(manifest: &Manifest, slot: TideId) -> bool {
+    manifest.terms.last().is_some_and(|last| last.id == slot.term)
+}

@@ -1,0 +1,48 @@
+//! Downloading a tide from a quorum. A term has one writer, so any place's bytes will do. Nothing here
+//! shows that the tide counts.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::{Entry, Slot, Tide, TideId};
+use tidemark_bucket::{DownloadWatch, Error, Result, twice_if_corrupt};
+use tidemark_places::{Answers, Kind, Place, Quorum, Verdict, until_late};
+
+use crate::read_slot;
+
+/// A download is late if no byte comes for this long, besides the place's round trip.
+const LATE_MARGIN: Duration = Duration::from_millis(300);
+
+/// The tide `id`, if `place` has it intact in its slot, and is not late.
+pub(crate) async fn download(place: &Place, id: TideId) -> Option<Tide> {
+    let watch = DownloadWatch::default();
+    tokio::select! {
+        biased;
+        held = watch.watch(read_slot(place.bucket(), id.key())) => match held {
+            Ok(Some(Slot::Filled(tide))) => Some(tide),
+            _ => None,
+        },
+        () = until_late(place.distance() + LATE_MARGIN, &watch) => None,
+    }
+}
+
+/// The tide `id`, from its slot in any place, or else from the copy of a takeover that adopted it.
+pub(crate) async fn download_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
+    match quorum.read_slot(id.key()).await? {
+        Verdict::Entry(_, tide, _) => return Ok(Some(tide)),
+        Verdict::Damaged(error) => error.raise_alarm(),
+        Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => {}
+    }
+    let read_copy = |place: Place| async move {
+        let read = || async {
+            let bytes = place.bucket().get(id.copy_key()).await?;
+            bytes.map(|bytes| Tide::decode(id.key(), bytes)).transpose()
+        };
+        match twice_if_corrupt(read).await {
+            Err(Error::Corrupt { .. }) => Ok(None),
+            copy => copy,
+        }
+    };
+    let has_one = |copies: &Answers<Option<Tide>>| copies.count(Option::is_some) > 0;
+    let copies = quorum.ask_until(Kind::TideRead, read_copy, has_one).await?;
+    Ok(copies.into_pairs().find_map(|(_, copy)| copy))
+}

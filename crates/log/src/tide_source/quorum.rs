@@ -1,0 +1,304 @@
+//! The tides of one term in a quorum (rules Q6, Q10 and Q11 in `docs/protocol.md`).
+//!
+//! A probe asks two places. The nearest gets a GET, and the next, the *witness*, a HEAD. The GET is
+//! sent later, so that both answers come at about the same time. Two tides are a proof, and two 404s
+//! an absence. The third place is asked when those fail or disagree for long, or no tide comes.
+//!
+//! `sightings` has the rules. This file decides whom to ask, which affects only time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Slot, Tide, TideId, may_be_seal};
+use tidemark_bucket::timing::VERIFY_404_AFTER;
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
+use tidemark_crdt::TideNo;
+use tidemark_places::{Answers, Kind, Place, Quorum, Subset};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::detour::Detour;
+use super::download::{download, download_anywhere};
+use super::sightings::{Held, Sightings, settled_term, successor_at};
+use super::{TermSource, is_idle_after};
+use crate::read_slot;
+use crate::source::SlotSource;
+
+/// A tide that one place has had for this long is no longer expected in another.
+const MAX_LAG: Duration = Duration::from_millis(300);
+/// The time between two GETs of a tide that the witness has and the nearest place lacks.
+const RETRY_DELAY: Duration = Duration::from_millis(15);
+/// The nearest place gets at least this long to catch up with the witness.
+const MIN_PATIENCE: Duration = Duration::from_millis(100);
+/// The time between two searches for a proof. It doubles up to the maximum.
+const PROOF_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_PROOF_INTERVAL: Duration = Duration::from_millis(800);
+
+pub(super) struct QuorumTides {
+    quorum: Quorum,
+    term: Nonce,
+    /// One for each place.
+    detours: Arc<[Detour]>,
+    sightings: Mutex<Sightings>,
+    expected: Mutex<Expected>,
+}
+
+/// What the last tide has said about the next.
+#[derive(Clone, Copy, PartialEq)]
+enum Expected {
+    /// It may be large. A GET would look like a place that is late, so the probes are all HEADs.
+    Large,
+    /// It is not due at any known time, so a probe asks both places at once.
+    Rare,
+    Usual,
+}
+
+/// A place's answer to a probe, with the tide or the size that it has given.
+#[derive(Clone)]
+struct Answer {
+    held: Held,
+    tide: Option<Tide>,
+    size: Option<u64>,
+}
+
+impl QuorumTides {
+    pub fn new(quorum: Quorum, term: Nonce, detours: Arc<[Detour]>) -> Self {
+        // A term's first tide has all that was written since the last term stopped.
+        let (sightings, expected) = (Mutex::default(), Expected::Large.into());
+        Self { quorum, term, detours, sightings, expected }
+    }
+
+    fn id(&self, tide: TideNo) -> TideId {
+        TideId { term: self.term, tide }
+    }
+
+    /// The nearest place and the witness.
+    fn pair(&self) -> [&Place; 2] {
+        let mut places = self.quorum.nearest(Kind::TideRead);
+        places.sort_by_cached_key(|it| (it.is_silent(Kind::TideRead), self.is_avoided(it)));
+        [places[0], places[1]]
+    }
+
+    fn is_avoided(&self, place: &Place) -> bool {
+        self.detours[place.index()].is_avoided()
+    }
+
+    /// Whether the manifest shows that `tide` of this term counts.
+    fn is_settled(&self, tide: TideNo) -> bool {
+        let known = self.quorum.own().bucket().known_manifest();
+        known.is_some_and(|(manifest, _)| settled_term(&manifest, tide) == Some(self.term))
+    }
+
+    /// Sends `request` to the `first` places, and to the others if that does not `suffice`. Records
+    /// the answers about `tide`.
+    async fn ask<F: Future<Output = Result<Answer>> + Send + 'static>(
+        &self,
+        tide: TideNo,
+        first: Subset,
+        request: impl Fn(Place) -> F,
+        suffice: impl Fn(&Answers<Answer>) -> bool,
+    ) -> Result<Answers<Answer>> {
+        let sent = Instant::now();
+        let answers = self.quorum.ask_first(Kind::TideRead, first, request, suffice).await?;
+        let held = Vec::from_iter(answers.iter().map(|(place, answer)| (place, answer.held)));
+        self.sightings.lock().record(tide, &held, sent, Instant::now());
+        Ok(answers)
+    }
+
+    async fn probe(&self, tide: TideNo) -> Result<Option<Tide>> {
+        let ([near, witness], id) = (self.pair(), self.id(tide));
+        let (before, counts) = (self.sightings.lock().of(tide), self.is_proven(tide));
+        // Both of the pair may lack a tide that is stored, if one has forgotten it.
+        let is_overdue = before.first_probed.is_some_and(|at| at.elapsed() > VERIFY_404_AFTER);
+        let (expected, nearest) = (*self.expected.lock(), near.index());
+        let delay = match expected == Expected::Usual && !counts {
+            true => witness.distance().saturating_sub(near.distance()),
+            false => Duration::ZERO,
+        };
+        let request = move |place: Place| async move {
+            match place.index() == nearest && expected != Expected::Large {
+                true => get(place, id, delay).await,
+                false => head(place, id).await,
+            }
+        };
+        let suffice = move |answers: &Answers<Answer>| {
+            let (all, tides) = (answers.iter().count(), answers.count(Answer::is_tide));
+            counts && answers.count(|it| it.tide.is_some()) > 0
+                || all >= Quorum::MAJORITY && (tides > 0 || !counts && !is_overdue)
+        };
+        let first = Subset::from_iter([nearest, witness.index()]);
+        let (answers, ()) = futures::join!(self.ask(tide, first, request, suffice), async {
+            if before.has_seal {
+                timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
+            }
+        });
+        let answers = answers?;
+        for place in [near, witness].into_iter().filter(|_| !counts) {
+            if answers.get(place.index()).is_none() {
+                self.detours[place.index()].record(false);
+            }
+        }
+        if answers.count(Answer::is_tide) == 0 {
+            // An adopted tide may be left only as its copy.
+            return if counts { download_anywhere(&self.quorum, id).await } else { Ok(None) };
+        }
+        let witness_lacks = answers.get(witness.index()).is_some_and(|it| it.held == Held::Nothing);
+        let is_young = before.first_held.is_none_or(|at| at.elapsed() < MAX_LAG);
+        if witness_lacks && is_young && !self.is_avoided(witness) && !self.is_proven(tide) {
+            return Ok(None);
+        }
+        let holders = answers.iter().filter(|(_, it)| it.is_tide());
+        holders.filter(|it| !self.detours[it.0].is_avoided()).for_each(|it| self.detours[it.0].record(true));
+        match answers.get(nearest).cloned() {
+            Some(Answer { tide: Some(tide), .. }) => Ok(Some(tide)),
+            Some(Answer { held: Held::Tide | Held::Nothing, .. }) => {
+                let is_coming = !counts && is_young && !self.is_avoided(near);
+                let patience = if is_coming { witness.distance().max(MIN_PATIENCE) } else { Duration::ZERO };
+                self.wait_for(near, id, patience).await
+            }
+            _ => download_anywhere(&self.quorum, id).await,
+        }
+    }
+
+    /// Downloads the tide `id`, which some place has. For as long as `patience`, only `near` is asked.
+    async fn wait_for(&self, near: &Place, id: TideId, patience: Duration) -> Result<Option<Tide>> {
+        let began = Instant::now();
+        loop {
+            if let Some(tide) = download(near, id).await {
+                let now = Instant::now();
+                self.sightings.lock().record(id.tide, &[(near.index(), Held::Tide)], now, now);
+                return Ok(Some(tide));
+            }
+            if began.elapsed() >= patience {
+                self.detours[near.index()].record(false);
+                count_fallback(near);
+                return download_anywhere(&self.quorum, id).await;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn search_for_proof(&self, tide: TideNo) {
+        let (id, mut interval) = (self.id(tide), PROOF_INTERVAL);
+        let is_stored = |it: &Answers<Answer>| it.count(Answer::is_tide) >= Quorum::MAJORITY;
+        loop {
+            if let Ok(answers) = self.ask(tide, Subset::ALL, |it| head(it, id), is_stored).await {
+                let lacking = answers.iter().filter(|(_, it)| it.held == Held::Nothing);
+                lacking.for_each(|(place, _)| self.detours[place].record(false));
+            }
+            if !self.is_proven(tide) && self.sightings.lock().of(tide).has_seal {
+                self.quorum.nearby_manifest().await.ok();
+            }
+            if self.is_proven(tide) || self.successor_at(tide).is_some() {
+                return;
+            }
+            sleep(interval).await;
+            interval = MAX_PROOF_INTERVAL.min(2 * interval);
+        }
+    }
+}
+
+impl Answer {
+    fn is_tide(&self) -> bool {
+        self.held == Held::Tide
+    }
+}
+
+impl Held {
+    /// What an object of this `size` is, in a slot of the tides.
+    pub fn of_size(size: Option<u64>) -> Self {
+        size.map_or(Self::Nothing, |size| if may_be_seal(size) { Self::Seal } else { Self::Tide })
+    }
+}
+
+async fn head(place: Place, id: TideId) -> Result<Answer> {
+    let size = place.bucket().head(id.key()).await?;
+    Ok(Answer { held: Held::of_size(size), tide: None, size })
+}
+
+async fn get(place: Place, id: TideId, delay: Duration) -> Result<Answer> {
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+    let (held, tide) = match read_slot(place.bucket(), id.key()).await {
+        Ok(Some(Slot::Filled(tide))) => (Held::Tide, Some(tide)),
+        Ok(Some(Slot::Sealed(_))) => (Held::Seal, None),
+        Ok(None) => (Held::Nothing, None),
+        Err(Error::Corrupt { .. }) => (Held::Damage, None),
+        Err(error) => return Err(error),
+    };
+    Ok(Answer { held, tide, size: None })
+}
+
+fn count_fallback(place: &Place) {
+    super::count_fallback(place.name(), "missing_tide");
+}
+
+fn number_of(key: ObjectKey) -> TideNo {
+    let ObjectKey::Tide(_, tide) = key else { panic!("{key} is not a tide") };
+    tide
+}
+
+impl SlotSource<Tide> for QuorumTides {
+    fn pacing_place(&self) -> Bucket {
+        self.pair()[1].bucket().clone()
+    }
+
+    fn backlog_place(&self) -> Bucket {
+        self.pair()[0].bucket().clone()
+    }
+
+    fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
+        async move { Ok(self.probe(number_of(key)).await?.map(Slot::Filled)) }.boxed()
+    }
+
+    /// The answer is the witness's, since the probes are timed for that place.
+    fn size_of(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
+        let probe = async move {
+            let (id, pair) = (self.id(number_of(key)), self.pair().map(Place::index));
+            let are_two = |it: &Answers<Answer>| it.iter().count() >= Quorum::MAJORITY;
+            let request = move |place| head(place, id);
+            let answers = self.ask(id.tide, Subset::from_iter(pair), request, are_two).await?;
+            let timed = if self.detours[pair[1]].is_avoided() { pair[0] } else { pair[1] };
+            let late = || Error::Unreachable("the witness has not answered".into());
+            Ok(answers.get(timed).ok_or_else(late)?.size)
+        };
+        probe.boxed()
+    }
+}
+
+impl TermSource for QuorumTides {
+    fn on_fetched(&self, tide: &Tide) {
+        self.sightings.lock().acknowledge(tide.header.acknowledged);
+        *self.expected.lock() = match tide.header.next_may_be_large {
+            true => Expected::Large,
+            false if is_idle_after(tide) => Expected::Rare,
+            false => Expected::Usual,
+        };
+    }
+
+    fn is_proven(&self, tide: TideNo) -> bool {
+        self.sightings.lock().is_stored(tide) || self.is_settled(tide)
+    }
+
+    fn find_proof(self: Arc<Self>, tide: TideNo) -> BoxFuture<'static, ()> {
+        async move { self.search_for_proof(tide).await }.boxed()
+    }
+
+    fn on_returned(&self, tide: &Tide) {
+        self.sightings.lock().passed(tide.header.tide);
+        for (place, detour) in self.quorum.places().iter().zip(&*self.detours) {
+            detour.try_again(place.bucket(), tide.header.id().key(), place.distance() + MAX_LAG);
+        }
+    }
+
+    fn was_absent(&self, slot: TideNo, sent_at: Instant) -> bool {
+        self.sightings.lock().was_absent(slot, sent_at) && !self.is_settled(slot)
+    }
+
+    fn successor_at(&self, tide: TideNo) -> Option<Nonce> {
+        successor_at(&self.quorum.own().bucket().known_manifest()?.0, self.id(tide))
+    }
+}

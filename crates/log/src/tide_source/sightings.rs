@@ -1,0 +1,146 @@
+//! What a reader of a quorum has seen of one term's slots, and what that proves (rules Q6 and Q11 in
+//! `docs/protocol.md`). No I/O.
+//!
+//! A tide in one place proves nothing, since a takeover that does not reach that place can seal the
+//! others. A seal proves nothing either: only the manifest says where a term ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_bucket::Nonce;
+use tidemark_bucket::format::{Manifest, TideId};
+use tidemark_crdt::TideNo;
+use tidemark_places::Quorum;
+use tokio::time::Instant;
+
+/// The times at which a probe is planned and sent may differ by this much through rounding.
+const ROUNDING: Duration = Duration::from_millis(1);
+/// A miss is reported only after the tides before it, so slots are kept this long behind the reader.
+const KEPT_SLOTS: TideNo = 8;
+
+/// What one place has in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Held {
+    Nothing,
+    Seal,
+    Tide,
+    /// Something that shows neither a tide nor its absence.
+    Damage,
+}
+
+#[derive(Default)]
+pub(super) struct Sightings {
+    /// The gatherer has said that all tides up to this one are stored.
+    acknowledged: TideNo,
+    slots: BTreeMap<TideNo, Sighting>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sighting {
+    /// The places that have had the tide, one bit for each.
+    holders: u8,
+    /// When the first of them answered.
+    pub first_held: Option<Instant>,
+    pub first_probed: Option<Instant>,
+    pub has_seal: bool,
+    /// When the latest probe was sent that showed the tide to be absent.
+    absent_at: Option<Instant>,
+}
+
+impl Sightings {
+    pub fn of(&self, slot: TideNo) -> Sighting {
+        self.slots.get(&slot).copied().unwrap_or_default()
+    }
+
+    /// Records the `answers` of some places to a probe of `slot` that was sent at `sent`.
+    pub fn record(&mut self, slot: TideNo, answers: &[(usize, Held)], sent: Instant, now: Instant) {
+        let sighting = self.slots.entry(slot).or_default();
+        sighting.first_probed.get_or_insert(sent);
+        for &(place, held) in answers {
+            sighting.has_seal |= held == Held::Seal;
+            if held == Held::Tide {
+                sighting.holders |= 1 << place;
+                sighting.first_held.get_or_insert(now);
+            }
+        }
+        // A takeover may have followed a seal, and so may the next term's tides.
+        if answers.len() >= Quorum::MAJORITY && answers.iter().all(|it| it.1 == Held::Nothing) {
+            sighting.absent_at = sighting.absent_at.max(Some(sent));
+        }
+    }
+
+    /// Notes what a tide of the term has `acknowledged`. That is true even if the tide never counts.
+    pub fn acknowledge(&mut self, acknowledged: TideNo) {
+        self.acknowledged = self.acknowledged.max(acknowledged);
+    }
+
+    /// Whether the tide of `slot` is known to be stored, or to have been.
+    pub fn is_stored(&self, slot: TideNo) -> bool {
+        slot <= self.acknowledged || self.of(slot).holders.count_ones() as usize >= Quorum::MAJORITY
+    }
+
+    /// Whether a probe of `slot` that was sent at `sent`, or later, showed its tide to be absent.
+    pub fn was_absent(&self, slot: TideNo, sent: Instant) -> bool {
+        self.of(slot).absent_at.is_some_and(|at| at + ROUNDING >= sent)
+    }
+
+    /// Forgets the slots that the reader has long passed, now that it has taken `tide`.
+    pub fn passed(&mut self, tide: TideNo) {
+        self.slots = self.slots.split_off(&tide.saturating_sub(KEPT_SLOTS));
+    }
+}
+
+/// The term whose log has `tide`, if `manifest` shows that for good.
+pub(crate) fn settled_term(manifest: &Manifest, tide: TideNo) -> Option<Nonce> {
+    let holder = manifest.terms.holding(tide).filter(|&term| Some(term) != manifest.terms.last());
+    holder.map(|term| term.id).or(manifest.header.term_of(tide))
+}
+
+/// The term in which a reader must go on, if `manifest` shows that its next slot `head` has no tide
+/// that counts. The manifest may be older than the reader's last tide.
+pub(super) fn successor_at(manifest: &Manifest, head: TideId) -> Option<Nonce> {
+    let beginning = manifest.terms.holding(head.tide).filter(|term| term.first == head.tide);
+    let term = beginning.map(|term| term.id).or(manifest.header.term_of(head.tide));
+    term.filter(|&term| term != head.term)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::format::Term;
+
+    use super::Held::*;
+    use super::*;
+
+    #[test]
+    fn only_a_second_place_or_an_acknowledgement_shows_that_a_tide_is_stored() {
+        let (mut seen, now) = (Sightings::default(), Instant::now());
+        seen.record(5, &[(0, Tide), (1, Seal), (2, Damage)], now, now);
+        seen.record(5, &[(0, Tide)], now, now);
+        seen.acknowledge(4);
+        assert!(seen.is_stored(4) && !seen.is_stored(5));
+        seen.record(5, &[(2, Tide)], now, now);
+        assert!(seen.is_stored(5));
+    }
+
+    #[test]
+    fn only_the_404s_of_two_places_show_that_a_tide_is_absent() {
+        let (mut seen, now) = (Sightings::default(), Instant::now());
+        for other in [&[][..], &[(1, Seal)], &[(1, Damage)], &[(1, Nothing), (2, Tide)]] {
+            seen.record(5, &[&[(0, Nothing)], other].concat(), now, now);
+            assert!(!seen.was_absent(5, now), "{other:?}");
+        }
+        seen.record(5, &[(0, Nothing), (1, Nothing)], now, now);
+        assert!(seen.was_absent(5, now) && !seen.was_absent(5, now + 2 * ROUNDING));
+    }
+
+    #[test]
+    fn a_manifest_moves_a_reader_only_to_a_term_that_begins_at_its_next_tide() {
+        let mut manifest = Manifest::new(Nonce(0), Nonce(1), Default::default());
+        let term = |id, first| Term { id: Nonce(id), first, version: 0, home: 0 };
+        manifest.terms.list = vec![term(1, 1), term(2, 5), term(3, 5)];
+        let at = |term, tide| successor_at(&manifest, TideId { term: Nonce(term), tide });
+        assert_eq!([at(1, 4), at(1, 5), at(2, 5)], [None, Some(Nonce(3)), Some(Nonce(3))]);
+        assert_eq!(at(4, 9), None, "the manifest is older than the reader");
+        assert_eq!([4, 5].map(|it| settled_term(&manifest, it)), [Some(Nonce(1)), None]);
+    }
+}
