@@ -150,12 +150,15 @@ impl QuorumTides {
             return Ok(None);
         }
         let holders = answers.iter().filter(|(_, it)| it.is_tide());
-        holders.filter(|it| !self.detours[it.0].is_avoided()).for_each(|it| self.detours[it.0].record(true));
+        holders
+            .filter(|it| !self.detours[it.0].is_avoided())
+            .for_each(|it| self.detours[it.0].record(true));
         match answers.get(nearest).cloned() {
             Some(Answer { tide: Some(tide), .. }) => Ok(Some(tide)),
             Some(Answer { held: Held::Tide | Held::Nothing, .. }) => {
                 let is_coming = !counts && is_young && !self.is_avoided(near);
-                let patience = if is_coming { witness.distance().max(MIN_PATIENCE) } else { Duration::ZERO };
+                let patience =
+                    if is_coming { witness.distance().max(MIN_PATIENCE) } else { Duration::ZERO };
                 self.wait_for(near, id, patience).await
             }
             _ => download_anywhere(&self.quorum, id).await,
