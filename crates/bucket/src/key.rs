@@ -105,6 +105,9 @@ pub enum ObjectKey {
     /// What an earlier owner of a log's id had marked as saved, and that owner's nonce. No tide has
     /// those writes. It is stored among the copies, and only `repair` deletes it.
     OrphanMark(LogId, Seq, Nonce),
+    /// One place's vote for the manifest, under this version of a quorum's list of places. It is
+    /// stored among the copies.
+    Vote(u32),
 }
 
 impl ObjectKey {
@@ -136,6 +139,7 @@ impl ObjectKey {
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
+                ["vote", version] => Self::Vote(version.parse().ok()?),
                 ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
                 ["reached", generation] => Self::GenerationMark(generation.parse().ok()?),
@@ -205,6 +209,7 @@ impl fmt::Display for ObjectKey {
             }
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
+            Self::Vote(version) => write!(f, "copies/vote-{version}"),
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),

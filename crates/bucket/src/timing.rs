@@ -94,6 +94,8 @@ pub const COMPACTOR_HEAD_START: Duration = Duration::from_millis(1300);
 pub const MIN_REPLICA_SILENCE: Duration = Duration::from_millis(1400);
 /// The most random delay that a replica adds, so that a large fleet does not take over all at once.
 pub const MAX_TAKEOVER_STAGGER: Duration = Duration::from_millis(1500);
+/// In a quorum, gathering moves to a better place only once that place has worked for this long.
+pub const RETURN_DELAY: Duration = Duration::from_secs(10);
 /// A read whose answer begins later than this is too slow for gathering.
 pub const SLOW_READ: Duration = Duration::from_secs(1);
 /// A gatherer offers its place once failed or slow reads have kept it from a log's end for this

@@ -160,6 +160,7 @@ impl StatusTracker {
             Some(
                 ObjectKey::Manifest
                 | ObjectKey::NewestCopy
+                | ObjectKey::Vote(_)
                 | ObjectKey::LossReport(_)
                 | ObjectKey::OrphanMark(..)
                 | ObjectKey::Scratch(_)

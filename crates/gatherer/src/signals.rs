@@ -5,6 +5,8 @@
 //! - while the bytes of a tide are moving, for as long as the upload should need;
 //! - from another thread while it is stalled in its own computation, after a false takeover.
 //!
+//! In a quorum both go to every place, and a standby reads them in the nearest.
+//!
 //! The key of the count of false takeovers contains the header's `caught_up`. So the count is reset
 //! exactly when a term has read every log to its end or to its damage.
 
@@ -16,6 +18,7 @@ use tidemark_bucket::format::{Signal, TideId};
 use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, UploadWatch};
 use tidemark_crdt::TideNo;
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -53,7 +56,7 @@ impl UploadAllowance {
 /// Stores heartbeats to show that the gatherer is still storing `tide`. Returns when the `upload`
 /// has used up its `allowance`.
 pub(crate) async fn send_upload_heartbeats(
-    bucket: Bucket,
+    places: Places,
     tide: TideId,
     silent_since: Instant,
     upload: UploadWatch,
@@ -67,7 +70,7 @@ pub(crate) async fn send_upload_heartbeats(
             return;
         }
         next = Instant::now() + HEARTBEAT_INTERVAL;
-        send_heartbeat(&bucket, tide, silent_since).await;
+        send_heartbeat(&places, tide, silent_since).await;
     }
 }
 
@@ -84,35 +87,37 @@ pub(crate) struct LoopStatus {
 /// Stores heartbeats whenever the loop of `term` is late, for a time that grows with the
 /// `false_takeovers`. This must run on other threads than that loop.
 pub(crate) async fn send_stall_heartbeats(
-    bucket: Bucket,
+    places: Places,
     term: Nonce,
     status: watch::Receiver<LoopStatus>,
     false_takeovers: FalseTakeovers,
 ) {
-    let (bucket, allowance) =
-        (bucket.with_own_connections(), false_takeovers.allow(MAX_DOUBLED_TIMEOUT));
+    let (places, allowance) = (
+        places.map_clients(Bucket::with_own_connections),
+        false_takeovers.allow(MAX_DOUBLED_TIMEOUT),
+    );
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
         let LoopStatus { due, last_stored, slots } = status.borrow().clone();
         if due.elapsed() > HEARTBEAT_INTERVAL && last_stored.elapsed() < allowance {
-            let send = |tide| send_heartbeat(&bucket, TideId { term, tide }, last_stored);
+            let send = |tide| send_heartbeat(&places, TideId { term, tide }, last_stored);
             join_all(slots.map(send)).await;
         }
     }
 }
 
 /// A heartbeat holds the time since `silent_since`, when the previous tide was stored.
-async fn send_heartbeat(bucket: &Bucket, tide: TideId, silent_since: Instant) {
+async fn send_heartbeat(places: &Places, tide: TideId, silent_since: Instant) {
     let key = ObjectKey::Heartbeat(tide.tide, tide.term);
     let silent_ms = silent_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
-    bucket.put(key, Signal(silent_ms).encode(key)).await.ok();
+    places.put_signal(key, Signal(silent_ms).encode(key)).await.ok();
 }
 
 /// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
-pub(crate) async fn count_false_takeover(bucket: Bucket, caught_up: TideNo) -> Result<()> {
+pub(crate) async fn count_false_takeover(places: Places, caught_up: TideNo) -> Result<()> {
     let key = ObjectKey::FalseTakeovers(caught_up);
-    let count = read(&bucket, key).await?.unwrap_or(0);
-    bucket.put(key, Signal(count.saturating_add(1)).encode(key)).await
+    let count = read(places.home(), key).await?.unwrap_or(0);
+    places.put_signal(key, Signal(count.saturating_add(1)).encode(key)).await
 }
 
 /// A damaged signal counts as absent.

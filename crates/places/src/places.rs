@@ -9,7 +9,7 @@ use tidemark_bucket::{Bucket, Env, Result};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::mirror::{Connect, Mirror};
-use crate::quorum::Quorum;
+use crate::quorum::{Kind, Place, Quorum};
 
 /// The home and the mirrors, or else a quorum. Clones share their clients.
 ///
@@ -63,6 +63,26 @@ impl Places {
         let home =
             quorum.as_ref().map_or_else(|| change(&self.home), |it| it.own().bucket().clone());
         Self { home, quorum, ..self.clone() }
+    }
+
+    /// The same places, for a gatherer that begins a term now. In a quorum its home is the nearest
+    /// place that serves the requests of a gatherer.
+    pub fn for_new_term(&self) -> Self {
+        let Some(quorum) = &self.quorum else { return self.clone() };
+        let nearest = quorum.nearest(Kind::TideRead);
+        let serves =
+            |it: &&&Place| !it.is_silent(Kind::TideWrite) && !it.is_silent(Kind::SegmentRead);
+        let home = nearest.iter().find(serves).unwrap_or(&nearest[0]);
+        Self {
+            home: home.bucket().clone(),
+            quorum: Some(quorum.beside(home.index())),
+            ..self.clone()
+        }
+    }
+
+    /// The index of the quorum's [own](Quorum::own) place, or else 0.
+    pub fn own_index(&self) -> usize {
+        self.quorum.as_ref().map_or(0, |quorum| quorum.own().index())
     }
 
     /// The quorum, if the places are one.

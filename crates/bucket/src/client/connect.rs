@@ -11,7 +11,6 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use super::counters::Counters;
 use super::credentials::refreshed;
 use super::hedge::Sender;
-use super::patience::Patience;
 use super::pool::{Connector, Descriptors, PoolContext};
 use super::variables::Variables;
 use super::{Shared, urls};
@@ -112,8 +111,9 @@ impl Bucket {
             lists_only_from_start: false.into(),
             origin: Some((address.clone(), resources)),
             sharing_replicas: 1.into(),
+            published: Default::default(),
         };
-        Ok(Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual })
+        Ok(Self::from_shared(shared))
     }
 
     /// A new client of the same bucket, with its own connections and state, and no gateway. A

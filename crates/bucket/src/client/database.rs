@@ -65,6 +65,7 @@ impl Bucket {
         Self {
             shared: self.shared.clone(),
             patience: self.patience,
+            register: None,
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
         }
     }

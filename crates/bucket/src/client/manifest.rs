@@ -22,7 +22,10 @@ impl Bucket {
     /// Fails with [`Error::Diverged`] if it does not follow from one that was read before, or
     /// is found to be older than one of its copies.
     pub fn manifest(&self) -> BoxFuture<'_, Result<Versioned<Arc<Manifest>>>> {
-        Box::pin(self.read_checked_manifest())
+        match &self.register {
+            Some(register) => Box::pin(self.read_register(&**register)),
+            None => Box::pin(self.read_checked_manifest()),
+        }
     }
 
     pub(super) async fn read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
@@ -96,7 +99,8 @@ impl Bucket {
         }
     }
 
-    /// Publishes `new`, as the generation after `old`, if `old` is still the manifest.
+    /// Publishes `new`, as the generation after `old`, if `old` is still the manifest. Takeovers
+    /// do not count as changes, and the result has their terms.
     ///
     /// `None` does not prove failure: an earlier attempt may have taken effect, or may do so later.
     pub async fn swap_manifest(
@@ -106,6 +110,10 @@ impl Bucket {
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         new.generation = old.value.generation + 1;
         invariants::check_manifest(&new).expect("a new manifest must be valid");
+        if let Some(register) = &self.register {
+            let chosen = register.swap(self, new).await?;
+            return Ok(chosen.map(|value| Versioned { value, revision: Revision::NONE }));
+        }
         Box::pin(self.check_copies_before_swap()).await?;
         let revision = self.swap_checked(new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
@@ -145,6 +153,10 @@ impl Bucket {
 
     /// Fails if this process cannot swap the manifest. At most the manifest's revision changes.
     pub async fn rehearse_takeover(&self) -> Result<()> {
+        // A promise would delay the swaps of others.
+        if self.register.is_some() {
+            return self.manifest().await.map(drop);
+        }
         self.mark(&self.checked_manifest().await?, Nonce(self.env().random())).await.map(drop)
     }
 
@@ -189,7 +201,10 @@ impl Bucket {
     }
 
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let first = self.read_manifest().await?;
+        let first = match self.register {
+            Some(_) => self.manifest().await?,
+            None => self.read_manifest().await?,
+        };
         {
             let mut trust = self.database.trust.lock();
             *trust = Trust::Starting.max(*trust);
@@ -214,9 +229,10 @@ impl Bucket {
 }
 
 /// Fails unless `later` can have been reached from `earlier` by swaps.
-fn check_follows(earlier: &Manifest, later: &Manifest) -> Result<()> {
+pub(super) fn check_follows(earlier: &Manifest, later: &Manifest) -> Result<()> {
     let follows = earlier == later
-        || later.generation > earlier.generation
+        || later.rank() > earlier.rank()
+            && later.terms.takeovers >= earlier.terms.takeovers
             && later.epoch >= earlier.epoch
             && later.header.tide >= earlier.header.tide
             && !later.header.conflicts_with(earlier.header.id());

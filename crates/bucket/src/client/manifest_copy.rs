@@ -4,6 +4,8 @@
 //! A copy is stored only after its manifest was published. So a manifest that is read after a copy
 //! was seen is at least as new, unless it has gone back. A process that believed such a manifest
 //! would begin a second history, and its sweeper would delete the files of the first.
+//!
+//! A quorum has no such copies, since its other places serve.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -53,6 +55,9 @@ impl Bucket {
     ///
     /// Fails with [`Error::Diverged`] if another manifest of that generation has a copy.
     pub async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<()> {
+        if self.register.is_some() {
+            return Ok(());
+        }
         let (key, bytes) = (ObjectKey::ManifestCopy(manifest.generation), manifest.encode());
         let store_copy = async {
             if !self.create(key, bytes.clone()).await? && !self.has_intact_copy(manifest).await? {
@@ -198,7 +203,7 @@ impl Bucket {
     /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest,
     /// and the manifest's own copy is not of another. Nothing may be swept before that.
     pub async fn require_listed_copies(&self) -> Result<()> {
-        if !self.database.has_listed_copies.load(Ordering::Relaxed) {
+        if self.register.is_none() && !self.database.has_listed_copies.load(Ordering::Relaxed) {
             let (known, _) = self.known_manifest().expect("the manifest has been opened");
             futures::try_join!(self.list_manifest_copies(), self.has_intact_copy(&known))?;
             self.database.has_listed_copies.store(true, Ordering::Relaxed);

@@ -14,6 +14,7 @@
 //!   `credentials` and the connection `pool`. `counters` has the metrics.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
+//! - `published` has the manifest of one place in a quorum.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's.
 //! - `pins` knows which further files the manifest names through its pins.
@@ -36,6 +37,7 @@ mod monitor;
 mod patience;
 mod pins;
 mod pool;
+mod published;
 mod repeated_date;
 mod throttling;
 mod twins;
@@ -63,6 +65,7 @@ pub use self::download::DownloadWatch;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;
+pub use self::published::Register;
 pub use self::twins::FileBytes;
 pub use self::upload::{UploadWatch, note_upload_progress};
 use crate::timing::SLOW_READ;
@@ -78,6 +81,11 @@ const FAR_RTT: Duration = Duration::from_millis(180);
 /// Identifies one state of an object, for compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revision(UpdateVersion);
+
+impl Revision {
+    /// What a quorum's manifest has, since each place has a revision of its own.
+    const NONE: Self = Self(UpdateVersion { e_tag: None, version: None });
+}
 
 /// Something read from the bucket, and the revision it had.
 #[derive(Clone, Debug)]
@@ -103,6 +111,8 @@ pub struct Bucket {
     shared: Arc<Shared>,
     database: Arc<Database>,
     patience: Patience,
+    /// Present if this is a client of one place in a quorum.
+    register: Option<Arc<dyn Register>>,
 }
 
 struct Shared {
@@ -119,6 +129,7 @@ struct Shared {
     /// Where the store is, if it is reached by HTTP.
     origin: Option<(Address, connect::Resources)>,
     sharing_replicas: AtomicUsize,
+    published: published::LastPublished,
 }
 
 impl Bucket {
@@ -164,8 +175,14 @@ impl Bucket {
             lists_only_from_start: false.into(),
             origin: None,
             sharing_replicas: 1.into(),
+            published: Default::default(),
         };
-        Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
+        Self::from_shared(shared)
+    }
+
+    fn from_shared(shared: Shared) -> Self {
+        let (database, patience) = (Arc::default(), Patience::Usual);
+        Self { shared: Arc::new(shared), database, patience, register: None }
     }
 
     /// Makes this client retry a throttled request for minutes. A server fails quickly to shed
@@ -538,11 +555,23 @@ impl Bucket {
         self.store(key, body, PutMode::Update(old.0.clone())).await
     }
 
+    /// As [`Self::swap`], or as [`Self::create`] if there is no `old` revision.
+    pub async fn swap_or_create(
+        &self,
+        key: ObjectKey,
+        body: Bytes,
+        old: Option<Revision>,
+    ) -> Result<Option<Revision>> {
+        self.store(key, body, old.map_or(PutMode::Create, |old| PutMode::Update(old.0))).await
+    }
+
     /// Sends one PUT of `body` to `key`, on a condition that cannot hold. That shows whether this
     /// process can write there. `key` must be unused, and harmless if the store ignores the condition.
     pub async fn rehearse_put(&self, key: ObjectKey, body: &Bytes) -> Result<()> {
         use object_store::Error::{AlreadyExists, NotFound, Precondition};
         let manifest = self.database.manifest.lock().as_ref().map(|(it, _)| it.revision.clone());
+        let manifest =
+            manifest.filter(|it| *it != Revision::NONE).or(self.shared.published.revision());
         let Some(Revision(of_another_key)) = manifest else { return Ok(()) };
         self.shared.sender.count_requests(RequestClass::write_of(key), 1);
         self.shared.sender.count_bytes(RequestClass::write_of(key), body.len());

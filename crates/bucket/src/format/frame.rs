@@ -71,6 +71,7 @@ pub(crate) enum Kind {
     Tide = b'T',
     File = b'F',
     Signal = b'L',
+    Vote = b'V',
 }
 
 impl Kind {
@@ -79,6 +80,7 @@ impl Kind {
     fn version(self) -> u8 {
         match self {
             Self::Manifest | Self::Segment | Self::Tide | Self::File | Self::Mirror => VERSION,
+            Self::Vote => VERSION,
             Self::Join | Self::Seal | Self::Signal => FORMAT_3,
         }
     }

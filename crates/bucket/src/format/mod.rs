@@ -24,6 +24,7 @@ mod slot;
 mod terms;
 mod tide;
 mod tide_encoder;
+mod vote;
 mod write_times;
 
 pub use clocks::{Clocks, Reading};
@@ -42,4 +43,5 @@ pub use slot::{Entry, Seal, SendTiming, Slot, may_be_seal};
 pub use terms::{Placement, Term, Terms};
 pub use tide::{Announcements, Tide};
 pub use tide_encoder::TideEncoder;
+pub use vote::{Ballot, Vote};
 pub use write_times::WriteTimes;

@@ -6,14 +6,18 @@
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, TideNo};
 
+use super::Manifest;
 use crate::Nonce;
+
+/// The terms before the snapshot's that stay listed, for readers that are behind.
+const KEPT_OLD_TERMS: usize = 8;
 
 /// The terms of a quorum, where a takeover is a swap of the manifest. Other databases list none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// How many takeovers there have been.
     pub takeovers: u64,
-    /// The terms from that of the snapshot's last tide on, oldest first.
+    /// The terms from a few before that of the snapshot's last tide on, oldest first.
     pub list: Vec<Term>,
 }
 
@@ -39,6 +43,37 @@ impl Terms {
     /// The term in whose log `tide` lies, as far as these terms show.
     pub fn holding(&self, tide: TideNo) -> Option<&Term> {
         self.list.iter().rfind(|term| term.first <= tide)
+    }
+
+    /// These terms, without those that a snapshot up to `tide` has long passed.
+    pub fn after_snapshot(&self, tide: TideNo) -> Self {
+        let begun = self.list.partition_point(|term| term.first <= tide);
+        Self { list: self.list[begun.saturating_sub(1 + KEPT_OLD_TERMS)..].to_vec(), ..*self }
+    }
+}
+
+impl Manifest {
+    /// Orders the manifests of one history. A takeover keeps the generation, so that nobody takes it
+    /// for a compactor's sign of life.
+    pub fn rank(&self) -> (u64, u64) {
+        (self.generation, self.terms.takeovers)
+    }
+
+    /// This manifest after a takeover by `term`, whose first slot is sealed in the term `old`. It is
+    /// `None` if another takeover came first, or the seal may be false (rule Q8).
+    pub fn with_term(&self, old: Nonce, term: Term) -> Option<Self> {
+        let follows_last =
+            self.terms.last().is_some_and(|it| it.id == old && it.first <= term.first);
+        let is_true = self.header.tide < term.first;
+        let list = [&self.terms.list[..], &[term]].concat();
+        let terms = Terms { takeovers: self.terms.takeovers + 1, list };
+        (follows_last && is_true).then(|| Self { terms, ..self.clone() })
+    }
+
+    /// Whether `other` is this manifest, before or after some takeovers.
+    pub fn is_same_but_for_terms(&self, other: &Self) -> bool {
+        self.generation == other.generation
+            && *self == Self { terms: self.terms.clone(), ..other.clone() }
     }
 }
 

@@ -12,10 +12,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_bucket::Versioned;
 use tidemark_bucket::format::{Manifest, TideHeader};
-use tidemark_bucket::{Bucket, Versioned};
 use tidemark_log::Progress;
 use tidemark_lsm::CompactionOptions;
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -33,8 +34,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a replica needs in order to fold in place of a compactor.
 pub struct StandIn {
-    /// The replica's client. The stand-in relies on its regular reads of the manifest.
-    pub bucket: Bucket,
+    /// The replica's clients. The stand-in relies on its regular reads of the manifest.
+    pub places: Places,
     /// How far the replica's tide reader has got.
     pub progress: watch::Receiver<Progress>,
     /// The resources for folding and merging.
@@ -58,8 +59,8 @@ impl StandIn {
             let epoch = claimed.value.epoch;
             tracing::warn!(epoch, "no compactor is folding; this replica stands in");
             let task = FoldTask {
-                bucket: self.bucket.clone(),
-                places: self.bucket.clone().into(),
+                bucket: self.places.home().clone(),
+                places: self.places.clone(),
                 name: String::new(),
                 compaction: self.compaction,
                 tide_buffer: TideBuffer::always_empty(self.memory),
@@ -93,17 +94,17 @@ impl StandIn {
         let mut unchanged: Option<(u64, Instant)> = None;
         loop {
             sleep(CHECK_INTERVAL).await;
-            let Some((known, read_at)) = self.bucket.known_manifest() else { continue };
+            let Some((known, read_at)) = self.places.home().known_manifest() else { continue };
             unchanged.take_if(|(generation, _)| *generation != known.generation);
             let (_, since) = *unchanged.get_or_insert((known.generation, read_at));
             let is_long = self.is_backlog_long(&known.header, &self.progress.borrow().header);
             if !is_long || since.elapsed() < takeover_timeout(&known) || !is_chosen() {
                 continue;
             }
-            let old = self.bucket.manifest().await.ok()?;
+            let old = self.places.home().manifest().await.ok()?;
             if old.value.generation == known.generation {
                 let claim = Manifest { claim: None, ..next_epoch(&known, "", since.elapsed()) };
-                return self.bucket.swap_manifest(&old, claim).await.ok()?;
+                return self.places.home().swap_manifest(&old, claim).await.ok()?;
             }
         }
     }

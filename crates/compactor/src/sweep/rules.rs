@@ -100,6 +100,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
             ObjectKey::Manifest
             | ObjectKey::NewestCopy
+            | ObjectKey::Vote(_)
             | ObjectKey::LossReport(_)
             | ObjectKey::OrphanMark(..)
             | ObjectKey::IndexFile(_)

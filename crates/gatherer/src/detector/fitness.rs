@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, SLOW_READ};
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, RETURN_DELAY, SLOW_READ};
 use tidemark_crdt::LogId;
 use tidemark_log::Trouble;
 use tokio::time::Instant;
@@ -24,6 +24,8 @@ const READ_SILENCE: Duration = Duration::from_secs(2);
 /// After this long it stops, since it could not even learn that it has been replaced. That is
 /// longer than the timeout of a request, so that slow answers never end a term.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// A gatherer stops once its home has been silent for this long.
+const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(1);
 /// A tide that is not stored after this long is overdue.
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// A refused tide is held up after this long, which is time for two more rounds of attempts.
@@ -63,6 +65,9 @@ pub(crate) struct Measurements {
     /// Each live log, with whatever keeps its reader from its end.
     pub logs: Vec<(LogId, Option<Trouble>)>,
     pub trouble_with_joins: Option<Trouble>,
+    /// Whether a term that began now would have another home, and whether this one's is its own place.
+    pub has_better_home: bool,
+    pub is_displaced: bool,
     pub is_asked_to_stop: bool,
     /// Whether a stored tide shows that this term has read the backlog that it took over.
     pub has_caught_up: bool,
@@ -126,6 +131,8 @@ pub(crate) struct Fitness {
     offered: Option<(Instant, Instant)>,
     /// Whether the last tide that was cut is an offer.
     is_offering: bool,
+    /// Since when another place would be a better home.
+    misplaced_since: Option<Instant>,
 }
 
 /// A time in which the store has kept answering some of a gatherer's writes with 503.
@@ -149,6 +156,7 @@ impl Fitness {
             partly_refused_since: None,
             offered: None,
             is_offering: false,
+            misplaced_since: None,
         }
     }
 
@@ -182,7 +190,13 @@ impl Fitness {
         let was_held_up = self.own_throttling.as_ref().is_some_and(|own| own.has_held_up_tide);
         let awaits_successor = self.is_offering
             && (seen.oldest_put.is_some() || self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL);
-        if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
+        self.misplaced_since =
+            seen.has_better_home.then(|| self.misplaced_since.unwrap_or(self.now));
+        let misplaced_for = self.misplaced_since.map(|it| self.now - it.max(self.running_since));
+        if misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
+        {
+            Ending::voluntary("another place is a better home", false)
+        } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
             Ending::voluntary("a compactor asked for a handover", false)
         } else if self.read_silence(seen) > READ_TIMEOUT {
             Ending::voluntary("the bucket cannot be read", false)

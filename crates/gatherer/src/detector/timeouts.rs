@@ -34,6 +34,10 @@ const MAX_SMALL_FLEET: usize = 8;
 const MAX_DISTANCE: Duration = Duration::from_millis(500);
 /// A process that stays out waits this much longer than the last replica.
 const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
+/// A compactor lets one that is better placed go first for this long.
+const PLACE_HEAD_START: Duration = Duration::from_secs(1);
+/// In a quorum, a term's first tide may take this many more round trips, on new connections.
+const FIRST_TIDE_ROUND_TRIPS: u32 = 3;
 
 /// What a standby has measured of itself at one moment.
 #[derive(Clone, Copy)]
@@ -42,7 +46,12 @@ pub(crate) struct Standing {
     pub stays_out: bool,
     /// Random, from 0 to 1.
     pub jitter: f64,
+    /// The index of the place that would be its term's home, and whether its own is silent.
+    pub home: usize,
+    pub is_displaced: bool,
+    /// The round trips to that home, and to a second place if a tide needs one.
     pub round_trip: Duration,
+    pub majority_round_trip: Duration,
     pub are_reads_limited: bool,
     pub was_read_throttled: bool,
     pub has_read_trouble: bool,
@@ -78,6 +87,15 @@ impl Standing {
     pub fn wants_handover(self, at: &Progress) -> bool {
         let replica_gathers = at.header.gatherer.role == Role::Replica && at.term == at.header.term;
         self.rank() == Role::Compactor && replica_gathers
+    }
+
+    /// Whether this process ranks as a compactor, and should take the place of another because its
+    /// home comes earlier in the list. The other first finishes its backlog.
+    pub fn has_preferred_home(self, at: &Progress) -> bool {
+        let header = &at.header;
+        let is_settled = at.term == header.term && header.takeovers_since(header.caught_up) == 0;
+        let is_preferred = !self.is_displaced && self.home < header.placement.home;
+        self.rank() == Role::Compactor && !self.wants_handover(at) && is_settled && is_preferred
     }
 
     /// The silence after `at`, once it has lasted so long that it is time to prepare a takeover.
@@ -172,9 +190,12 @@ impl<'a> Liveness<'a> {
         // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
         let may_be_idle = !steady && self.last_heartbeat.is_none() && !stops_at_once(at, has_asked);
         let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };
+        let is_new_term = u32::from(at.term != at.header.term);
+        let timeout = timeout + is_new_term * FIRST_TIDE_ROUND_TRIPS * standing.majority_round_trip;
+        let head_start = PLACE_HEAD_START * u32::from(standing.is_displaced);
         match standing.rank() {
-            Role::Compactor if never_gathered => Duration::ZERO,
-            Role::Compactor => timeout + idle_time,
+            Role::Compactor if never_gathered => PLACE_HEAD_START * standing.home as u32,
+            Role::Compactor => timeout + idle_time + head_start,
             Role::Replica => {
                 REPLICA_TAKEOVER_TIMEOUT.max(timeout + COMPACTOR_HEAD_START) + standing.stagger(at)
             }

@@ -5,22 +5,24 @@
 //! - `wait` finds the slot after the last tide free for longer than the
 //!   [failure detector](crate::detector) allows, or finds an offer. Before it displaces a gatherer
 //!   that is alive, `rehearsal` checks that this process would do better.
-//! - `one_bucket` ends the old term and begins a new one, and explains why that is safe.
+//! - `one_bucket` or `quorum` ends the old term and begins a new one, and explains why that is safe.
 //! - The new [`Term`] gathers, starting from the last tide's header.
 //!
 //! Safety does not depend on time. A needless takeover only delays the tides.
 
 mod one_bucket;
+mod quorum;
 mod rehearsal;
 mod wait;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tidemark_bucket::format::{Role, TideHeader};
-use tidemark_bucket::{Bucket, Nonce};
+use tidemark_bucket::{Bucket, Nonce, Task};
 use tidemark_log::Progress;
-use tidemark_places::Places;
+use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -35,7 +37,11 @@ use crate::term::Term;
 
 /// A process that is ready to gather.
 pub(crate) struct Standby {
+    /// The places as seen from the process's region.
+    pub in_region: Places,
+    /// The same, with the home of the term that this process runs, or would begin now.
     pub places: Places,
+    /// The client of that home.
     pub bucket: Bucket,
     /// How far this process's tide reader has got.
     pub progress: watch::Receiver<Progress>,
@@ -49,14 +55,26 @@ pub(crate) struct Standby {
 
 /// What a standby has prepared for its term.
 pub(crate) struct Takeover {
-    /// Where the silent term ends. The seal goes in the next slot.
-    pub after: Progress,
+    pub end: End,
     /// The readers of the replicas' logs, if they were started early.
     pub readers: Option<Readers>,
     /// The false takeovers since a term last caught up.
     pub false_takeovers: FalseTakeovers,
     /// Whether the standby has waited as a replica.
     follows_long_silence: bool,
+}
+
+/// Where the silent term ends, as far as is known.
+pub(crate) struct End {
+    /// The seal goes in the slot after this.
+    pub after: Progress,
+    prepared: quorum::Prepared,
+}
+
+impl End {
+    fn at(after: Progress) -> Self {
+        Self { after, prepared: quorum::Prepared::default() }
+    }
 }
 
 impl Standby {
@@ -67,7 +85,16 @@ impl Standby {
         active: Arc<AtomicBool>,
     ) -> Self {
         let (bucket, stay_out) = (places.home().clone(), StayOut::default());
-        Self { places, bucket, progress, config, active, stay_out, jitter: 0.0 }
+        Self {
+            in_region: places.clone(),
+            places,
+            bucket,
+            progress,
+            config,
+            active,
+            stay_out,
+            jitter: 0.0,
+        }
     }
 
     /// Stands by and gathers in turn. If any step fails, the process stands by again.
@@ -77,24 +104,51 @@ impl Standby {
         let mut watch = Watch::default();
         loop {
             let Some(mut takeover) = self.wait_for_occasion(&mut watch).await else { continue };
+            self.choose_home();
             // Finding the join requests takes as long as sealing, so it starts now.
             let term = Nonce(self.bucket.env().random());
             let joins = watch_joins(&self.bucket, term, self.progress.clone());
             let fitness = Fitness::new(Instant::now());
-            if !self.seal(&mut takeover, term).await {
+            let Some(_publishing) = self.begin(&mut takeover, term).await else {
                 watch.not_begun = Some(term);
                 continue;
-            }
+            };
             let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
             watch = Watch::default();
             if ending.has_failed {
                 self.stay_out.begin();
             }
             if ending.is_false_takeover {
-                let count = count_false_takeover(self.bucket.clone(), last_stored.caught_up);
+                let count = count_false_takeover(self.places.clone(), last_stored.caught_up);
                 _counting = Some(self.bucket.env().spawn(count));
             }
         }
+    }
+
+    fn choose_home(&mut self) {
+        self.places = self.in_region.for_new_term();
+        self.bucket = self.places.home().clone();
+    }
+
+    /// Returns where the silent term ends, or `None` if it must not be sealed now.
+    async fn find_end(&self, at: Progress) -> Option<End> {
+        match self.places.quorum() {
+            Some(quorum) => self.find_end_in_quorum(quorum, at).await,
+            None => self.find_end_in_bucket(at).await.map(End::at),
+        }
+    }
+
+    /// Fences the old gatherer. Returns `None` unless `term` may begin, and otherwise any work that
+    /// must go on during that term.
+    async fn begin(&self, takeover: &mut Takeover, term: Nonce) -> Option<Option<Task<()>>> {
+        let Some(quorum) = self.places.quorum() else {
+            return self.begin_in_bucket(takeover, term).await.then_some(None);
+        };
+        let begun = self.begin_in_quorum(quorum, takeover, term).await.inspect_err(|error| {
+            error.raise_alarm();
+            tracing::warn!(%error, "cannot take over");
+        });
+        begun.ok()?.map(Some)
     }
 
     /// Runs `term`, which has begun, until it ends.
@@ -110,7 +164,8 @@ impl Standby {
         if !self.is_compactor() {
             timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
         }
-        tracing::info!(%term, after_tide = takeover.after.header.tide, "gathering");
+        let home = self.places.quorum().map(|quorum| quorum.own().name());
+        tracing::info!(%term, home, after_tide = takeover.end.after.header.tide, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
         let span = tracing::info_span!("term", id = %term);
@@ -139,6 +194,11 @@ impl Standby {
             role: self.config.gatherer.role,
             stays_out: self.stay_out.is_in_force(),
             jitter: self.jitter,
+            home: self.places.own_index(),
+            is_displaced: self.places.own_index() != self.in_region.own_index(),
+            majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
+                quorum.nearest(Kind::TideWrite)[Quorum::MAJORITY - 1].distance()
+            }),
             round_trip: self.bucket.round_trip(),
             are_reads_limited: self.bucket.limits_reads(),
             was_read_throttled: self.bucket.was_read_throttled(),

@@ -44,17 +44,17 @@ use crate::detector::stops_at_once;
 
 impl Standby {
     /// Steps 3 and 4. Returns whether `term` may begin.
-    pub(super) async fn seal(&self, takeover: &mut Takeover, term: Nonce) -> bool {
-        if seal_term(&self.bucket, &takeover.after, term).await {
+    pub(super) async fn begin_in_bucket(&self, takeover: &mut Takeover, term: Nonce) -> bool {
+        if seal_term(&self.bucket, &takeover.end.after, term).await {
             return true;
         }
         // A slow gatherer's copies may have come since step 2. They would otherwise beat every
         // seal, and restart the silence each time.
         if takeover.follows_long_silence
-            && let Some(end) = self.find_end_beyond(takeover.after.clone()).await
+            && let Some(end) = self.find_end_beyond(takeover.end.after.clone()).await
         {
-            (takeover.after, takeover.readers) = (end, None);
-            return seal_term(&self.bucket, &takeover.after, term).await;
+            (takeover.end.after, takeover.readers) = (end, None);
+            return seal_term(&self.bucket, &takeover.end.after, term).await;
         }
         false
     }
@@ -65,10 +65,11 @@ impl Standby {
         let is_long = at.silence.is_some_and(|(first, last)| last - first >= MIN_REPLICA_SILENCE);
         let size = self.bucket.head(ObjectKey::TideCopy(at.header.tide + 1, at.term));
         if is_long
+            && self.places.quorum().is_none()
             && !self.standing().waits_for_slow_sealer(at)
             && matches!(timeout(REPLICA_POLL_INTERVAL, size).await, Ok(Ok(Some(Seal::SIZE))))
         {
-            self.find_end(at.clone()).await;
+            self.find_end_in_bucket(at.clone()).await;
         }
     }
 
@@ -76,7 +77,7 @@ impl Standby {
     ///
     /// A tide that the bucket has lost also leaves a free slot. A seal there would discard tides
     /// that readers have applied (rule X2).
-    pub(super) async fn find_end(&self, mut at: Progress) -> Option<Progress> {
+    pub(super) async fn find_end_in_bucket(&self, mut at: Progress) -> Option<Progress> {
         loop {
             // Many standbys may be at this work. Once one has sealed the term, the others stop.
             let mut progress = self.progress.clone();
@@ -121,7 +122,7 @@ impl Standby {
         let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
         let held = store_from_copies(&self.bucket, &slots).await.ok()?;
         let at = self.pass_tides(at, slots.iter().zip(held), Duration::ZERO)?;
-        if at.header.id() == slots[0] { self.find_end(at).await } else { None }
+        if at.header.id() == slots[0] { self.find_end_in_bucket(at).await } else { None }
     }
 
     /// The length of an idle gatherer's silence, if the slot after `at` is still free. Otherwise zero.

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::Role;
-use tidemark_bucket::timing::MAX_FRESH_AGE;
+use tidemark_bucket::timing::{MAX_FRESH_AGE, RETURN_DELAY};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_log::Progress;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::rehearsal::{can_read, can_write, reads_reliably};
-use super::{Standby, Takeover};
+use super::{End, Standby, Takeover};
 use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence};
 use crate::reader::Readers;
 use crate::signals::{HEARTBEAT_INTERVAL, SignalReader};
@@ -36,16 +36,25 @@ enum ReadLogs {
     AfterSealing,
 }
 
+impl Takeover {
+    /// A takeover from a gatherer that is alive.
+    fn without_waiting(end: End) -> Self {
+        let false_takeovers = FalseTakeovers::default();
+        Self { end, readers: None, false_takeovers, follows_long_silence: false }
+    }
+}
+
 impl Standby {
     /// Waits until the tides have stopped for too long, or this process can accept an offer. Returns
     /// `None` if the term goes on after all. Meanwhile, a compactor asks a replica that gathers to
     /// stop.
     pub(super) async fn wait_for_occasion(&mut self, watch: &mut Watch) -> Option<Takeover> {
         self.jitter = (self.bucket.env().random() % 1000) as f64 / 1000.0;
-        let mut next_request = Instant::now();
+        let (mut next_request, mut nearer_since) = (Instant::now(), None::<Instant>);
         loop {
             let is_alert = self.is_compactor() || watch.offers.are_open();
             sleep(Duration::from_millis(if is_alert { 25 } else { 250 })).await;
+            self.choose_home();
             let at = self.progress.borrow().clone();
             // This process has kept the others waiting if its seal won but could not be checked, or
             // if another replica got the place that it had asked for.
@@ -64,14 +73,7 @@ impl Standby {
                     let is_able = can_read(&self.bucket, &at.header, &logs).await;
                     watch.offers.on_read_check(is_able, Instant::now());
                 }
-                Response::Accept => {
-                    return self.find_end(at).await.map(|after| Takeover {
-                        after,
-                        readers: None,
-                        false_takeovers: FalseTakeovers::default(),
-                        follows_long_silence: false,
-                    });
-                }
+                Response::Accept => return self.find_end(at).await.map(Takeover::without_waiting),
             }
             self.finish_abandoned_seal(&at).await;
             if self.stay_out.may_end() && Instant::now() >= next_request {
@@ -89,8 +91,20 @@ impl Standby {
                 if reads_well && can_write(&self.bucket).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
-                    self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
+                    self.places
+                        .put_signal(ObjectKey::Handover(at.term), "step down".into())
+                        .await
+                        .ok();
                 }
+            }
+            // A quorum's seals always win in the end, so the gatherer need not stop first.
+            let is_nearer = is_current && self.standing().has_preferred_home(&at);
+            nearer_since = is_nearer.then(|| nearer_since.unwrap_or_else(Instant::now));
+            if nearer_since.take_if(|since| since.elapsed() >= RETURN_DELAY).is_some()
+                && self.can_read_some_logs(&at).await
+                && can_write(&self.bucket).await
+            {
+                return Some(Takeover::without_waiting(self.moving_end().await));
             }
         }
     }
@@ -134,7 +148,7 @@ impl Standby {
         {
             prepared = Err(());
         }
-        let (after, readers) = match prepared {
+        let (end, readers) = match prepared {
             Ok((prepared, ())) => prepared,
             // The deadline has not moved, so it was the preparation that gave up.
             Err(()) if signals.deadline() <= usual_deadline => return None,
@@ -142,7 +156,7 @@ impl Standby {
             Err(()) => self.wait_for_extended_timeout(silent, &mut signals).await?,
         };
         let false_takeovers = signals.liveness.false_takeovers;
-        Some(Takeover { after, readers, false_takeovers, follows_long_silence })
+        Some(Takeover { end, readers, false_takeovers, follows_long_silence })
     }
 
     /// As [`Self::prepare`], for a gatherer whose signals may move the deadline again and again.
@@ -150,7 +164,7 @@ impl Standby {
         &self,
         silent: &Progress,
         signals: &mut SignalReader<'_>,
-    ) -> Option<(Progress, Option<Readers>)> {
+    ) -> Option<(End, Option<Readers>)> {
         loop {
             tokio::select! {
                 biased;
@@ -176,17 +190,21 @@ impl Standby {
         silent: Progress,
         deadline: Instant,
         read_logs: ReadLogs,
-    ) -> Option<(Progress, Option<Readers>)> {
+    ) -> Option<(End, Option<Readers>)> {
         let start_readers = |at: &Progress| {
             (read_logs == ReadLogs::WhilePreparing)
                 .then(|| Readers::start(&self.bucket, &at.header))
         };
         let (readers, started_from) = (start_readers(&silent), silent.header.id());
-        let end = self.find_end(silent).await?;
+        let end = self.find_end(silent.clone()).await?;
         // The readers must start exactly at the last tide's vector, or segments would count twice.
-        let readers = if end.header.id() == started_from { readers } else { start_readers(&end) };
+        let after = &end.after;
+        let readers =
+            if after.header.id() == started_from { readers } else { start_readers(after) };
 
-        let is_still_free = timeout_at(deadline, self.wait_until_filled(&end)).await.is_err();
+        // In one bucket, finding the end has itself filled the slots before it.
+        let last = if self.places.quorum().is_some() { &silent } else { after };
+        let is_still_free = timeout_at(deadline, self.wait_until_filled(last)).await.is_err();
         is_still_free.then_some((end, readers))
     }
 

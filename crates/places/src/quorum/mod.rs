@@ -8,12 +8,14 @@
 //! - `place` is one place, and whether it is silent.
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
 //! - `slots` fills, reads and seals a slot of a log.
+//! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
 //! - `files` stores and reads snapshot files (Q12).
 
 mod ask;
 mod files;
 mod place;
+mod register;
 mod signals;
 mod slots;
 #[cfg(test)]
@@ -26,6 +28,8 @@ use tidemark_bucket::{Bucket, Env, Error, Result};
 
 pub use self::ask::Answers;
 pub use self::place::{Kind, Place};
+use self::register::QuorumRegister;
+pub use self::register::{Promise, Votes};
 pub use self::slots::{Filled, Verdict};
 
 /// The places of a quorum, in the order of the manifest's list. Clones share their clients.
@@ -76,9 +80,18 @@ impl Quorum {
         let database = clients[own].for_database(manifest.database);
         database.accept_quorum();
         let place = |(index, (info, client)): (usize, (&PlaceInfo, &Bucket))| {
-            Place::new(index, &info.name, client.sharing_database_with(&database))
+            Place::new(index, &info.name, client.for_database(manifest.database))
         };
-        Ok(Self { places: listed.iter().zip(&clients).enumerate().map(place).collect(), own })
+        let quorum =
+            Self { places: listed.iter().zip(&clients).enumerate().map(place).collect(), own };
+        let register = Arc::new(QuorumRegister(quorum.clone()));
+        Ok(quorum
+            .map_clients(|it| it.sharing_database_with(&database).with_register(register.clone())))
+    }
+
+    /// The same places, for a process that works as if it were beside the one at `index`.
+    pub(crate) fn beside(&self, index: usize) -> Self {
+        Self { places: self.places.clone(), own: index }
     }
 
     /// The same places, with each client replaced by what `change` makes of it.

@@ -1,0 +1,132 @@
+//! The manifest in one place of a quorum (rule Q10 in `docs/protocol.md`).
+//!
+//! A [`Register`] chooses each manifest, and then *publishes* it under every place's manifest key.
+//! Whatever a place has there is true, but it may be old.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use object_store::GetOptions;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Fetched;
+use super::manifest::check_follows;
+use crate::format::Manifest;
+use crate::{Bucket, Error, ObjectKey, Result, Revision, Versioned};
+
+/// A publication is given up after this many lost races.
+const MAX_ATTEMPTS: usize = 8;
+
+/// What stands behind the manifest's methods of a quorum's clients. Each call tells the `caller` of
+/// every manifest that it meets.
+pub trait Register: Send + Sync {
+    /// Learns of every swap that has returned.
+    fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>>;
+    /// See [`Bucket::swap_manifest`]. `new` replaces the generation before its own.
+    fn swap<'a>(
+        &'a self,
+        caller: &'a Bucket,
+        new: Manifest,
+    ) -> BoxFuture<'a, Result<Option<Arc<Manifest>>>>;
+}
+
+/// The object under a place's manifest key. It has no manifest if it is damaged.
+type Held = Versioned<Option<Arc<Manifest>>>;
+
+/// What a client has last seen under its manifest key. It saves downloads, and a read before a swap.
+#[derive(Default)]
+pub(super) struct LastPublished(Mutex<Option<Held>>);
+
+impl LastPublished {
+    pub fn revision(&self) -> Option<Revision> {
+        self.0.lock().as_ref().map(|held| held.revision.clone())
+    }
+}
+
+impl Bucket {
+    /// The same client, as one of a quorum whose manifest `register` keeps.
+    pub fn with_register(self, register: Arc<dyn Register>) -> Self {
+        Self { register: Some(register), ..self }
+    }
+
+    /// The manifest that this one place has, unless it is missing or damaged.
+    pub async fn published_manifest(&self) -> Result<Option<Arc<Manifest>>> {
+        Ok(self.read_published().await?.and_then(|held| held.value))
+    }
+
+    /// Makes this place have the chosen `manifest`, or a later one.
+    pub async fn publish_manifest(&self, manifest: &Arc<Manifest>) -> Result<()> {
+        let is_behind = |it: &Held| it.value.as_ref().is_none_or(|it| it.rank() < manifest.rank());
+        for _ in 0..MAX_ATTEMPTS {
+            let last_seen = self.shared.published.0.lock().clone().filter(is_behind);
+            let held = if last_seen.is_some() { last_seen } else { self.read_published().await? };
+            if held.as_ref().is_some_and(|held| !is_behind(held)) {
+                return Ok(());
+            }
+            let old = held.map(|held| held.revision);
+            let stored = self.swap_or_create(ObjectKey::Manifest, manifest.encode(), old).await?;
+            let stored = stored.map(|revision| Held { value: Some(manifest.clone()), revision });
+            self.shared.published.0.lock().clone_from(&stored);
+            if stored.is_some() {
+                return Ok(());
+            }
+        }
+        Err(Error::Unreachable("the manifest changes each time that it is read".into()))
+    }
+
+    /// Notes that `manifest` has been chosen. Halts the process if it cannot be in one history with
+    /// the newest that is known.
+    pub fn learn_manifest(&self, manifest: &Arc<Manifest>) -> Result<()> {
+        let mut known = self.database.manifest.lock();
+        let mut both = [known.as_ref().map_or(manifest, |(known, _)| &known.value), manifest];
+        both.sort_by_key(|it| it.rank());
+        if !Arc::ptr_eq(both[0], both[1]) {
+            check_follows(both[0], both[1]).inspect_err(|error| self.halt_if_fatal(error))?;
+        }
+        let newest = Versioned { value: both[1].clone(), revision: Revision::NONE };
+        *known = Some((newest, Instant::now()));
+        Ok(())
+    }
+
+    /// The newest manifest that is known, once `register` has been read.
+    pub(super) async fn read_register(
+        &self,
+        register: &dyn Register,
+    ) -> Result<Versioned<Arc<Manifest>>> {
+        register.read(self).await?;
+        self.database.manifest.lock().clone().map(|(known, _)| known).ok_or(Error::NoDatabase)
+    }
+
+    async fn read_published(&self) -> Result<Option<Held>> {
+        let last_seen = self.shared.published.0.lock().clone();
+        let mut held = self.fetch_published(last_seen).await?;
+        // The damage may have happened in transit.
+        if held.as_ref().is_some_and(|held| held.value.is_none()) {
+            held = self.fetch_published(None).await?;
+        }
+        self.shared.published.0.lock().clone_from(&held);
+        held.iter().flat_map(|held| &held.value).try_for_each(|it| self.learn_manifest(it))?;
+        Ok(held)
+    }
+
+    async fn fetch_published(&self, last_seen: Option<Held>) -> Result<Option<Held>> {
+        let if_none_match = last_seen.as_ref().and_then(|held| held.revision.0.e_tag.clone());
+        let options = GetOptions { if_none_match, ..GetOptions::default() };
+        let Versioned { value, revision } = match self.fetch(ObjectKey::Manifest, options).await? {
+            Fetched::Found(found) => found,
+            Fetched::Unchanged => return Ok(last_seen),
+            Fetched::Missing | Fetched::Rejected => return Ok(None),
+        };
+        let value = match Manifest::decode_valid(&value) {
+            // Nothing may be published over it, and the other two places still make a quorum.
+            Ok(other) if Some(&other.database) != self.database.id.get() => {
+                return Err(Error::Misconfigured("a place holds another database".into()));
+            }
+            Ok(manifest) => Some(Arc::new(manifest)),
+            Err(Error::Corrupt { .. }) => None,
+            Err(error) => return Err(error).inspect_err(|error| self.halt_if_fatal(error)),
+        };
+        Ok(Some(Held { value, revision }))
+    }
+}

@@ -1,0 +1,222 @@
+//! The manifest of a quorum: a register that is kept by CASPaxos (rules Q9 and Q10 in
+//! `docs/protocol.md`).
+//!
+//! A bucket cannot run an acceptor's code. So the proposer reads a place's *vote*, decides as the
+//! acceptor would, and stores the result by compare-and-swap. A swap has four steps:
+//!
+//! 1. [Read the votes](Quorum::read_votes), and pick a higher ballot.
+//! 2. [Promise](Quorum::promise) it in every place but a silent one. Usual Paxos needs only two
+//!    promises, but here one place may have forgotten its vote.
+//! 3. Change the manifest with the highest ballot, and have two places accept it. It is then
+//!    [chosen](Quorum::choose).
+//! 4. [Publish](Quorum::publish) it under each place's manifest key. Readers look only there.
+//!
+//! `rules` has the decisions, without I/O, and `votes` sends them to one place.
+
+mod rules;
+#[cfg(test)]
+mod tests;
+mod votes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tidemark_bucket::format::{Ballot, Manifest, Vote};
+use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result};
+
+use self::rules::Request;
+use self::votes::Held;
+use super::{Answers, Kind, Place, Quorum, Subset};
+
+/// The wait for a rival's swap. It is time for two round trips to the other side of the world, on
+/// new connections.
+const RIVAL_WAIT: Backoff = Backoff::from_millis(1200);
+/// The wait before the caller tries again after a rival of less importance has outbid it.
+const RETRY_WAIT: Backoff = Backoff::from_millis(20);
+/// A ballot's priority, unless it is a takeover's.
+const USUAL_PRIORITY: u8 = 0;
+/// The most that the nearest place's manifest is waited for, besides a round trip.
+const NEARBY_PATIENCE: Duration = Duration::from_millis(300);
+
+/// The votes, as they were read or stored at some time.
+pub struct Votes {
+    key: ObjectKey,
+    /// What the process knew before it read them.
+    known: Arc<Manifest>,
+    held: Answers<Held>,
+}
+
+/// A ballot that every place of rule Q2 has promised.
+pub struct Promise {
+    ballot: Ballot,
+    found: Arc<Manifest>,
+    votes: Votes,
+}
+
+impl Votes {
+    fn intact(&self) -> impl Iterator<Item = &Vote> {
+        self.held.iter().filter_map(|(_, held)| held.vote.as_ref())
+    }
+
+    /// The manifest with the highest ballot. Halts the process if that does not follow the one that
+    /// it knew (rule Q18).
+    fn newest(&self, bucket: &Bucket) -> Result<Arc<Manifest>> {
+        if self.intact().count() < Quorum::MAJORITY {
+            let error = Error::corrupt(self.key, "it is damaged, and only one other place answers");
+            return Err(error).inspect_err(Error::raise_alarm);
+        }
+        rules::newest(self.intact(), &self.known).inspect_err(|error| bucket.halt_if_fatal(error))
+    }
+}
+
+impl Quorum {
+    /// A recent manifest. Usually only the nearest place is asked.
+    pub async fn nearby_manifest(&self) -> Result<Arc<Manifest>> {
+        let nearest = self.nearest(Kind::Read)[0];
+        let read = nearest.bucket().published_manifest();
+        match tokio::time::timeout(NEARBY_PATIENCE + nearest.distance(), read).await {
+            Ok(Ok(Some(_))) => self.known_manifest(),
+            _ => self.read_manifests().await,
+        }
+    }
+
+    /// The newest manifest that any place of rule Q2 has published.
+    async fn read_manifests(&self) -> Result<Arc<Manifest>> {
+        let read = |place: Place| async move { place.bucket().published_manifest().await };
+        self.ask_all(Kind::Read, read).await?;
+        self.known_manifest()
+    }
+
+    fn known_manifest(&self) -> Result<Arc<Manifest>> {
+        self.own().bucket().known_manifest().map(|(known, _)| known).ok_or(Error::NoDatabase)
+    }
+
+    /// Step 1 of a swap. It disturbs nobody, and may be done early.
+    pub async fn read_votes(&self) -> Result<Votes> {
+        let known = self.known_manifest()?;
+        let key = ObjectKey::Vote(known.places.version);
+        let read = |place: Place| async move { Held::read(place.bucket(), key).await };
+        Ok(Votes { key, known, held: self.ask_all(Kind::Read, read).await? })
+    }
+
+    /// Halts the process if the votes have gone back. A place that is behind is normal, but a
+    /// rollback of all places must not be healed over.
+    pub async fn check_votes(&self) -> Result<()> {
+        self.read_votes().await?.newest(self.own().bucket()).map(drop)
+    }
+
+    /// Step 2. Returns `None`, after a pause, if another swap is in the way.
+    pub async fn promise(&self, mut votes: Votes, priority: u8) -> Result<Option<Promise>> {
+        if let Some(rival) = rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)
+        {
+            RIVAL_WAIT.wait(self.env()).await;
+            votes = self.read_votes().await?;
+            if rules::unfinished(votes.intact()) != Some(rival) {
+                return Ok(None);
+            }
+        }
+        let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
+        let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
+        votes.held = self.send(&votes, Request::Promise(ballot), is_lost).await?;
+        if is_lost(&votes.held) {
+            return self.give_way(ballot, &votes).map(Ok).await;
+        }
+        let found = votes.newest(self.own().bucket())?;
+        Ok(Some(Promise { ballot, found, votes }))
+    }
+
+    /// Step 3. Returns the manifest that is chosen: what `change` makes of the current one, or else
+    /// that one itself, since its own proposer may have died before publishing it.
+    ///
+    /// Returns `None`, after a pause, if this swap was outbid. Its change may be chosen all the same.
+    pub async fn choose(
+        &self,
+        Promise { ballot, found, mut votes }: Promise,
+        change: impl FnOnce(&Manifest) -> Option<Manifest>,
+    ) -> Result<Option<Arc<Manifest>>> {
+        let new = change(&found).map_or(found, Arc::new);
+        let request = Request::Accept(ballot, new.clone());
+        let is_chosen =
+            |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= Self::MAJORITY;
+        let answers = self.send(&votes, request.clone(), is_chosen).await?;
+        if !is_chosen(&answers) {
+            votes.held = answers;
+            return self.give_way(ballot, &votes).map(Ok).await;
+        }
+        self.own().bucket().learn_manifest(&new)?;
+        for (index, damaged) in votes.held.into_pairs().filter(|(_, it)| it.vote.is_none()) {
+            let (bucket, chosen) = (self.places()[index].bucket().clone(), request.clone());
+            self.env().spawn_detached(damaged.replace_damaged(bucket, votes.key, chosen));
+        }
+        Ok(Some(new))
+    }
+
+    /// Step 4. Returns once two places have the chosen `manifest`, or a later one.
+    pub async fn publish(&self, manifest: &Arc<Manifest>) -> Result<()> {
+        let publish = |place: Place| {
+            let manifest = manifest.clone();
+            async move { place.bucket().publish_manifest(&manifest).await }
+        };
+        self.store_in_two(Kind::Write, publish).await
+    }
+
+    async fn send(
+        &self,
+        votes: &Votes,
+        request: Request,
+        suffice: impl Fn(&Answers<Held>) -> bool,
+    ) -> Result<Answers<Held>> {
+        let send = |place: Place| {
+            let (last_seen, request) = (votes.held.get(place.index()).cloned(), request.clone());
+            let key = votes.key;
+            async move { Held::apply(place.bucket(), key, last_seen, &request).await }
+        };
+        self.ask_first(Kind::Write, Subset::ALL, send, suffice).await
+    }
+
+    async fn give_way<T>(&self, lost: Ballot, votes: &Votes) -> Option<T> {
+        metrics::counter!("tidemark_swaps_outbid_total").increment(1);
+        let goes_first =
+            rules::unfinished(votes.intact()).is_none_or(|it| it.priority < lost.priority);
+        if goes_first { RETRY_WAIT } else { RIVAL_WAIT }.wait(self.env()).await;
+        None
+    }
+
+    /// All four steps, for a manifest that replaces the generation before its own.
+    async fn swap(&self, new: Manifest) -> Result<Option<Arc<Manifest>>> {
+        let votes = self.read_votes().await?;
+        let Some(promise) = self.promise(votes, USUAL_PRIORITY).await? else { return Ok(None) };
+        let mut is_ours = false;
+        let change =
+            |found: &Manifest| rules::next_generation(found, new).inspect(|_| is_ours = true);
+        let Some(chosen) = self.choose(promise, change).await? else { return Ok(None) };
+        self.publish(&chosen).await?;
+        Ok(is_ours.then_some(chosen))
+    }
+}
+
+/// A quorum's clients hold this. Its own clients share nothing with them but connections, or the two
+/// would keep each other alive.
+pub(super) struct QuorumRegister(pub Quorum);
+
+impl QuorumRegister {
+    fn of(&self, caller: &Bucket) -> Quorum {
+        self.0.map_clients(|it| it.sharing_database_with(caller))
+    }
+}
+
+impl Register for QuorumRegister {
+    fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>> {
+        async move { self.of(caller).read_manifests().await.map(drop) }.boxed()
+    }
+
+    fn swap<'a>(
+        &'a self,
+        caller: &'a Bucket,
+        new: Manifest,
+    ) -> BoxFuture<'a, Result<Option<Arc<Manifest>>>> {
+        async move { self.of(caller).swap(new).await }.boxed()
+    }
+}

@@ -1,0 +1,73 @@
+//! The decisions of the acceptors and of the proposer. No I/O.
+
+use std::sync::Arc;
+
+use tidemark_bucket::format::{Ballot, Manifest, Vote};
+use tidemark_bucket::{Error, Result};
+
+/// What a proposer wants of each place.
+#[derive(Clone)]
+pub(super) enum Request {
+    Promise(Ballot),
+    Accept(Ballot, Arc<Manifest>),
+}
+
+impl Request {
+    /// Whether `vote` shows that its place has done this.
+    pub fn is_granted_by(&self, vote: &Vote) -> bool {
+        match *self {
+            Self::Promise(ballot) => vote.promised == ballot,
+            Self::Accept(ballot, _) => vote.accepted_ballot() == Some(ballot),
+        }
+    }
+
+    /// The vote that replaces `vote`, unless this request is granted already or must be refused.
+    pub fn apply_to(&self, vote: &Vote) -> Option<Vote> {
+        let (&promised, accepted) = match self {
+            Self::Promise(ballot) => (ballot, vote.accepted.clone()),
+            Self::Accept(ballot, manifest) => (ballot, Some((*ballot, manifest.clone()))),
+        };
+        let is_outbid = vote.promised > promised;
+        (!is_outbid && !self.is_granted_by(vote)).then_some(Vote { promised, accepted })
+    }
+}
+
+/// A ballot above all that `votes` have promised.
+pub(super) fn next_ballot<'a>(
+    votes: impl Iterator<Item = &'a Vote>,
+    priority: u8,
+    nonce: u64,
+) -> Ballot {
+    let highest = votes.map(|vote| vote.promised.round).max().unwrap_or(0);
+    Ballot { round: highest.saturating_add(1), priority, nonce }
+}
+
+/// The highest ballot, if no place has accepted it. Its proposer is between two steps, or dead.
+pub(super) fn unfinished<'a>(votes: impl Iterator<Item = &'a Vote>) -> Option<Ballot> {
+    let last = votes.max_by_key(|vote| (vote.promised, vote.accepted_ballot()))?;
+    (last.promised != last.accepted_ballot().unwrap_or_default()).then_some(last.promised)
+}
+
+/// The manifest that a swap must go on from. `known` was chosen before the `votes` were read. If they
+/// have accepted nothing, it is the quorum's first.
+pub(super) fn newest<'a>(
+    votes: impl Iterator<Item = &'a Vote>,
+    known: &Arc<Manifest>,
+) -> Result<Arc<Manifest>> {
+    let accepted = votes.filter_map(|vote| vote.accepted.as_ref());
+    let newest = accepted.max_by_key(|(ballot, _)| *ballot).map(|(_, manifest)| manifest);
+    let is_behind = match newest {
+        Some(newest) => newest.rank() < known.rank(),
+        None => known.terms.takeovers > 0,
+    };
+    match is_behind {
+        true => Err(Error::Diverged("its votes are older than a manifest that was chosen".into())),
+        false => Ok(newest.unwrap_or(known).clone()),
+    }
+}
+
+/// `new`, if it is the generation after `found`. A takeover may have come since it was made.
+pub(super) fn next_generation(found: &Manifest, new: Manifest) -> Option<Manifest> {
+    let terms = found.terms.after_snapshot(new.header.tide);
+    (found.generation + 1 == new.generation).then_some(Manifest { terms, ..new })
+}

@@ -1,0 +1,127 @@
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tidemark_bucket::format::{PlaceInfo, Term};
+use tidemark_bucket::{Env, Nonce};
+use tokio::time::sleep;
+
+use super::*;
+
+const VOTE: ObjectKey = ObjectKey::Vote(0);
+
+struct Database {
+    first: Manifest,
+    stores: BTreeMap<String, InMemory>,
+}
+
+impl Database {
+    async fn new() -> Self {
+        let places = ["a=s3://a", "b=s3://b", "c=s3://c"].map(|it| it.parse().unwrap()).into();
+        let first = Manifest::new(Nonce(1), Nonce(2), Default::default()).in_quorum(places);
+        let stores = ["a", "b", "c"].map(|name| (name.into(), InMemory::new())).into();
+        let database = Self { first, stores };
+        for place in database.connect("").await.places() {
+            place.bucket().put(ObjectKey::Manifest, database.first.encode()).await.unwrap();
+        }
+        database
+    }
+
+    /// A new process, whose requests to the place `down` hang.
+    async fn connect(&self, down: &str) -> Quorum {
+        let connect = |place: &PlaceInfo| {
+            let wait = Duration::from_millis(if place.name == down { 1 << 30 } else { 50 });
+            let config = ThrottleConfig {
+                wait_get_per_call: wait,
+                wait_put_per_call: wait,
+                ..<_>::default()
+            };
+            let store = ThrottledStore::new(self.stores[&place.name].clone(), config);
+            Ok(Bucket::new(Arc::new(store) as Arc<dyn ObjectStore>, Env::system(0)))
+        };
+        let quorum = Quorum::connect(&self.first, 0, connect).unwrap();
+        quorum.own().bucket().manifest().await.ok();
+        quorum
+    }
+}
+
+/// Adds `letter` to the compactor's name, unless a swap with an unknown outcome has done so.
+async fn append(quorum: &Quorum, letter: char) -> String {
+    let bucket = quorum.own().bucket();
+    loop {
+        let old = bucket.manifest().await.unwrap();
+        if old.value.compactor.contains(letter) {
+            return old.value.compactor.clone();
+        }
+        let compactor = format!("{}{letter}", old.value.compactor);
+        let new = Manifest { compactor, ..Manifest::clone(&old.value) };
+        bucket.swap_manifest(&old, new).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rivals_that_each_miss_another_place_all_finish_and_lose_no_change() {
+    let database = Database::new().await;
+    let process = async |(letter, down)| append(&database.connect(down).await, letter).await;
+    let seen = join_all(('p'..='x').zip(["a", "b", "c"].into_iter().cycle()).map(process)).await;
+    let last = append(&database.connect("").await, 'z').await;
+    assert!(last.len() == 10 && seen.iter().all(|name| last.starts_with(name)), "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_whose_condition_fails_publishes_what_a_dead_winner_has_chosen() {
+    let database = Database::new().await;
+    let winner = database.connect("c").await;
+    let promise = winner.promise(winner.read_votes().await.unwrap(), 0).await.unwrap().unwrap();
+    let change =
+        |it: &Manifest| Some(Manifest { generation: 1, compactor: "w".into(), ..it.clone() });
+    winner.choose(promise, change).await.unwrap().unwrap();
+    assert_eq!(append(&database.connect("a").await, 'x').await, "wx");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_keeps_the_takeover_that_came_after_it_was_made() {
+    let database = Database::new().await;
+    let (compactor, standby) = (database.connect("").await, database.connect("").await);
+    let old = compactor.own().bucket().manifest().await.unwrap();
+    let promise = standby.promise(standby.read_votes().await.unwrap(), 1).await.unwrap().unwrap();
+    let term = Term { id: Nonce(3), first: 2, version: 0, home: 0 };
+    standby.choose(promise, |it| it.with_term(Nonce(2), term)).await.unwrap().unwrap();
+    let new = Manifest::clone(&old.value);
+    let swapped = compactor.own().bucket().swap_manifest(&old, new).await.unwrap().unwrap().value;
+    assert_eq!((swapped.rank(), swapped.terms.last()), ((1, 1), Some(&term)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_place_may_forget_or_damage_its_vote_and_manifest_and_gets_them_back() {
+    let database = Database::new().await;
+    append(&database.connect("c").await, 'x').await;
+    let quorum = database.connect("").await;
+    let forgetful = quorum.own().bucket();
+    forgetful.delete(&[VOTE, ObjectKey::Manifest]).await.unwrap();
+    assert_eq!(append(&database.connect("").await, 'y').await, "xy");
+    sleep(Duration::from_secs(1)).await;
+    for key in [VOTE, ObjectKey::Manifest] {
+        forgetful.put(key, "damaged".into()).await.unwrap();
+    }
+    assert_eq!(append(&database.connect("").await, 'z').await, "xyz");
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(append(&database.connect("b").await, 'w').await, "xyzw");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_halts_if_the_votes_of_all_places_have_gone_back() {
+    let database = Database::new().await;
+    let quorum = database.connect("").await;
+    append(&quorum, 'x').await;
+    let old = quorum.own().bucket().get(VOTE).await.unwrap().unwrap();
+    append(&quorum, 'y').await;
+    sleep(Duration::from_secs(1)).await;
+    for (index, place) in quorum.places().iter().enumerate() {
+        place.bucket().put(VOTE, old.clone()).await.unwrap();
+        assert_eq!(quorum.check_votes().await.is_err(), index == 2);
+    }
+    assert!(quorum.own().bucket().check_not_halted().is_err());
+}

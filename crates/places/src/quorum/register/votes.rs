@@ -1,0 +1,78 @@
+//! Reading one place's vote, and changing it by compare-and-swap.
+
+use tidemark_bucket::format::{Ballot, Vote};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result, Revision, Versioned};
+
+use super::rules::Request;
+
+/// A request is given up after this many lost races with lower ballots.
+const MAX_ATTEMPTS: usize = 8;
+
+/// What one place holds under the key of the votes.
+#[derive(Clone)]
+pub(super) struct Held {
+    /// `None` if the object is damaged. That place then counts as silent.
+    pub vote: Option<Vote>,
+    /// `None` if there is no object.
+    revision: Option<Revision>,
+}
+
+impl Held {
+    pub async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Self> {
+        let read = async || {
+            let Some(Versioned { value, revision }) = bucket.get_versioned(key).await? else {
+                return Ok(Self { vote: Some(Vote::default()), revision: None });
+            };
+            let vote = match Vote::decode(key, &value) {
+                Err(Error::Corrupt { .. }) => None,
+                vote => Some(vote.inspect_err(|error| bucket.halt_if_fatal(error))?),
+            };
+            Ok(Self { vote, revision: Some(revision) })
+        };
+        match read().await {
+            // The damage may have happened in transit.
+            Ok(Self { vote: None, .. }) => read().await,
+            held => held,
+        }
+    }
+
+    /// Returns what the place holds once it has granted `request`, or cannot.
+    pub async fn apply(
+        bucket: &Bucket,
+        key: ObjectKey,
+        mut last_seen: Option<Self>,
+        request: &Request,
+    ) -> Result<Self> {
+        for _ in 0..MAX_ATTEMPTS {
+            let held = match last_seen.take() {
+                Some(held) => held,
+                None => Self::read(bucket, key).await?,
+            };
+            let Some(vote) = held.vote.as_ref().and_then(|it| request.apply_to(it)) else {
+                return Ok(held);
+            };
+            // A failure may be a conflict with an earlier attempt, which the next read shows.
+            let stored = bucket.swap_or_create(key, vote.encode(key), held.revision).await?;
+            if stored.is_some() {
+                return Ok(Self { vote: Some(vote), revision: stored });
+            }
+        }
+        Err(Error::Unreachable(format!("{key} changes each time that it is read")))
+    }
+
+    /// Puts a vote that the other two places have `chosen` over this damaged one.
+    pub async fn replace_damaged(self, bucket: Bucket, key: ObjectKey, chosen: Request) {
+        Error::corrupt(key, "it is damaged in one place, and is being put back").raise_alarm();
+        if let Some(vote) = chosen.apply_to(&Vote::default()) {
+            bucket.swap_or_create(key, vote.encode(key), self.revision).await.ok();
+        }
+    }
+
+    pub fn grants(&self, request: &Request) -> bool {
+        self.vote.as_ref().is_some_and(|vote| request.is_granted_by(vote))
+    }
+
+    pub fn outbids(&self, ballot: Ballot) -> bool {
+        self.vote.as_ref().is_some_and(|vote| vote.promised > ballot)
+    }
+}
