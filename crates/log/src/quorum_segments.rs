@@ -1,0 +1,181 @@
+//! Reading and ending a replica's log in a quorum (rules Q3 and Q4 in `docs/protocol.md`).
+//!
+//! A segment counts from any one place, and each segment names the places of the next. So a probe
+//! normally goes to one place, the nearest of those. It goes to all while that is not known or does
+//! not answer, and for a while after a segment was found elsewhere.
+//!
+//! One place's 404 or seal decides nothing. The end of the log takes the answers of Q2.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Seal, Segment, Slot, may_be_seal};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
+use tidemark_crdt::{Position, Seq};
+use tidemark_places::{Kind, Place, Quorum, Subset, Verdict};
+use tokio::time::{Instant, sleep};
+
+use super::log_end::MAX_LISTED;
+use super::source::SlotSource;
+use super::{LogEnd, Search, read_slot};
+
+/// The other places are asked once a probe has taken this much longer than a round trip.
+const HEDGE_MARGIN: Duration = Duration::from_millis(300);
+/// The owner notices within this time that a place does not get its segments.
+const ASK_ALL_FOR: Duration = Duration::from_secs(2);
+
+/// One reader's view of one log.
+pub(crate) struct QuorumSegments {
+    quorum: Quorum,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// The last segment that was read, and the places that it names.
+    newest: (Seq, Subset),
+    /// The last slot that any segment shows to have been stored.
+    acknowledged: Seq,
+    /// Probes go to every place until then.
+    ask_all_until: Option<Instant>,
+    /// Whether this reader has put a seal beside a segment.
+    has_begun_to_seal: bool,
+}
+
+impl QuorumSegments {
+    pub fn new(quorum: Quorum) -> Self {
+        Self { quorum, known: Mutex::default() }
+    }
+
+    pub fn has_begun_to_seal(&self) -> bool {
+        self.known.lock().has_begun_to_seal
+    }
+
+    /// The one place to which a probe should go now, unless it should go to all.
+    fn expected_place(&self) -> Option<&Place> {
+        let known = self.known.lock();
+        if known.ask_all_until.is_some_and(|until| Instant::now() < until) {
+            return None;
+        }
+        let is_named = |place: &&Place| known.newest.1.contains(place.index());
+        let own = Some(self.quorum.own()).filter(is_named);
+        if own.is_some_and(|own| !own.is_silent(Kind::SegmentRead)) {
+            return own;
+        }
+        let mut named = self.quorum.nearest(Kind::SegmentRead).into_iter().filter(is_named);
+        let nearest = named.next().filter(|it| !it.is_silent(Kind::SegmentRead))?;
+        // Only a request to all can show that a silent place answers again.
+        (!named.any(|it| it.wants_trial(Kind::SegmentRead))).then_some(nearest)
+    }
+
+    async fn fetch_segment(&self, key: ObjectKey) -> Result<Option<Slot<Segment>>> {
+        let ask_all = async || match self.quorum.read_slot(key).await? {
+            Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
+            Verdict::Free => Ok(None),
+            Verdict::PartlySealed | Verdict::Sealed => Ok(Some(Slot::Sealed(Seal::FINAL))),
+            Verdict::Damaged(error) => Err(error),
+        };
+        let Some(place) = self.expected_place() else { return ask_all().await };
+        let late = async {
+            sleep(place.distance() + HEDGE_MARGIN).await;
+            while place.bucket().is_downloading() {
+                sleep(HEDGE_MARGIN).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            held = read_slot(place.bucket(), key) => {
+                if let Ok(None | Some(Slot::Filled(_))) = held {
+                    return held;
+                }
+            }
+            () = late => {}
+        }
+        Box::pin(ask_all()).await
+    }
+
+    fn note_segment(&self, seq: Seq, segment: &Segment) {
+        let mut known = self.known.lock();
+        known.acknowledged = known.acknowledged.max(segment.acknowledged);
+        if seq > known.newest.0 {
+            known.newest = (seq, Subset(segment.next_places));
+        }
+    }
+
+    /// Notes that the place at `index` has the segment for which the probes wait.
+    fn note_found_in(&self, index: usize) -> LogEnd {
+        if self.expected_place().is_none_or(|expected| expected.index() != index) {
+            self.known.lock().ask_all_until = Some(Instant::now() + ASK_ALL_FOR);
+        }
+        LogEnd::Filled
+    }
+
+    /// Examines `slot`, at which the log seems to end.
+    pub async fn examine(&self, slot: Position, search: Search) -> Result<LogEnd> {
+        // The evidence must be older than the answers about the slot.
+        let was_stored = self.known.lock().acknowledged >= slot.seq
+            || search == Search::Listing && self.is_acknowledged_later(slot).await?;
+        let key = ObjectKey::Segment(slot);
+        let verdict = self.quorum.read_slot::<Segment>(key).await?;
+        let loss = match verdict {
+            Verdict::Entry(index, ..) => return Ok(self.note_found_in(index)),
+            Verdict::Damaged(error) => error,
+            _ if was_stored => Error::lost(key),
+            Verdict::Sealed => return Ok(LogEnd::Closed),
+            Verdict::Free | Verdict::PartlySealed => return Ok(LogEnd::Open),
+        };
+        let manifest = self.quorum.own().bucket().manifest().await?.value;
+        Ok(if manifest.header.vector.includes(slot) { LogEnd::Filled } else { LogEnd::Lost(loss) })
+    }
+
+    /// Whether a later segment shows that `slot` was stored (rule X2). A seal shows nothing, since
+    /// the slot before it may have been read in a place that is gone.
+    async fn is_acknowledged_later(&self, slot: Position) -> Result<bool> {
+        let list = |place: Place| async move {
+            let (log, key) = (Prefix::Log(slot.log), ObjectKey::Segment(slot));
+            place.bucket().list_after(log, key, MAX_LISTED).await
+        };
+        let listed = self.quorum.ask_all(Kind::List, list).await?;
+        let later = listed.into_pairs().flat_map(|(_, objects)| objects);
+        let last = later.filter(|it| !may_be_seal(it.size)).map(|it| it.key).max();
+        let Some(last) = last else { return Ok(false) };
+        let verdict = self.quorum.read_slot::<Segment>(last).await?;
+        Ok(matches!(verdict, Verdict::Entry(_, last, _) if last.acknowledged >= slot.seq))
+    }
+
+    /// Seals the log at `slot` if it may end there. After [`LogEnd::Filled`], it must be sealed later.
+    pub async fn seal(&self, slot: Position) -> Result<LogEnd> {
+        let found = self.examine(slot, Search::Listing).await?;
+        if !matches!(found, LogEnd::Open) {
+            return Ok(found);
+        }
+        self.known.lock().has_begun_to_seal = true;
+        match self.quorum.seal_slot::<Segment>(ObjectKey::Segment(slot), Seal::FINAL).await? {
+            Verdict::Entry(index, ..) => Ok(self.note_found_in(index)),
+            Verdict::Sealed => Ok(LogEnd::Closed),
+            Verdict::Free | Verdict::PartlySealed => Ok(LogEnd::Open),
+            Verdict::Damaged(error) => Err(error),
+        }
+    }
+}
+
+impl SlotSource<Segment> for QuorumSegments {
+    fn pacing_place(&self) -> Bucket {
+        let nearest = || self.quorum.nearest(Kind::SegmentRead)[0];
+        self.expected_place().unwrap_or_else(nearest).bucket().clone()
+    }
+
+    fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<Segment>>>> {
+        let fetch = async move {
+            let held = self.fetch_segment(key).await?;
+            if let (ObjectKey::Segment(at), Some(Slot::Filled(segment))) = (key, &held) {
+                self.note_segment(at.seq, segment);
+            }
+            Ok(held)
+        };
+        fetch.boxed()
+    }
+}

@@ -1,0 +1,105 @@
+//! What a gatherer does with a replica's log, wherever that is stored.
+//!
+//! One bucket keeps a segment twice by `overlap`, and a quorum keeps it in two places. This module
+//! and `segment_writer` are all that tells the two apart.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::format::Segment;
+use tidemark_bucket::{Bucket, Nonce, Result};
+use tidemark_crdt::Position;
+use tidemark_places::Places;
+
+use super::quorum_segments::QuorumSegments;
+use super::seal_log::seal_log_at;
+use super::{Carried, Log, LogEnd, NoSegment, PrefetchBudget, Search, Tail};
+use super::{examine_log_end, read_carried};
+
+/// Short enough for replicas to converge in time, and long enough to add few requests.
+const CARRIER_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// The next segment of a busy log is overdue after this long.
+const FIRST_QUORUM_CHECK_DELAY: Duration = Duration::from_millis(400);
+/// A write to an idle log shows within 3 s, even if it cannot reach the gatherer's place.
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// One reader's access to one replica's log. Clones share what it has learned.
+#[derive(Clone)]
+pub struct SegmentReader {
+    bucket: Bucket,
+    owner: Nonce,
+    quorum: Option<Arc<QuorumSegments>>,
+}
+
+impl SegmentReader {
+    /// For the log that was given to `owner`.
+    pub fn new(places: &Places, owner: Nonce) -> Self {
+        let quorum = places.quorum().map(|it| Arc::new(QuorumSegments::new(it.clone())));
+        Self { bucket: places.home().clone(), owner, quorum }
+    }
+
+    /// The place nearest to this process. Its distance and its throttling set the pace.
+    pub fn home(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    /// As [`Tail::new`], from the slot `head`.
+    pub fn tail(
+        &self,
+        head: Position,
+        max_window: u64,
+        budget: Arc<PrefetchBudget>,
+    ) -> Tail<Segment> {
+        let log = Log::Replica(head.log);
+        match self.quorum.clone() {
+            Some(source) => Tail::of_source(source, log, head.seq, max_window, budget),
+            None => Tail::new(self.bucket.clone(), log, head.seq, max_window, budget),
+        }
+    }
+
+    /// Whether a segment's second copy is in the next slot. Only then do two free slots show the end
+    /// of the log, and does a strong read need a listing (rule X2 in `docs/protocol.md`).
+    pub fn has_carriers(&self) -> bool {
+        self.quorum.is_none()
+    }
+
+    /// How long after the last segment to look for a second copy of the next, and how often then.
+    pub fn quiet_check_times(&self) -> (Duration, Duration) {
+        match self.quorum {
+            Some(_) => (FIRST_QUORUM_CHECK_DELAY, QUORUM_CHECK_INTERVAL),
+            None => (CARRIER_CHECK_INTERVAL, CARRIER_CHECK_INTERVAL),
+        }
+    }
+
+    /// Examines `slot`, in which the tail has found no segment for this `reason`.
+    pub async fn examine(
+        &self,
+        slot: Position,
+        reason: NoSegment,
+        search: Search,
+    ) -> Result<LogEnd> {
+        match &self.quorum {
+            Some(quorum) => quorum.examine(slot, search).await,
+            None => examine_log_end(&self.bucket, slot, self.owner, reason, search).await,
+        }
+    }
+
+    /// As [`Self::examine`], and seals the log if it may end there. After [`LogEnd::Open`], read the
+    /// slot again, and repeat this.
+    pub async fn seal(&self, slot: Position, reason: NoSegment) -> Result<LogEnd> {
+        match &self.quorum {
+            Some(quorum) => quorum.seal(slot).await,
+            None => seal_log_at(&self.bucket, slot, self.owner, reason).await,
+        }
+    }
+
+    /// Whether [`Self::seal`] may have stopped the owner at a slot that the tail has read on from.
+    pub fn has_begun_to_seal(&self) -> bool {
+        self.quorum.as_ref().is_some_and(|quorum| quorum.has_begun_to_seal())
+    }
+
+    /// The segment of the damaged `slot`, if the next slot carries it.
+    pub async fn read_carried(&self, slot: Position) -> Result<Option<Carried>> {
+        if self.has_carriers() { read_carried(&self.bucket, slot).await } else { Ok(None) }
+    }
+}

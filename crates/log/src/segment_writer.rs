@@ -1,0 +1,105 @@
+//! What a replica does with its own log, wherever that is stored (rules L1 to L5, and Q3, in
+//! `docs/protocol.md`).
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use tidemark_bucket::format::{Seal, Segment, TideHeader};
+use tidemark_bucket::{Bucket, Error, ObjectKey};
+use tidemark_crdt::{Position, Seq};
+use tidemark_places::{Filled, Kind, Place, Places, Quorum, Subset};
+
+use super::seal::{DELETE_BACKOFF, delete_seals, delete_seals_once};
+use super::{PutOutcome, put_slot};
+
+/// Stores the segments of one log.
+pub struct SegmentWriter<'a> {
+    places: &'a Places,
+    /// The place in which the gatherer will read the next segment.
+    pacing_place: &'a Bucket,
+    /// In a quorum, the two places that new segments go to.
+    chosen: Subset,
+    /// The places that the last segment has named for the next.
+    announced: Subset,
+}
+
+impl<'a> SegmentWriter<'a> {
+    /// A writer that has stored nothing yet.
+    pub fn new(places: &'a Places) -> Self {
+        let (chosen, announced) = Default::default();
+        Self { places, pacing_place: places.home(), chosen, announced }
+    }
+
+    /// Whether a segment is saved only once the next one, which carries it, is stored too (rule X8).
+    pub fn has_carriers(&self) -> bool {
+        self.places.quorum().is_none()
+    }
+
+    /// Chooses where the next segments go, given the `last` tide: to the gatherer's place if it
+    /// answers, and to the nearest others.
+    pub fn choose_places(&mut self, last: &TideHeader) {
+        let Some(quorum) = self.places.quorum() else { return };
+        let mut order = quorum.nearest(Kind::SegmentWrite);
+        order.sort_by_key(|it| it.index() != last.placement.home || it.is_silent(Kind::SegmentWrite));
+        self.chosen = order.iter().take(Quorum::MAJORITY).map(|it| it.index()).collect();
+        self.pacing_place = order[0].bucket();
+    }
+
+    /// The first of those places. Its distance and its throttling set the pace.
+    pub fn pacing_place(&self) -> &'a Bucket {
+        self.pacing_place
+    }
+
+    /// What the next segment must have as [`Segment::next_places`].
+    pub fn next_places(&self) -> u8 {
+        self.chosen.0
+    }
+
+    /// Stores the next segment, and retries until it knows the outcome.
+    pub fn put(&mut self, position: Position, bytes: Bytes) -> BoxFuture<'a, PutOutcome> {
+        let key = ObjectKey::Segment(position);
+        let Some(quorum) = self.places.quorum() else {
+            return put_slot(self.places.home(), key, bytes).boxed();
+        };
+        // The gatherer looks where the last segment has told it to.
+        let first = self.chosen.union(std::mem::replace(&mut self.announced, self.chosen));
+        let outcome = |filled| match filled {
+            Filled::Stored => PutOutcome::Ours,
+            Filled::Sealed(seal) => PutOutcome::Sealed(seal),
+            Filled::Damaged => PutOutcome::Other,
+        };
+        quorum.fill_slot(key, bytes, first, || ()).map(outcome).boxed()
+    }
+
+    /// Ends the log at its first free slot, `end`, once all its segments are stored.
+    pub async fn seal(&self, end: Position) {
+        let Some(quorum) = self.places.quorum() else {
+            let put = |key| put_slot(self.places.home(), key, Seal::BY_OWNER.encode(key));
+            join_all([end, end.next()].map(ObjectKey::Segment).map(put)).await;
+            return;
+        };
+        while quorum.seal_slot::<Segment>(ObjectKey::Segment(end), Seal::BY_OWNER).await.is_err() {
+            DELETE_BACKOFF.wait(quorum.env()).await;
+        }
+    }
+
+    /// Deletes the log's seals, and retries until that succeeds.
+    ///
+    /// A seal exists to stop the owner, which may call this once it has stopped acknowledging writes,
+    /// and has seen a tide that retires the log. `end` is the log's last segment according to the
+    /// tides, if that is known.
+    pub async fn delete_seals(&self, last_saved: Position, end: Option<Seq>) {
+        let Some(quorum) = self.places.quorum() else {
+            return delete_seals(self.places.home(), last_saved, end).await;
+        };
+        if end.is_some_and(|end| end < last_saved.seq) {
+            let why = "it was saved in two places, and its log was retired without it";
+            Error::corrupt(ObjectKey::Segment(last_saved), why).raise_alarm();
+        }
+        let delete =
+            |place: Place| async move { delete_seals_once(place.bucket(), last_saved.log).await };
+        while quorum.ask_all(Kind::Delete, delete).await.is_err() {
+            DELETE_BACKOFF.wait(quorum.env()).await;
+        }
+    }
+}
