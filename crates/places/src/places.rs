@@ -133,3 +133,9 @@ impl From<Bucket> for Places {
         Self::new(home.clone(), move |place| home.connect_to_place(place))
     }
 }
+
+impl From<&Bucket> for Places {
+    fn from(home: &Bucket) -> Self {
+        home.clone().into()
+    }
+}

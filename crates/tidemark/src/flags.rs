@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_bucket::{Address, Bucket, Env};
-use tidemark_places::find_database;
+use tidemark_places::{Found, find_database, Places};
 
 /// Which database a command is about.
 #[derive(Clone, Debug, clap::Args)]
@@ -16,7 +16,8 @@ pub struct BucketFlag {
     /// Credentials and the endpoint come from the cloud's usual variables, such as
     /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.
     ///
-    /// For a database with mirrors, any of its buckets will do, or several with commas between.
+    /// If the database has several buckets, any will do, or several with commas between. Give a
+    /// server all three of a quorum, so that it starts while one is down.
     /// Write NAME=URL if a bucket can be reached only with the variables TIDEMARK_PLACE_NAME_*.
     #[arg(long = "bucket", env = "TIDEMARK_BUCKET", value_name = "URL", required = true)]
     pub urls: Vec<String>,
@@ -29,12 +30,22 @@ impl BucketFlag {
     }
 
     /// The database's home, for a command that runs once: a throttled request waits and does not
-    /// fail.
+    /// fail. This client refuses a database whose places are a quorum.
     pub async fn connect_for_command(&self, env: Env) -> Result<Bucket> {
+        Ok(self.find_for_command(env).await?.bucket)
+    }
+
+    /// As [`Self::connect_for_command`], for a command that also works on a quorum.
+    pub async fn places_for_command(&self, env: Env) -> Result<Places> {
+        let found = self.find_for_command(env).await?;
+        Ok(found.places(found.bucket.clone().into())?)
+    }
+
+    async fn find_for_command(&self, env: Env) -> Result<Found> {
         let connect = |address: &Address| {
             Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
         };
-        Ok(find_database(&self.addresses()?, connect).await?.bucket)
+        Ok(find_database(&self.addresses()?, connect).await?)
     }
 }
 

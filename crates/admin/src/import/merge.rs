@@ -10,7 +10,8 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tidemark_bucket::format::File;
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
-use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey};
+use tidemark_bucket::{FileName, Nonce, ObjectKey};
+use tidemark_places::Places;
 use tidemark_crdt::RowKey;
 use tokio::sync::mpsc;
 
@@ -39,7 +40,7 @@ pub(super) fn merge_until_few(
 
 /// Stores the rows of `spills` as files of `epoch`, and returns those in key order.
 pub(super) async fn store(
-    bucket: &Bucket,
+    places: &Places,
     epoch: u64,
     spills: Vec<Spill>,
     scratch: Arc<Scratch>,
@@ -53,13 +54,13 @@ pub(super) async fn store(
     progress.begin("storing", Some(ranges.iter().map(|(_, size)| size).sum()));
 
     let max_file_size = 2 * options.file_size;
-    let job = Arc::new(Job { bucket: bucket.clone(), epoch, spills, scratch, max_file_size });
+    let job = Arc::new(Job { places: places.clone(), epoch, spills, scratch, max_file_size });
     let (mut waiting, mut running) = (ranges.into_iter(), FuturesOrdered::new());
     let (mut files, mut freed) = (Vec::new(), vec![0; job.spills.len()]);
     loop {
         for (keys, size) in waiting.by_ref().take(concurrency - running.len()) {
             let (job, progress) = (job.clone(), progress.clone());
-            running.push_back(bucket.env().spawn(async move {
+            running.push_back(places.env().spawn(async move {
                 let stored = job.store(keys.clone()).await;
                 progress.advance(size);
                 stored.map(|files| (keys, files))
@@ -98,7 +99,7 @@ fn divide(spills: &[Spill], size: u64) -> Vec<(KeyRange, u64)> {
 }
 
 struct Job {
-    bucket: Bucket,
+    places: Places,
     epoch: u64,
     spills: Vec<Spill>,
     scratch: Arc<Scratch>,
@@ -111,7 +112,7 @@ impl Job {
         let upload = async move {
             let mut files = Vec::new();
             while let Some((file, bytes)) = receiver.recv().await {
-                self.bucket.put_file(&file, bytes).await?;
+                self.places.put_file(&file, bytes).await?;
                 files.push(file);
             }
             Ok(files)
@@ -125,7 +126,7 @@ impl Job {
     /// badly underestimated.
     fn build(&self, keys: &KeyRange, files: &mpsc::Sender<(File, Bytes)>) -> Result<()> {
         let start = || {
-            let name = FileName { epoch: self.epoch, id: Nonce(self.bucket.env().random()) };
+            let name = FileName { epoch: self.epoch, id: Nonce(self.places.env().random()) };
             (name, SstWriter::new(ObjectKey::File(name), SstOptions::BOTTOM))
         };
         let finish = |(name, writer)| match File::encode(name, writer) {

@@ -31,7 +31,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::Bucket;
+use tidemark_places::Places;
 
 use self::claim::Claim;
 pub use self::warnings::Lines;
@@ -88,12 +88,14 @@ pub struct Imported {
 ///
 /// After any error but [`Error::Unknown`] the database has none of the rows.
 pub async fn import(
-    bucket: &Bucket,
+    places: impl Into<Places>,
     input: impl Read + Send + 'static,
     size: Option<u64>,
     options: &Options,
     progress: Arc<dyn Progress>,
 ) -> Result<Imported> {
+    let places = &places.into();
+    let bucket = places.home();
     let scratch = Arc::new(Scratch::new(&options.temp)?);
     let claim = Claim::make(bucket).await?;
 
@@ -116,7 +118,7 @@ pub async fn import(
     }
 
     let stored = async {
-        let files = merge::store(bucket, claim.epoch(), spills, scratch, options, progress).await?;
+        let files = merge::store(places, claim.epoch(), spills, scratch, options, progress).await?;
         let imported = Imported {
             rows: files.iter().map(|file| u64::from(file.meta.data_rows())).sum(),
             receipts: files.iter().map(|file| u64::from(file.meta.receipts)).sum(),

@@ -18,7 +18,7 @@ use crate::{Error, Result};
 const KEPT_MIRROR_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Emptying a mirror must be harmless, so nothing else may lie below it, or around it.
-const NEEDS_OWN_PREFIX: &str = "a mirror needs an empty prefix of its own";
+const NEEDS_OWN_PREFIX: &str = "each place needs an empty prefix of its own";
 
 /// A list that has passed every test.
 pub(super) struct Examined {
@@ -27,11 +27,11 @@ pub(super) struct Examined {
 }
 
 /// A place of the new list that is not among the mirrors yet.
-struct Candidate<'a> {
-    place: &'a PlaceInfo,
-    bucket: Bucket,
+pub(super) struct Candidate<'a> {
+    pub place: &'a PlaceInfo,
+    pub bucket: Bucket,
     /// Whether the bucket has the database's manifest.
-    is_home: bool,
+    pub is_home: bool,
     scratch: ObjectKey,
 }
 
@@ -90,6 +90,23 @@ fn check_list(wanted: &[PlaceInfo]) -> Result<(), String> {
     Ok(())
 }
 
+/// Stores the scratch object of each of `candidates`, and fails if two of them are one bucket.
+pub(super) async fn check_separate(candidates: &[Candidate<'_>]) -> Result<()> {
+    for (at, Candidate { place, bucket, scratch, .. }) in candidates.iter().enumerate() {
+        bucket.put(*scratch, "place".into()).await.map_err(|error| unfit(place, error))?;
+        for other in &candidates[..at] {
+            if other.bucket.head(*scratch).await.map_err(|it| unfit(other.place, it))?.is_some() {
+                return Err(same_bucket(place, other.place));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn same_bucket(place: &PlaceInfo, other: &PlaceInfo) -> Error {
+    unfit(place, format!("it is the same bucket as {other}"))
+}
+
 /// Fails if two places are one bucket, or if `home` is only a copy of the home.
 async fn check_distinct(
     places: &Places,
@@ -97,20 +114,14 @@ async fn check_distinct(
     candidates: &[Candidate<'_>],
     kept: &[&PlaceInfo],
 ) -> Result<()> {
-    for (at, Candidate { place, bucket, scratch, .. }) in candidates.iter().enumerate() {
-        bucket.put(*scratch, "place".into()).await.map_err(|error| unfit(place, error))?;
-        let same_as = |other| Err(unfit(place, format!("it is the same bucket as {other}")));
-        for other in &candidates[..at] {
-            if other.bucket.head(*scratch).await.map_err(|it| unfit(other.place, it))?.is_some() {
-                return same_as(other.place);
-            }
-        }
+    check_separate(candidates).await?;
+    for Candidate { place, scratch, .. } in candidates {
         for &other in kept {
             let ask = async { places.connect(other)?.head(*scratch).await };
             if *place != home.place
                 && let Ok(Ok(Some(_))) = timeout(KEPT_MIRROR_TIMEOUT, ask).await
             {
-                return same_as(other);
+                return Err(same_bucket(place, other));
             }
         }
     }
@@ -149,7 +160,7 @@ async fn foreign_object(bucket: &Bucket, database: Nonce) -> Result<Option<Strin
 
 impl<'a> Candidate<'a> {
     /// Fails unless the bucket is empty, or belongs to `database`. Writes nothing.
-    async fn open(places: &Places, place: &'a PlaceInfo, database: Nonce) -> Result<Self> {
+    pub async fn open(places: &Places, place: &'a PlaceInfo, database: Nonce) -> Result<Self> {
         let failed = |error: BucketError| {
             let prefix = PlaceInfo::variable_prefix(&place.name);
             let error = error.at_first_contact();
@@ -173,11 +184,11 @@ impl<'a> Candidate<'a> {
         Ok(Self { place, bucket, is_home: matches!(root, Root::Home(_)), scratch })
     }
 
-    async fn prove(&self) -> Result<()> {
+    pub async fn prove(&self) -> Result<()> {
         prove_store(&self.bucket, &[]).await.map_err(|error| unfit(self.place, error))
     }
 
-    async fn delete_scratch(&self) {
+    pub async fn delete_scratch(&self) {
         self.bucket.delete(&[self.scratch]).await.ok();
     }
 }

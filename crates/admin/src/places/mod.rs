@@ -6,9 +6,10 @@
 //! 4. `fill` waits until every mirror has the snapshot.
 //!
 //! Each step finds what an earlier run has done, so the command can be interrupted and repeated.
-//! `check` reads the mirrors' files for `verify` and `repair`.
+//! `check` reads the mirrors' files for `verify` and `repair`, and `create` makes a quorum.
 
 mod check;
+mod create;
 mod examine;
 mod fill;
 
@@ -17,6 +18,7 @@ use tidemark_bucket::format::{MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_places::{Places, Root};
 
 pub use self::check::{MirrorReport, check_mirrors};
+pub use self::create::create_quorum;
 use self::examine::{Examined, examine, unfit};
 use crate::change::change_manifest;
 use crate::{Progress, Result};

@@ -45,9 +45,9 @@ impl Args {
             open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
         let began = Instant::now();
         process::run(options.threads.min(8), async {
-            let bucket = self.bucket.connect_for_command(Env::system(1)).await?;
+            let places = self.bucket.places_for_command(Env::system(1)).await?;
             let done =
-                bar::with_progress(async |bar| import(&bucket, input, size, &options, bar).await);
+                bar::with_progress(async |bar| import(places, input, size, &options, bar).await);
             let (done, took) = (done.await?, began.elapsed().as_secs_f64());
             say!(
                 "Imported {} rows in {took:.1} s ({} a second), stored as {}.",

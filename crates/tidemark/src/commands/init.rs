@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use tidemark_bucket::format::Settings;
-use tidemark_bucket::{Bucket, Env, init_with_gateways};
+use anyhow::{Context, Result, bail, ensure};
+use tidemark_admin::places::create_quorum;
+use tidemark_bucket::format::{PlaceInfo, Settings};
+use tidemark_bucket::{Address, Bucket, Env, init_with_gateways};
 
 use crate::flags::{self, BucketFlag};
 use crate::output::say;
@@ -12,8 +13,26 @@ use crate::process;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    bucket: BucketFlag,
+    /// Where to create the database: s3://name/prefix, gs://name/prefix or az://container/prefix
+    ///
+    /// Credentials and the endpoint come from the cloud's usual variables, such as
+    /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.
+    #[arg(long, env = "TIDEMARK_BUCKET", value_name = "URL", required_unless_present = "places")]
+    bucket: Vec<String>,
+
+    /// A region and its bucket, such as london=s3://acme-london/db. Give three, in place of
+    /// --bucket, for a database that outlives any one of them. This needs --experimental
+    ///
+    /// TIDEMARK_PLACE_NAME_ before one of the cloud's variables sets it for that place alone, as in
+    /// TIDEMARK_PLACE_LONDON_AWS_REGION.
+    #[arg(long = "place", value_name = "NAME=URL", conflicts_with = "gateway")]
+    places: Vec<PlaceInfo>,
+
+    /// Accept that a quorum is still being tested, and that some commands do not support it
+    // A quorum loses no write and needs no operator when a region is lost. Off because it cannot be
+    // exported, verified or repaired yet. Set it to try one. See journal/quorum.md.
+    #[arg(long, requires = "places")]
+    experimental: bool,
 
     /// Another endpoint of the same S3 store. Name every endpoint, so that conditional writes are
     /// tested across them
@@ -50,10 +69,17 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, gateway, retire_after, snapshot_every, keep, remember } = self;
+        let Self { retire_after, snapshot_every, keep, remember, .. } = self;
         let settings = Settings { retire_after, snapshot_every, keep, remember };
+        if !self.places.is_empty() {
+            return self.create_quorum(settings);
+        }
+        let (bucket, gateway) = (BucketFlag { urls: self.bucket }, self.gateway);
         let [address] = &bucket.addresses()?[..] else {
-            bail!("a database is created in one bucket; add mirrors with `tidemark places set`");
+            bail!(
+                "a database is created in one bucket; add mirrors with `tidemark places set`, or \
+                 make a quorum with --place"
+            );
         };
         process::run(1, async {
             let env = Env::system(1);
@@ -68,6 +94,31 @@ impl Args {
                 .with_context(|| format!("cannot create a database in {}", address.url))?;
             say!("The store honours conditional writes, also in a race.");
             say!("Created a database in {}.", address.url);
+            Ok(())
+        })
+    }
+
+    fn create_quorum(&self, settings: Settings) -> Result<()> {
+        ensure!(
+            self.experimental,
+            "a quorum is experimental, and cannot be exported, verified or repaired yet; add \
+             --experimental to create one all the same"
+        );
+        let is_place = |url: &str| self.places.iter().any(|it| it.url == url.trim_end_matches('/'));
+        for Address { url, .. } in Address::parse_list(&self.bucket.join(","))? {
+            ensure!(
+                url.is_empty() || is_place(&url),
+                "--bucket or TIDEMARK_BUCKET names {url}, which is none of the places"
+            );
+        }
+        process::run(1, async {
+            let first = Bucket::connect_to(&Address::from(&self.places[0]), Env::system(1))?;
+            let created = create_quorum(&first.retrying_while_throttled().into(), &self.places, settings).await;
+            created.context("cannot create the database")?;
+            let list = Vec::from_iter(self.places.iter().map(PlaceInfo::to_string)).join(",");
+            say!("Each store honours conditional writes, also in a race.");
+            say!("Created a database in a quorum. Give every process all of its places:");
+            say!("  --bucket {list}");
             Ok(())
         })
     }

@@ -35,6 +35,11 @@ pub fn url(region: Region) -> String {
     format!("s3://tidemark{}/dev", suffix(region))
 }
 
+/// That place, as `NAME=URL`.
+pub fn place(region: Region) -> String {
+    format!("{region}={}", url(region))
+}
+
 /// The name of the store in `region`, and of its directory.
 pub fn store_name(region: Region) -> String {
     format!("store{}", suffix(region))
@@ -48,9 +53,11 @@ fn suffix(region: Region) -> String {
 pub fn variables(
     stores: impl Iterator<Item = (Region, SocketAddr)>,
     access_key: &str,
+    is_quorum: bool,
 ) -> Vec<(String, String)> {
+    let bucket = if is_quorum { Region::ALL.map(place).join(",") } else { url(Region::HOME) };
     let common = [
-        ("TIDEMARK_BUCKET", url(Region::HOME)),
+        ("TIDEMARK_BUCKET", bucket),
         ("AWS_ACCESS_KEY_ID", access_key.into()),
         ("AWS_SECRET_ACCESS_KEY", "unchecked".into()),
         ("AWS_REGION", "us-east-1".into()),

@@ -20,6 +20,8 @@ use crate::output::note;
 
 /// Lists the places that the database was last given. Without it, there have never been mirrors.
 const PLACES_FILE: &str = "places";
+/// What that file holds if the places are a quorum.
+const QUORUM: &str = "quorum";
 const COMPACTORS: usize = 2;
 /// How long a process may take to become ready.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -52,6 +54,7 @@ impl Member {
 pub struct Fleet {
     pub data: PathBuf,
     pub latency: Latency,
+    pub is_quorum: bool,
     partition: Option<Partition>,
     /// The home's store is the first.
     pub stores: Vec<Member>,
@@ -76,8 +79,11 @@ impl Fleet {
         let replicas =
             sites.map(|(i, (port, region))| Member::at(format!("replica-{i}"), region, port));
         let replicas = replicas.collect::<Result<_>>()?;
+        let has_all_stores = args.places.regions() == Region::ALL;
+        ensure!(has_all_stores || !args.quorum, "--quorum needs three places");
+        let region_of = |i: usize| if args.quorum { Region::ALL[i] } else { Region::HOME };
         let compactors =
-            (0..COMPACTORS).map(|i| Member::at(format!("compactor-{i}"), Region::HOME, 0));
+            (0..COMPACTORS).map(|i| Member::at(format!("compactor-{i}"), region_of(i), 0));
         let store = |&region| Member::at(buckets::store_name(region), region, 0);
         Ok(Self {
             replicas,
@@ -85,6 +91,7 @@ impl Fleet {
             stores: args.places.regions().iter().map(store).collect::<Result<_>>()?,
             data: args.data.clone(),
             latency: args.latency,
+            is_quorum: args.quorum,
             partition: args.partition,
             index_flags: args.indexes.iter().map(|index| format!("--index={index}")).collect(),
             children: Vec::new(),
@@ -114,6 +121,9 @@ impl Fleet {
         for compactor in &self.compactors {
             let mut command = self.node("compactor", compactor)?;
             command.arg("--expire");
+            if self.is_quorum {
+                command.args(["--region", compactor.region.name()]);
+            }
             self.children.push(Child::spawn(&compactor.name, command, &logs)?);
         }
         for replica in &self.replicas {
@@ -134,6 +144,20 @@ impl Fleet {
     /// Creates or upgrades the database, and gives it a place in each store.
     async fn prepare_database(&self) -> Result<()> {
         let exists = self.is_ok(self.stores[0].addr, buckets::MANIFEST).await;
+        let file = self.data.join(PLACES_FILE);
+        let record = |text: &str| fs::write(&file, text).context("cannot record the places");
+        let places = Vec::from_iter(self.stores.iter().map(|it| buckets::place(it.region)));
+        let (data, was_quorum) =
+            (self.data.display(), fs::read_to_string(&file).is_ok_and(|it| it == QUORUM));
+        if self.is_quorum && !was_quorum {
+            ensure!(!exists, "the database in {data} is no quorum; choose another --data");
+            let flags = places.iter().map(|it| format!("--place={it}"));
+            self.run_tool("init", flags.chain(["--experimental".into()])).await?;
+            return record(QUORUM);
+        } else if was_quorum {
+            ensure!(self.is_quorum, "the database in {data} is a quorum; add --quorum");
+            return Ok(());
+        }
         if exists {
             // Nobody else can do this, since the store runs only now. It is refused while a killed
             // process of an earlier version still has a log, and the cluster can run all the same.
@@ -143,19 +167,15 @@ impl Fleet {
         } else {
             self.run_tool("init", []).await?;
         }
-        let place = |it: &Member| format!("{}={}", it.region, buckets::url(it.region));
-        let (places, file) =
-            (Vec::from_iter(self.stores.iter().map(place)), self.data.join(PLACES_FILE));
         // After a crash, a needless `places set` would wait for the dead compactor.
         let is_set = match fs::read_to_string(&file) {
             Ok(listed) => exists && listed.lines().eq(&places),
             Err(_) => places.len() == 1,
         };
         if !is_set {
-            let record = |text| fs::write(&file, text).context("cannot record the places");
-            record(String::new())?;
+            record("")?;
             self.run_tool("places", ["set".into()].into_iter().chain(places.clone())).await?;
-            record(places.join("\n"))?;
+            record(&places.join("\n"))?;
         }
         Ok(())
     }
@@ -208,7 +228,8 @@ impl Fleet {
     }
 
     fn credentials(&self, access_key: &str) -> Vec<(String, String)> {
-        buckets::variables(self.stores.iter().map(|store| (store.region, store.addr)), access_key)
+        let stores = self.stores.iter().map(|store| (store.region, store.addr));
+        buckets::variables(stores, access_key, self.is_quorum)
     }
 
     fn command(&self, subcommand: &str, access_key: &str) -> Result<Command> {

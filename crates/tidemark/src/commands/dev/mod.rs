@@ -41,6 +41,12 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_PLACES", value_enum, default_value_t)]
     places: Places,
 
+    /// Make the three buckets a quorum, so that any one of them can be lost
+    // No write is lost with a region, and the others go on saving. Off because a quorum cannot be
+    // exported, verified or repaired yet. Set it to try one. See journal/quorum.md.
+    #[arg(long, env = "TIDEMARK_QUORUM")]
+    quorum: bool,
+
     /// The simulated latency of the buckets
     #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
     latency: Latency,
