@@ -38,6 +38,8 @@ pub(super) enum Omit {
     Nothing,
     DamagedObjects,
     ClockJumps,
+    /// All that can make one place of a quorum seem silent, or lose something.
+    Silence,
 }
 
 /// Injects faults until it is dropped.
@@ -52,6 +54,9 @@ pub(super) async fn inject_faults(world: World, omit: Omit) {
     of_nodes.retain(|fault| !matches!((fault, omit), (ClockJump, Omit::ClockJumps)));
     of_bucket.retain(|fault| !matches!((fault, omit), (DamagedObject, Omit::DamagedObjects)));
     let (fault_rates, max_fault_gap_ms) = (FaultRates::any(rng), rng.pick(&[3_000, 8_000, 20_000]));
+    let fault_rates = if omit == Omit::Silence { FaultRates::default() } else { fault_rates };
+    of_nodes.retain(|fault| !matches!((fault, omit), (CutOff, Omit::Silence)));
+    of_bucket.retain(|fault| omit != Omit::Silence || matches!(fault, StraySeal));
     tracing::info!(?of_nodes, ?of_bucket, max_fault_gap_ms, "the faults begin");
     world.set_fault_rates(fault_rates);
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, MirrorManifest};
@@ -10,7 +11,7 @@ use crate::machine::Process;
 use crate::oracle::SharedOracle;
 use crate::store::{Network, NodeLink, Objects, Throttle};
 use crate::{
-    Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
+    Cut, Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
 };
 
 /// Every bucket, and all of the network but the nodes' own links.
@@ -33,6 +34,7 @@ impl Buckets {
                 .into(),
             link: Link::new(format!("the bucket in {}", region.name())).into(),
             oracle: oracle.clone(),
+            is_destroyed: false.into(),
         };
         let pairs = Region::ALL.into_iter().flat_map(|a| Region::ALL.map(|b| (a, b)));
         let link = |(a, b): (Region, Region)| {
@@ -71,6 +73,7 @@ pub struct SimBucket {
     pub(super) network: Arc<Network>,
     link: Arc<Link>,
     oracle: Arc<SharedOracle>,
+    is_destroyed: AtomicBool,
 }
 
 /// What a mirror held at one instant.
@@ -117,6 +120,8 @@ impl SimBucket {
     pub fn damage(&self, key: ObjectKey, damage: Damage) {
         if self.network.is_home() {
             self.oracle.lock().damaged_object(key);
+        } else if self.oracle.lock().is_quorum() {
+            self.oracle.lock().damage_done = true;
         }
         self.network.damage(key, damage);
     }
@@ -124,7 +129,20 @@ impl SimBucket {
     /// Ends the faults of the bucket and of its link. What it has lost or damaged stays so.
     pub fn heal(&self) {
         self.network.heal();
-        self.link.reconnect();
+        if !self.is_destroyed() {
+            self.link.reconnect();
+        }
+    }
+
+    /// Cuts the bucket off for good. Requests then vanish if it is `silent`, and otherwise fail.
+    pub fn destroy(&self, silent: bool) {
+        tracing::info!("FAULT: the bucket{} is destroyed", self.network.suffix());
+        self.is_destroyed.store(true, Ordering::Relaxed);
+        self.link.cut_off(Cut { silent, ..Cut::BLACK_HOLE });
+    }
+
+    pub(super) fn is_destroyed(&self) -> bool {
+        self.is_destroyed.load(Ordering::Relaxed)
     }
 
     /// What is in the bucket.

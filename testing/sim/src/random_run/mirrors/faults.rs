@@ -1,4 +1,4 @@
-//! The faults of a mirror, and of the links that lead to it.
+//! The faults of a mirror or of a quorum's place, and of the links that lead to it.
 
 use tokio::time::sleep;
 
@@ -9,7 +9,7 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Debug)]
-enum MirrorFault {
+pub enum BucketFault {
     /// A fault of the link that all of its requests take.
     ForAll,
     /// The same, but only for some nodes.
@@ -25,24 +25,35 @@ enum MirrorFault {
     WrongClock,
 }
 
+impl BucketFault {
+    const ALL: &[Self] = &[
+        Self::ForAll,
+        Self::ForAll,
+        Self::ForSome,
+        Self::Throttled,
+        Self::OutageOfOneKind,
+        Self::Flaky,
+        Self::Emptied,
+        Self::RolledBack,
+        Self::LosesObjects,
+        Self::DamagesObjects,
+        Self::WrongClock,
+    ];
+    /// Those after which the bucket still has all that it has acknowledged.
+    pub const KEEPING: &[Self] = Self::ALL.split_at(6).0;
+    /// Mostly those after which it has not.
+    pub const FORGETTING: &[Self] = Self::ALL.split_at(10).0.split_at(4).1;
+}
+
 /// Gives the mirror in `region` one fault after another, until it is dropped.
 pub(super) async fn fail_mirror(world: World, region: Region) {
-    use MirrorFault::*;
+    fail_bucket(world, region, BucketFault::ALL).await;
+}
+
+/// The same for any bucket, with a few of the faults in `choices`.
+pub async fn fail_bucket(world: World, region: Region, choices: &'static [BucketFault]) {
     let rng = world.rng();
-    let all = [
-        ForAll,
-        ForAll,
-        ForSome,
-        Throttled,
-        OutageOfOneKind,
-        Flaky,
-        Emptied,
-        RolledBack,
-        LosesObjects,
-        DamagesObjects,
-        WrongClock,
-    ];
-    let faults = [(); 3].map(|()| rng.pick(&all));
+    let faults = [(); 3].map(|()| rng.pick(choices));
     let max_gap_ms = rng.pick(&[1, 2_000, 8_000]);
     tracing::info!(?faults, max_gap_ms, "the faults of {region:?} begin");
     loop {
@@ -52,7 +63,7 @@ pub(super) async fn fail_mirror(world: World, region: Region) {
 }
 
 /// Does the same to the link between two regions.
-pub(super) async fn fail_link(world: World, a: Region, b: Region) {
+pub async fn fail_link(world: World, a: Region, b: Region) {
     let (rng, link) = (world.rng(), world.link(a, b));
     loop {
         sleep(rng.millis(100..=10_000)).await;
@@ -62,7 +73,7 @@ pub(super) async fn fail_link(world: World, a: Region, b: Region) {
     }
 }
 
-impl MirrorFault {
+impl BucketFault {
     async fn inject(self, world: &World, region: Region) {
         let (rng, bucket) = (world.rng(), world.bucket(region));
         let share = rng.pick(&[0.1, 0.5, 1.0]);
@@ -105,7 +116,7 @@ impl MirrorFault {
 }
 
 /// Cuts `link`, slows it, or lets it half work.
-fn impair(link: &Link, rng: &SimRng) {
+pub fn impair(link: &Link, rng: &SimRng) {
     match rng.below(5) {
         0 | 1 => link.cut_off(Cut::any(rng)),
         2 => link.delay_answers(rng.millis(100..=6_000), |_| true),

@@ -3,7 +3,7 @@
 //! In half of them everything fails: mirrors, links, nodes and the home, while an operator may change
 //! the places. In the others only one mirror fails, and `isolation` checks that the rest go on as before.
 
-mod faults;
+pub(super) mod faults;
 mod isolation;
 
 use tidemark_bucket::Task;
