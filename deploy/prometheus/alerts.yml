@@ -97,6 +97,14 @@ groups:
         annotations:
           summary: "The mirror {{ $labels.place }} of {{ $labels.database }} does not answer {{ $value }} of its users."
 
+      - alert: TidemarkNoSparePlace
+        # One compactor that reaches every place is enough.
+        expr: max by (database) (avg_over_time(tidemark_spare_places{mode="quorum"}[2m])) < 0.5
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.database }} has lost a place of its quorum, and cannot lose another."
+
       - alert: TidemarkExpiryOverdue
         expr: max by (database) (tidemark_expiry_overdue_seconds) > 7200
         for: 30m

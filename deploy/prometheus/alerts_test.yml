@@ -39,6 +39,22 @@ tests:
           - { labels: '{alertname="TidemarkMirrorBehind", place="sydney"}', value: 1 }
           - { labels: '{alertname="TidemarkMirrorSilent", place="sydney"}', value: 1 }
 
+  - name: a quorum loses a place after ten minutes, and one bucket never had a spare
+    interval: 1m
+    input_series:
+      - series: tidemark_spare_places{instance="c", database="d", mode="quorum"}
+        values: 1x4 0 1x4 0x10
+      - series: tidemark_spare_places{instance="c", database="e", mode="home"}
+        values: 0x20
+    promql_expr_test:
+      - expr: count by (database) (ALERTS{alertstate="firing", alertname="TidemarkNoSparePlace"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (database) (ALERTS{alertstate="firing", alertname="TidemarkNoSparePlace"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{database="d"}', value: 1 }
+
   - name: tides stop after ten minutes
     interval: 15s
     input_series:

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::Bucket;
+use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
 
 use crate::change::change_manifest;
-use crate::walk::Walk;
+use crate::newest_tide::NewestTide;
 use crate::{Error, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,30 +30,32 @@ pub struct Configured {
 }
 
 /// Stores the setting `remember`. If there is a gatherer, waits until that has adopted it.
-pub async fn set_remember(bucket: &Bucket, remember: Duration) -> Result<Configured> {
+pub async fn set_remember(places: impl Into<Places>, remember: Duration) -> Result<Configured> {
+    let places = &places.into();
+    let bucket = places.home();
     let before = bucket.manifest().await?.value.settings.remember;
     change_manifest(bucket, |manifest| manifest.settings.remember = remember).await?;
     let deadline = Instant::now() + ADOPTION_TIMEOUT;
-    let mut walk = Walk::to_end(bucket, &mut ()).await?;
+    let mut newest = NewestTide::find(places).await?;
     // If the tides have the value already, the gatherer has not yet put the manifest's earlier value
     // in one. It may have read that value, and would then use it until its next read.
-    if before != remember && walk.head.keys.remember == remember {
+    if before != remember && newest.header().keys.remember == remember {
         sleep(SETTLE_DELAY).await;
-        walk.resume(bucket, &mut ()).await?;
+        newest.look_again().await?;
     }
     let mut last_tide_at = Instant::now();
-    while walk.head.keys.remember != remember && last_tide_at.elapsed() < NO_TIDE_TIMEOUT {
+    while newest.header().keys.remember != remember && last_tide_at.elapsed() < NO_TIDE_TIMEOUT {
         if Instant::now() > deadline {
             let why = "the setting is stored, but the gatherer does not use it; check with \
                        `tidemark status` whether someone else has changed it again";
             return Err(Error::TooSlow(why));
         }
         sleep(POLL_INTERVAL).await;
-        let tide = walk.head.tide;
-        walk.resume(bucket, &mut ()).await?;
-        if walk.head.tide > tide {
+        let tide = newest.header().tide;
+        newest.look_again().await?;
+        if newest.header().tide > tide {
             last_tide_at = Instant::now();
         }
     }
-    Ok(Configured { before, is_in_use: walk.head.keys.remember == remember })
+    Ok(Configured { before, is_in_use: newest.header().keys.remember == remember })
 }

@@ -20,6 +20,7 @@ pub mod export;
 mod files;
 pub mod import;
 mod mirrors;
+mod newest_tide;
 pub mod places;
 mod progress;
 pub mod repair;

@@ -45,6 +45,7 @@ pub struct Compactor {
     folding: Task<()>,
     _reading_tides: Task<()>,
     _restoring_files: Task<()>,
+    _reporting: [Option<Task<()>>; 2],
     _listing_copies: Task<()>,
 }
 
@@ -86,6 +87,7 @@ impl Compactor {
             bucket.require_listed_copies().await.ok();
             bucket.make_requested_listings().await;
         });
+        let reporting = [gather_places.report_silence(), gather_places.report_spare_places()];
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),
@@ -105,6 +107,7 @@ impl Compactor {
             folding,
             _reading_tides: reading_tides,
             _restoring_files: restoring_files,
+            _reporting: reporting,
             _listing_copies: listing_copies,
         })
     }

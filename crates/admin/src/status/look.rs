@@ -2,24 +2,31 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Manifest, Settings, may_be_seal};
+use tidemark_bucket::format::{Manifest, Settings, TideHeader, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
+use tidemark_places::Places;
 
 use super::{
     CompactorStatus, GathererStatus, LogStatus, SettingsStatus, Size, Sizes, SnapshotStatus, Status,
 };
 use crate::Result;
+use crate::newest_tide::NewestTide;
 use crate::walk::Walk;
 
 /// An idle gatherer writes a tide every second.
-const NEXT_TIDE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const NEXT_TIDE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Reads the database's status. This takes a few seconds if nobody is gathering.
-pub async fn status(bucket: &Bucket) -> Result<Status> {
+pub async fn status(places: impl Into<Places>) -> Result<Status> {
+    let places = &places.into();
+    let bucket = places.home();
     // Where there is no database, say so before listing anything.
     bucket.manifest().await?;
     // Listed before the tides are read, or segments that came meanwhile would count as lag.
-    let list = |folder| bucket.list(folder, usize::MAX);
+    let list = async |folder| match places.quorum() {
+        Some(quorum) => quorum.list(folder, usize::MAX).await,
+        None => bucket.list(folder, usize::MAX).await,
+    };
     let (snapshots, tides, logs, joins, copies) = futures::try_join!(
         list(Prefix::Snapshots),
         list(Prefix::Tides),
@@ -27,8 +34,17 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
         list(Prefix::Joins),
         list(Prefix::Copies)
     )?;
-    let walk = Walk::to_end(bucket, &mut ()).await?;
-    let (manifest, head) = (&walk.manifest, &walk.head);
+    let newest = NewestTide::find(places).await?;
+    let (manifest, head) = (&newest.manifest(), &newest.header());
+    let corrupt = newest.damaged_slot().map(|key| bucket.name_of(key));
+    let gatherer = gatherer(newest).await?;
+    let (places, spare_places) = match places.quorum() {
+        Some(quorum) => {
+            let (places, spare) = super::quorum::look(quorum, manifest, head).await;
+            (places, Some(spare))
+        }
+        None => (super::places::look(places, manifest, head).await, None),
+    };
     let compactor = (!manifest.is_vacant()).then(|| CompactorStatus {
         name: manifest.compactor.clone(),
         epoch: manifest.epoch,
@@ -38,10 +54,10 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
         database: manifest.database.to_string(),
         tide: head.tide,
         tidemark: head.tidemark,
-        corrupt: walk.damage.as_ref().map(|_| bucket.name_of(walk.end())),
-        gatherer: gatherer(bucket, &walk).await?,
+        corrupt,
+        gatherer,
         compactor,
-        logs: live_logs(&walk, &logs),
+        logs: live_logs(head, &logs),
         snapshot: snapshot(manifest),
         sizes: Sizes {
             snapshots: size(&snapshots),
@@ -50,13 +66,14 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
             joins: size(&joins),
             copies: size(&copies),
         },
-        places: super::places::look(&bucket.clone().into(), manifest, head).await,
+        places,
+        spare_places,
         settings: settings(manifest.settings),
     })
 }
 
-async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>> {
-    let head = &walk.head;
+async fn gatherer(newest: NewestTide<'_>) -> Result<Option<GathererStatus>> {
+    let head = newest.header();
     // A new database begins at tide 1, which nobody gathered.
     if head.tide == 1 {
         return Ok(None);
@@ -65,7 +82,7 @@ async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>
         name: head.gatherer.name.to_string(),
         role: head.gatherer.role,
         term: head.term.to_string(),
-        alive: is_gathering(bucket, walk).await?,
+        alive: newest.is_gathering().await?,
     }))
 }
 
@@ -82,8 +99,7 @@ pub(crate) async fn is_gathering(bucket: &Bucket, walk: &Walk) -> Result<bool> {
     Ok(false)
 }
 
-fn live_logs(walk: &Walk, listed: &[Listed]) -> Vec<LogStatus> {
-    let head = &walk.head;
+fn live_logs(head: &TideHeader, listed: &[Listed]) -> Vec<LogStatus> {
     let waiting: Vec<_> = (listed.iter().filter(|object| !may_be_seal(object.size)))
         .filter_map(|object| match object.key {
             ObjectKey::Segment(slot) if !head.vector.includes(slot) => Some(slot.log),

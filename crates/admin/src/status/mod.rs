@@ -1,17 +1,18 @@
 //! Who is doing what, as far as the bucket shows it.
 //!
 //! A [`Status`] serialises as JSON for programs, and `table` lays it out for people. `look` makes
-//! one from what is in the bucket, and `places` adds the mirrors.
+//! one from what is in the bucket, and `places` adds the mirrors, or `quorum` its places.
 
 mod look;
 mod places;
+mod quorum;
 mod table;
 
 use serde::Serialize;
 use tidemark_bucket::format::Role;
 use tidemark_crdt::{LogId, Seq, TideNo};
 
-pub(crate) use self::look::is_gathering;
+pub(crate) use self::look::{NEXT_TIDE_TIMEOUT, is_gathering};
 pub use self::look::status;
 pub use self::places::PlaceStatus;
 
@@ -36,8 +37,10 @@ pub struct Status {
     pub snapshot: SnapshotStatus,
     /// What the bucket holds.
     pub sizes: Sizes,
-    /// The home and the mirrors, if they have been named.
+    /// The database's places, if they have been named.
     pub places: Vec<PlaceStatus>,
+    /// How many more places can be lost, if the places are a quorum.
+    pub spare_places: Option<usize>,
     /// The database's settings.
     pub settings: SettingsStatus,
 }

@@ -11,8 +11,8 @@ use tokio::time::timeout;
 
 use crate::mirrors::Contents;
 
-/// A mirror that hangs delays the status by this much at most.
-const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
+/// A place that hangs delays the status by this much at most.
+pub(super) const PLACE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One of the database's buckets.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -21,7 +21,7 @@ pub struct PlaceStatus {
     pub name: String,
     /// The place's URL.
     pub url: String,
-    /// Whether this is the home. The others are mirrors.
+    /// Whether this is the home. The others are mirrors. In a quorum it is the gatherer's place.
     pub home: bool,
     /// The live replicas that send their cold reads here.
     pub replicas: usize,
@@ -66,7 +66,7 @@ async fn look_at_mirror(mirror: &Mirror, manifest: &Manifest, head: &TideHeader)
         // The time of the first request includes a new connection.
         mirror.bucket()?.head(ObjectKey::Manifest).await.map(|_| contents)
     };
-    match timeout(MIRROR_TIMEOUT, read).await {
+    match timeout(PLACE_TIMEOUT, read).await {
         Ok(Ok(contents)) => {
             status.round_trip_ms = mirror.bucket().ok().map(|it| it.min_rtt().as_millis() as u64);
             status.missing_files = Some(contents.missing_of(manifest).count());
@@ -74,13 +74,13 @@ async fn look_at_mirror(mirror: &Mirror, manifest: &Manifest, head: &TideHeader)
             status.lag_tides = contents.snapshot.map(|it| head.tide.saturating_sub(it.header.tide));
         }
         Ok(Err(error)) => status.error = Some(error.to_string()),
-        Err(_) => status.error = Some(format!("no answer in {MIRROR_TIMEOUT:?}")),
+        Err(_) => status.error = Some(format!("no answer in {PLACE_TIMEOUT:?}")),
     }
     status
 }
 
 impl PlaceStatus {
-    fn of(PlaceInfo { name, url }: &PlaceInfo) -> Self {
+    pub(super) fn of(PlaceInfo { name, url }: &PlaceInfo) -> Self {
         Self { name: name.clone(), url: url.clone(), ..Self::default() }
     }
 }

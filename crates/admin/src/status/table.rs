@@ -64,21 +64,26 @@ impl Status {
     }
 
     fn places(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(home) = self.places.iter().find(|place| place.home) else { return Ok(()) };
+        let Some(home) = self.places.first() else { return Ok(()) };
         writeln!(f)?;
         let titles =
             ["PLACE", "URL", "STATE", "REPLICAS", "ROUND TRIP", "TIDES BEHIND", "FILES MISSING"];
-        columns(f, titles, 3, self.places.iter().map(place_cells).collect())?;
+        let cells = |place| place_cells(place, self.spare_places.is_some());
+        columns(f, titles, 3, self.places.iter().map(cells).collect())?;
         for PlaceStatus { name, error, .. } in &self.places {
             error
                 .iter()
                 .try_for_each(|why| writeln!(f, "{name} cannot be read from here: {why}"))?;
         }
-        writeln!(
-            f,
-            "\nThe database survives the loss of any mirror, but not of its home, {}.",
-            home.name
-        )
+        match self.spare_places {
+            Some(0) => writeln!(f, "\nNO PLACE CAN BE SPARED: the loss of another may stop the database."),
+            Some(_) => writeln!(f, "\nThe database survives the loss of any one place."),
+            None => writeln!(
+                f,
+                "\nThe database survives the loss of any mirror, but not of its home, {}.",
+                home.name
+            ),
+        }
     }
 
     fn roles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -108,8 +113,12 @@ fn cells(log: &LogStatus) -> [String; 7] {
     [log.name.clone(), log.region.clone(), id, seq, floor, tides, segments]
 }
 
-fn place_cells(place: &PlaceStatus) -> [String; 7] {
+fn place_cells(place: &PlaceStatus, in_quorum: bool) -> [String; 7] {
     let state = match place {
+        PlaceStatus { error: Some(_), .. } if in_quorum => "SILENT",
+        PlaceStatus { lag_tides: None, .. } if in_quorum => "NO MANIFEST",
+        PlaceStatus { home: true, .. } if in_quorum => "answers, gathering",
+        _ if in_quorum => "answers",
         PlaceStatus { home: true, .. } => "home",
         PlaceStatus { error: Some(_), .. } => "mirror, SILENT",
         PlaceStatus { lag_tides: None, .. } => "mirror, filling",

@@ -10,9 +10,11 @@
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `signals` has the objects of which any one copy counts (Q15).
 //! - `files` stores and reads snapshot files (Q12).
+//! - `gauges` has the metrics.
 
 mod ask;
 mod files;
+mod gauges;
 mod place;
 mod signals;
 mod slots;

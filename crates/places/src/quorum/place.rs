@@ -132,6 +132,12 @@ impl Place {
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer < Some(it.sent))
     }
 
+    /// Whether the place is silent for any kind of request.
+    pub fn is_silent_for_any(&self) -> bool {
+        let kinds = self.shared.kinds.lock();
+        kinds.iter().filter_map(|it| it.failure).any(|it| it.noted.elapsed() < SILENCE_TTL)
+    }
+
     /// Notes a timely answer, even one that says "no such object".
     pub fn note_answer(&self, kind: Kind) {
         if self.shared.kinds.lock()[kind as usize].failure.take().is_some() {

@@ -25,8 +25,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let bucket = self.bucket.connect_for_command(Env::system(1)).await?;
-            let done = set_remember(&bucket, self.remember).await?;
+            let places = self.bucket.places_for_command(Env::system(1)).await?;
+            let done = set_remember(places, self.remember).await?;
             let [before, after] = [done.before, self.remember].map(format_duration);
             say!("The setting `remember` was {before}, and is now {after}.");
             if !done.is_in_use {
