@@ -3,12 +3,14 @@
 //! A free slot alone does not show that the log has been read to its end, because the bucket may
 //! have lost that segment. So the next slot, which would carry it, is probed too. The same holds
 //! for a sealed or damaged slot. A strong read needs more, in case both are lost: see `end_listing`.
+//!
+//! In a quorum the other places are probed, in place of the next slot (rule Q4).
 
 use std::time::Duration;
 
-use tidemark_bucket::{Bucket, Error, Nonce, Result, Task};
+use tidemark_bucket::{Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tidemark_log::{Carried, LogEnd, NoSegment, Search, examine_log_end};
+use tidemark_log::{Carried, LogEnd, NoSegment, Search, SegmentReader};
 use tokio::time::{Instant, sleep_until};
 
 /// While the store throttles, a drain's search waits until this long after that of the last drain.
@@ -35,8 +37,7 @@ struct Examination {
 
 /// The search for the end of one log.
 pub(crate) struct LogDrain {
-    bucket: Bucket,
-    owner: Nonce,
+    log: SegmentReader,
     /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
     since: Option<Instant>,
     /// The examination of a slot, which began after `since`.
@@ -52,10 +53,9 @@ pub(crate) struct LogDrain {
 }
 
 impl LogDrain {
-    pub fn new(bucket: Bucket, owner: Nonce) -> Self {
+    pub fn new(log: SegmentReader) -> Self {
         Self {
-            bucket,
-            owner,
+            log,
             since: None,
             examination: None,
             has_found_end: false,
@@ -71,7 +71,7 @@ impl LogDrain {
 
     /// Decides when the drain that follows the tide `after` will probe.
     pub fn plan(&mut self, after: TideNo, is_strong: bool) {
-        let is_throttled = self.bucket.is_throttled();
+        let is_throttled = self.log.home().is_throttled();
         (self.after, self.is_strong) = (after, is_strong);
         if is_strong {
             let paced = self.search_at.filter(|_| is_throttled).map(|at| at + THROTTLED_SEARCH_GAP);
@@ -97,13 +97,13 @@ impl LogDrain {
     /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
     pub fn examine(&mut self, slot: Position, reason: NoSegment) {
         if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
-            let (bucket, owner) = (self.bucket.clone(), self.owner);
+            let log = self.log.clone();
             let search_at = self.search_at.filter(|_| self.is_strong);
-            let next_slot = self.bucket.env().spawn(async move {
+            let next_slot = self.log.home().env().spawn(async move {
                 if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
                     sleep_until(at).await;
                 }
-                examine_log_end(&bucket, slot, owner, reason, Search::NextSlot).await
+                log.examine(slot, reason, Search::NextSlot).await
             });
             self.examination = Some(Examination { seq: slot.seq, next_slot });
         }
@@ -127,10 +127,11 @@ impl LogDrain {
     /// Notes that the tail has found the slot after `slot` free, by a probe that was sent at `asked`.
     /// It does when it reads a backlog. The drain then need not wait for its own probe of that slot.
     pub fn found_next_free(&mut self, slot: Position, asked: Instant) {
-        if self.since.is_some_and(|since| since <= asked)
+        if self.log.has_carriers()
+            && self.since.is_some_and(|since| since <= asked)
             && let Some(examination) = self.examination.as_mut().filter(|it| it.seq == slot.seq)
         {
-            examination.next_slot = self.bucket.env().spawn(async { Ok(LogEnd::Open) });
+            examination.next_slot = self.log.home().env().spawn(async { Ok(LogEnd::Open) });
         }
     }
 

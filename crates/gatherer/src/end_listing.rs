@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tidemark_bucket::{Bucket, Nonce, Result, Task};
+use tidemark_bucket::{Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tidemark_log::{LogEnd, NoSegment, Search, examine_log_end};
+use tidemark_log::{LogEnd, NoSegment, Search, SegmentReader};
 use tokio::time::{Instant, sleep_until};
 
 /// A busy log on the far side of the world raises its floor in this time, even with stretched gaps.
@@ -38,8 +38,7 @@ pub(crate) enum Listed {
 
 /// The listings of one log.
 pub(crate) struct EndListing {
-    bucket: Bucket,
-    owner: Nonce,
+    log: SegmentReader,
     /// The drains that wait for this log, oldest first, each with the time at which to list it.
     waiting: VecDeque<(TideNo, Instant)>,
     /// When the newest of those began.
@@ -58,10 +57,9 @@ pub(crate) struct EndListing {
 }
 
 impl EndListing {
-    pub fn new(bucket: Bucket, owner: Nonce) -> Self {
+    pub fn new(log: SegmentReader) -> Self {
         Self {
-            bucket,
-            owner,
+            log,
             waiting: VecDeque::new(),
             wanted_at: Instant::now(),
             asked_for: 0,
@@ -83,7 +81,7 @@ impl EndListing {
         let now = Instant::now();
         let by_fleet = DELAY_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
         self.interval =
-            if self.bucket.is_throttled() { WAIT_FOR_FLOOR } else { by_fleet.min(WAIT_FOR_FLOOR) };
+            if self.log.home().is_throttled() { WAIT_FOR_FLOOR } else { by_fleet.min(WAIT_FOR_FLOOR) };
         let waits_from = if is_busy { Some(now) } else { self.listed_at };
         let due = waits_from.map_or(now, |from| now.max(from + self.interval));
         // One listing serves all the drains that are due, and the owner was asked for these.
@@ -113,7 +111,7 @@ impl EndListing {
             let list_at =
                 self.waiting.front().filter(|_| may_list).map(|it| it.1.max(self.retry_at));
             let unasked = self.waiting.iter().find(|&&(after, _)| after > self.asked_for);
-            let ask_at = unasked.map(|&(_, due)| due + ASK_OWNER_DELAY + self.bucket.min_rtt());
+            let ask_at = unasked.map(|&(_, due)| due + ASK_OWNER_DELAY + self.log.home().min_rtt());
             tokio::select! {
                 biased;
                 Some(found) = OptionFuture::from(self.running.as_mut().map(|it| &mut it.2)) => {
@@ -138,10 +136,10 @@ impl EndListing {
     }
 
     fn start(&mut self, (slot, reason): (Position, NoSegment)) {
-        let (bucket, owner) = (self.bucket.clone(), self.owner);
+        let log = self.log.clone();
         let list =
-            async move { examine_log_end(&bucket, slot, owner, reason, Search::Listing).await };
-        self.running = Some((slot.seq, self.newest(), self.bucket.env().spawn(list)));
+            async move { log.examine(slot, reason, Search::Listing).await };
+        self.running = Some((slot.seq, self.newest(), self.log.home().env().spawn(list)));
         self.listed_at = Some(Instant::now());
         self.retry_at = Instant::now() + self.interval;
     }

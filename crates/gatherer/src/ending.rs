@@ -8,15 +8,14 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{OptionFuture, Shared};
 use tidemark_bucket::format::TideHeader;
-use tidemark_bucket::{Bucket, Nonce, Result, Task};
+use tidemark_bucket::{Result, Task};
 use tidemark_crdt::Position;
-use tidemark_log::{LogEnd, NoSegment, seal_log_at};
+use tidemark_log::{LogEnd, NoSegment, SegmentReader};
 use tokio::sync::{Semaphore, watch};
 
 /// Runs one step at a time for one log.
 pub(crate) struct LogEnding {
-    bucket: Bucket,
-    owner: Nonce,
+    log: SegmentReader,
     /// Limits the steps of all logs. Each takes one permit.
     permits: Arc<Semaphore>,
     step: Option<Task<Result<LogEnd>>>,
@@ -25,8 +24,8 @@ pub(crate) struct LogEnding {
 }
 
 impl LogEnding {
-    pub fn new(bucket: Bucket, owner: Nonce, permits: Arc<Semaphore>) -> Self {
-        Self { bucket, owner, permits, step: None, gathering: None }
+    pub fn new(log: SegmentReader, permits: Arc<Semaphore>) -> Self {
+        Self { log, permits, step: None, gathering: None }
     }
 
     /// Delays the seals until a stored tide includes `carrier`.
@@ -42,7 +41,7 @@ impl LogEnding {
             let tide = last_cut.wait_for(|header| header.vector.includes(carrier)).await.ok()?.tide;
             last_cut.wait_for(|header| header.acknowledged >= tide).await.ok().map(drop)
         };
-        self.gathering = Some(self.bucket.env().spawn(stored).shared());
+        self.gathering = Some(self.log.home().env().spawn(stored).shared());
     }
 
     pub fn is_busy(&self) -> bool {
@@ -51,14 +50,14 @@ impl LogEnding {
 
     /// Begins to examine `slot`, which has no segment for this `reason`, and to seal the log there.
     pub fn start(&mut self, slot: Position, reason: NoSegment) {
-        let (bucket, owner, permits) = (self.bucket.clone(), self.owner, self.permits.clone());
+        let (log, permits) = (self.log.clone(), self.permits.clone());
         let gathering = OptionFuture::from(self.gathering.clone());
         let step = async move {
             gathering.await;
             let _permit = permits.acquire().await;
-            seal_log_at(&bucket, slot, owner, reason).await
+            log.seal(slot, reason).await
         };
-        self.step = Some(self.bucket.env().spawn(step));
+        self.step = Some(self.log.home().env().spawn(step));
     }
 
     pub fn stop(&mut self) {

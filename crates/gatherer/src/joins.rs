@@ -12,11 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use tidemark_bucket::format::{JoinRequest, TideHeader};
 use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, JOIN_RESEND_INTERVAL, SLOW_READ};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tidemark_log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
+use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,7 +31,7 @@ const MIN_CROWD: usize = 4;
 const CROWD_TTL: Duration = JOIN_RESEND_INTERVAL.saturating_mul(4);
 
 /// The requests that the last listing of `joins/` found.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Requests {
     /// The join requests by nonce, each with its replica's wall clock.
     pub waiting: BTreeMap<Nonce, (JoinRequest, u64)>,
@@ -46,14 +47,43 @@ pub(crate) struct JoinWatcher {
 }
 
 /// Lists `joins/` until the watcher is dropped, and withdraws the join requests that a tide has
-/// admitted.
+/// admitted. In a quorum it does so in every place, and any one request counts (rule Q15).
 pub(crate) fn watch_joins(
-    bucket: &Bucket,
+    places: &Places,
     term: Nonce,
     progress: watch::Receiver<Progress>,
 ) -> JoinWatcher {
-    let none = Requests { waiting: BTreeMap::new(), handover: false };
-    let (sender, latest) = watch::channel(none);
+    let Some(quorum) = places.quorum() else { return watch_place(places.home(), term, progress) };
+    let start = |bucket| watch_place(bucket, term, progress.clone());
+    let watchers = Vec::from_iter(places.deciding_places().map(start));
+    // A standby can do no better in any other place than this gatherer's own.
+    let trouble = watchers[quorum.own().index()].trouble.clone();
+    let (sender, latest) = watch::channel(Requests::default());
+    JoinWatcher { latest, trouble, _task: places.env().spawn(merge(watchers, sender)) }
+}
+
+/// Sends the requests that any of `watchers` has found lately.
+async fn merge(mut watchers: Vec<JoinWatcher>, merged: watch::Sender<Requests>) {
+    let mut found_at = vec![Instant::now(); watchers.len()];
+    loop {
+        let changes = watchers.iter_mut().map(|it| it.latest.changed().boxed());
+        let (Ok(()), index, _) = select_all(changes).await else { return };
+        found_at[index] = Instant::now();
+        let mut all = Requests::default();
+        for (watcher, found_at) in watchers.iter().zip(&found_at) {
+            // A place that has stopped answering must not bring back a retired log's request.
+            if found_at.elapsed() < REQUEST_TIMEOUT {
+                let found = watcher.latest.borrow().clone();
+                all.waiting.extend(found.waiting);
+                all.handover |= found.handover;
+            }
+        }
+        merged.send_replace(all);
+    }
+}
+
+fn watch_place(bucket: &Bucket, term: Nonce, progress: watch::Receiver<Progress>) -> JoinWatcher {
+    let (sender, latest) = watch::channel(Requests::default());
     let (bucket, trouble) = (bucket.clone(), TroubleReport::default());
     let report = trouble.clone();
     let task = bucket.env().clone().spawn(async move {
@@ -236,7 +266,7 @@ mod tests {
         }
         let (term, new) = (Nonce(1), Nonce(u64::MAX));
         let tides = TideReader::new(bucket.clone(), Arc::new(TideHeader::first(term)));
-        let watcher = watch_joins(&bucket, term, tides.progress());
+        let watcher = watch_place(&bucket, term, tides.progress());
         sleep(Duration::from_secs(2)).await;
 
         store(new).await;

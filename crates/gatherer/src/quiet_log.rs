@@ -3,54 +3,51 @@
 //! A reader probes only the first free slot. If the bucket has lost that segment and its owner is
 //! gone, the next slot has it (rule X8 in `docs/protocol.md`). Without this check, its writes would
 //! wait for a drain, or for the log to be sealed.
+//!
+//! In a quorum the check asks the other places, since the owner may not reach the one that is probed.
 
-use std::time::Duration;
-
-use tidemark_bucket::{Bucket, Nonce, Result, Task};
+use tidemark_bucket::{Result, Task};
 use tidemark_crdt::{Position, Seq};
-use tidemark_log::{Carried, LogEnd, NoSegment, Search, examine_log_end};
+use tidemark_log::{LogEnd, NoSegment, Search, SegmentReader};
 use tokio::time::Instant;
-
-/// Short enough for replicas to converge in time, and long enough to add few requests.
-const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The periodic check of one log.
 pub(crate) struct QuietCheck {
-    bucket: Bucket,
-    owner: Nonce,
+    log: SegmentReader,
     due: Instant,
     check: Option<(Seq, Task<Result<LogEnd>>)>,
 }
 
 impl QuietCheck {
-    pub fn new(bucket: Bucket, owner: Nonce) -> Self {
-        Self { bucket, owner, due: Instant::now() + CHECK_INTERVAL, check: None }
+    pub fn new(log: SegmentReader) -> Self {
+        Self { due: Instant::now() + log.quiet_check_times().0, log, check: None }
     }
 
     /// Notes that the log has grown.
     pub fn postpone(&mut self) {
-        (self.due, self.check) = (Instant::now() + CHECK_INTERVAL, None);
+        (self.due, self.check) = (Instant::now() + self.log.quiet_check_times().0, None);
     }
 
     /// Notes that `slot` was found free, and looks behind it if that is due.
     pub fn found_free(&mut self, slot: Position) {
-        if self.check.is_none() && Instant::now() >= self.due && !self.bucket.limits_reads() {
-            self.postpone();
-            let (bucket, owner) = (self.bucket.clone(), self.owner);
-            let check = async move {
-                examine_log_end(&bucket, slot, owner, NoSegment::Free, Search::NextSlot).await
-            };
-            self.check = Some((slot.seq, self.bucket.env().spawn(check)));
+        let may_check = !self.log.has_carriers() || !self.log.home().limits_reads();
+        if self.check.is_none() && Instant::now() >= self.due && may_check {
+            self.due = Instant::now() + self.log.quiet_check_times().1;
+            let log = self.log.clone();
+            let check = async move { log.examine(slot, NoSegment::Free, Search::NextSlot).await };
+            self.check = Some((slot.seq, self.log.home().env().spawn(check)));
         }
     }
 
-    /// Waits until a check has found the segment of a free slot. Safe to cancel.
-    pub async fn carried(&mut self) -> (Seq, Carried) {
+    /// Waits until a check has found something that the tail may not. Safe to cancel.
+    pub async fn outcome(&mut self) -> (Seq, LogEnd) {
         if let Some((seq, task)) = &mut self.check {
             let (seq, examined) = (*seq, task.await);
             self.check = None;
-            if let Ok(LogEnd::Carried(both)) = examined {
-                return (seq, *both);
+            match examined {
+                Ok(found @ LogEnd::Carried(_)) => return (seq, found),
+                Ok(found) if !self.log.has_carriers() => return (seq, found),
+                _ => {}
             }
         }
         std::future::pending().await

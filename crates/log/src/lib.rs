@@ -23,11 +23,14 @@ mod old_seals;
 mod overlap;
 mod passed_tides;
 mod prefetch;
+mod quorum_segments;
 mod rollback;
 mod saved_mark;
 mod schedule;
 mod seal;
 mod seal_log;
+mod segment_reader;
+mod segment_writer;
 mod source;
 mod tail;
 mod tide_reader;
@@ -55,8 +58,10 @@ pub use self::rollback::check_reachable;
 pub use self::saved_mark::{
     SAVED_MARK_INTERVAL, raise_saved_mark, read_saved_mark, store_saved_mark,
 };
-pub use self::seal::{delete_seals, is_exactly_seal, seal_term};
+pub use self::seal::{is_exactly_seal, seal_term};
 pub use self::seal_log::seal_log_at;
+pub use self::segment_reader::SegmentReader;
+pub use self::segment_writer::SegmentWriter;
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
 pub use self::tide_writer::TideWriter;

@@ -28,7 +28,7 @@ const LIST_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// After this long, what the mark and the next slot show is reported without a listing.
 const LIST_TIMEOUT: Duration = Duration::from_secs(4);
 /// Enough to reach a segment that was sent after the slot was acknowledged.
-const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
+pub(super) const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
 
 /// How far to look for later objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

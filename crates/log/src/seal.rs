@@ -7,7 +7,7 @@
 //! Create-if-absent also succeeds on a key that was deleted. That has two consequences:
 //!
 //! - A seal must outlive its log (rule L5). Otherwise a paused owner could resume, fill the slot,
-//!   and report a write as saved that nobody will read. See [`delete_seals`].
+//!   and report a write as saved that nobody will read. See `delete_seals`.
 //! - A paused *sealer* can resume and put a *false seal* in a slot that was gathered and swept. So
 //!   a seal is trusted only once it is *shown to be true*: a manifest that was read after the seal
 //!   does not cover its slot (rule L6). See [`seal_term`].
@@ -30,7 +30,7 @@ const MAX_OTHER_COPIES: u64 = 64;
 /// A seal whose term never begins costs another takeover, so the manifest's swap is repeated.
 const MAX_MARK_ATTEMPTS: usize = 4;
 const MARK_BACKOFF: Backoff = Backoff::from_millis(200);
-const DELETE_BACKOFF: Backoff = Backoff::from_millis(1000);
+pub(super) const DELETE_BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// Whether `size` is the size of an intact seal. Every intact entry is larger.
 pub fn is_exactly_seal(size: u64) -> bool {
@@ -43,12 +43,8 @@ async fn seals_of(bucket: &Bucket, log: LogId) -> Result<Vec<ObjectKey>> {
     Ok(objects.iter().filter(|object| may_be_seal(object.size)).map(|seal| seal.key).collect())
 }
 
-/// Deletes the seals of a replica's log, and retries until that succeeds.
-///
-/// A seal exists to stop the log's owner, so only the owner may call this: once it has stopped
-/// acknowledging writes, and has seen a tide that retires the log. `end` is the log's last segment
-/// according to the tides, if the owner knows it.
-pub async fn delete_seals(bucket: &Bucket, last_saved: Position, end: Option<Seq>) {
+/// See [`SegmentWriter::delete_seals`](super::SegmentWriter::delete_seals).
+pub(super) async fn delete_seals(bucket: &Bucket, last_saved: Position, end: Option<Seq>) {
     let log = last_saved.log;
     let mut is_checked = false;
     let mut attempt = async || {
@@ -67,6 +63,12 @@ pub async fn delete_seals(bucket: &Bucket, last_saved: Position, end: Option<Seq
     while attempt().await.is_err() {
         DELETE_BACKOFF.wait(bucket.env()).await;
     }
+}
+
+/// Deletes the seals of `log` in one place of a quorum. A truncated segment may go with them, since
+/// the tides have the whole log, and another place has that segment.
+pub(super) async fn delete_seals_once(place: &Bucket, log: LogId) -> Result<()> {
+    place.delete(&seals_of(place, log).await?).await
 }
 
 /// Raises an alarm if a log was retired at an `end` before its last saved segment, or its last seal

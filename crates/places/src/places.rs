@@ -76,6 +76,12 @@ impl Places {
         &self.home
     }
 
+    /// The client of the home, or that of each place of a quorum.
+    pub fn deciding_places(&self) -> impl Iterator<Item = &Bucket> {
+        let in_quorum = self.quorum.iter().flat_map(|it| it.places()).map(|it| it.bucket());
+        in_quorum.chain(self.quorum.is_none().then_some(&self.home))
+    }
+
     /// The process's clock, random number generator and scheduler.
     pub fn env(&self) -> &Env {
         self.home.env()

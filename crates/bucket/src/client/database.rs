@@ -45,6 +45,7 @@ pub(super) struct Database {
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub pending_listing: PendingListing,
+    pub peers: super::peers::Peers,
     pub retired_logs: crate::RetiredLogs,
     pub suspect_files: SuspectFiles,
     pub held_pins: super::pins::HeldPins,

@@ -15,7 +15,7 @@
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
-//! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's.
+//! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's. `peers` has those of a quorum.
 //! - `pins` knows which further files the manifest names through its pins.
 
 mod address;
@@ -35,6 +35,7 @@ mod manifest_copy;
 mod monitor;
 mod patience;
 mod pins;
+mod peers;
 mod pool;
 mod repeated_date;
 mod throttling;
@@ -192,7 +193,7 @@ impl Bucket {
 
     /// The lower and upper bounds on the store's clock now, in milliseconds since 1970.
     pub fn store_time_ms(&self) -> RangeInclusive<u64> {
-        let Some(clock) = &self.shared.clock else {
+        let Some(clock) = self.clock() else {
             let wall_clock_ms = self.env().wall_clock_ms();
             return wall_clock_ms..=wall_clock_ms;
         };
@@ -202,14 +203,14 @@ impl Bucket {
     /// The newest `Date` that is believed and that two answers have shown, in milliseconds since
     /// 1970. No timer has added to it.
     pub fn store_date_ms(&self) -> u64 {
-        let clock = self.shared.clock.as_ref();
+        let clock = self.clock();
         clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.date_ms().unwrap_or(0))
     }
 
     /// The store's time (rule T2 in `docs/protocol.md`): this machine's `wall_ms` if that lies within
     /// the bounds, and otherwise the lower bound. `date_in_tide_ms` is the gatherer's last `Date`.
     pub fn corrected_time_ms(&self, wall_ms: u64, date_in_tide_ms: u64) -> u64 {
-        let clock = self.shared.clock.as_ref();
+        let clock = self.clock();
         clock.and_then(|it| it.correct(wall_ms, date_in_tide_ms)).unwrap_or(wall_ms)
     }
 

@@ -28,6 +28,7 @@ pub fn encoded() -> [Bytes; 10] {
     let segment = Segment {
         carried: Vec::new(),
         awaited_homes: Vec::new(),
+        next_places: 0,
         send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tidemark_bucket::format::{Segment, TideHeader};
-use tidemark_bucket::{Env, ObjectKey};
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey};
 use tidemark_crdt::LogId;
 use tokio::time::sleep;
 
@@ -28,7 +28,7 @@ async fn read_logs(logs: LogId, list_time: Duration) -> (Bucket, Readers) {
     header.vector.logs.extend((1..=logs).map(|log| (log, 0)));
     store_behind_hole(&bucket, logs).await;
     store.config_mut(|it| (it.wait_get_per_call, it.wait_list_per_call) = (ROUND_TRIP, list_time));
-    let readers = Readers::start(&bucket, &Arc::new(header));
+    let readers = Readers::start(&bucket.clone().into(), &Arc::new(header));
     sleep(Duration::from_secs(5)).await;
     (bucket, readers)
 }

@@ -79,7 +79,7 @@ impl Standby {
             let Some(mut takeover) = self.wait_for_occasion(&mut watch).await else { continue };
             // Finding the join requests takes as long as sealing, so it starts now.
             let term = Nonce(self.bucket.env().random());
-            let joins = watch_joins(&self.bucket, term, self.progress.clone());
+            let joins = watch_joins(&self.places, term, self.progress.clone());
             let fitness = Fitness::new(Instant::now());
             if !self.seal(&mut takeover, term).await {
                 watch.not_begun = Some(term);

@@ -179,7 +179,7 @@ impl Standby {
     ) -> Option<(Progress, Option<Readers>)> {
         let start_readers = |at: &Progress| {
             (read_logs == ReadLogs::WhilePreparing)
-                .then(|| Readers::start(&self.bucket, &at.header))
+                .then(|| Readers::start(&self.places, &at.header))
         };
         let (readers, started_from) = (start_readers(&silent), silent.header.id());
         let end = self.find_end(silent).await?;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
-use tidemark_bucket::format::File;
+use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Result, twice_if_corrupt};
 use tokio::time::Instant;
 
@@ -48,11 +48,10 @@ impl Quorum {
     }
 
     async fn is_in_snapshot(&self, key: ObjectKey) -> Result<bool> {
-        Ok(self.was_in_snapshot(key) && self.own().bucket().manifest().await?.value.names(key))
-    }
-
-    fn was_in_snapshot(&self, key: ObjectKey) -> bool {
-        self.own().bucket().known_manifest().is_some_and(|(known, _)| known.names(key))
+        let bucket = self.own().bucket();
+        let names = |manifest: &Manifest| bucket.named_file(manifest, key).is_some();
+        Ok(bucket.known_manifest().is_some_and(|(known, _)| names(&known))
+            && names(&bucket.manifest().await?.value))
     }
 
     async fn fetch_from_nearest<T>(

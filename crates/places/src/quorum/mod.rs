@@ -77,6 +77,7 @@ impl Quorum {
         let clients = listed.iter().map(connect).collect::<Result<Vec<_>>>()?;
         let database = clients[own].for_database(manifest.database);
         database.accept_quorum();
+        database.share_clocks_of(&clients);
         let place = |(index, (info, client)): (usize, (&PlaceInfo, &Bucket))| {
             Place::new(index, &info.name, client.sharing_database_with(&database))
         };

@@ -85,6 +85,13 @@ struct KindState {
     in_flight: Arc<()>,
 }
 
+impl KindState {
+    fn is_trial_due(&self) -> bool {
+        self.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
+            && Arc::strong_count(&self.in_flight) <= MAX_TRIALS_IN_FLIGHT
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Failure {
     sent: Instant,
@@ -153,11 +160,15 @@ impl Place {
         }
     }
 
-    /// Whether a request should find out now if the silent place answers again.
+    /// Whether the place is silent, and a request should find out now if it answers again.
+    pub fn wants_trial(&self, kind: Kind) -> bool {
+        self.is_silent(kind) && self.shared.kinds.lock()[kind as usize].is_trial_due()
+    }
+
+    /// As [`Self::wants_trial`], for a silent place and a caller that will send that request.
     pub fn take_trial(&self, kind: Kind) -> bool {
         let state = &mut self.shared.kinds.lock()[kind as usize];
-        let is_due = state.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
-            && Arc::strong_count(&state.in_flight) <= MAX_TRIALS_IN_FLIGHT;
+        let is_due = state.is_trial_due();
         if is_due {
             state.last_trial = Some(Instant::now());
         }

@@ -28,7 +28,7 @@ impl Quorum {
         Ok(answers.into_pairs().find_map(|(_, found)| found))
     }
 
-    /// Each place's first `limit` objects in `folder`, together. If the places differ, an object has
+    /// The first `limit` objects in `folder` of all places together. If the places differ, an object has
     /// the least of its sizes, so that a seal in any place shows.
     pub async fn list(&self, folder: Prefix, limit: usize) -> Result<Vec<Listed>> {
         let list = |place: Place| async move { place.bucket().list(folder, limit).await };
@@ -38,7 +38,12 @@ impl Quorum {
                 sizes.entry(key).and_modify(|least| *least = size.min(*least)).or_insert(size);
             }
         }
-        Ok(sizes.into_iter().map(|(key, size)| Listed { key, size }).collect())
+        let mut all = Vec::from_iter(sizes.into_iter().map(|(key, size)| Listed { key, size }));
+        if all.len() > limit {
+            all.sort_by_cached_key(|object| object.key.to_string());
+            all.truncate(limit);
+        }
+        Ok(all)
     }
 
     /// Deletes `keys` in every place that is not silent.

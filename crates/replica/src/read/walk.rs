@@ -9,7 +9,7 @@ use futures::TryFutureExt;
 use tidemark_bucket::Error::Gone;
 use tidemark_bucket::sst::{Delta, Joined, KeyRange, Merge, Readahead, Source};
 use tidemark_bucket::timing::LEASE_RENEWAL;
-use tidemark_bucket::{Bucket, ObjectKey};
+use tidemark_bucket::{ObjectKey};
 use tidemark_crdt::{Row, RowKey, TideNo};
 use tokio::time::{sleep, timeout};
 
@@ -128,8 +128,8 @@ pub(super) async fn walk<T: Visitor>(
                 if was_swept && is_replaced {
                     restarts.fetch_add(1, Ordering::Relaxed);
                     if T::IS_LONG {
-                        let bucket = &shared.bucket;
-                        lease.get_or_init(|| bucket.env().spawn(hold_lease(bucket.clone())));
+                        let places = &shared.places;
+                        lease.get_or_init(|| places.env().spawn(hold_lease(places.clone())));
                     }
                 }
                 return Ok(None);
@@ -142,9 +142,9 @@ pub(super) async fn walk<T: Visitor>(
 
 /// Asks the sweeper to delete no tide or snapshot file, until this is dropped (rule R7 in
 /// `docs/protocol.md`). No answer depends on it: a read whose file is swept anyway begins again.
-async fn hold_lease(bucket: Bucket) {
+async fn hold_lease(places: tidemark_places::Places) {
     loop {
-        let put = timeout(LEASE_RENEWAL, bucket.put(ObjectKey::Lease, "keep".into()));
+        let put = timeout(LEASE_RENEWAL, places.put_signal(ObjectKey::Lease, "keep".into()));
         let _ = futures::join!(put, sleep(LEASE_RENEWAL));
     }
 }

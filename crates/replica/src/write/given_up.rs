@@ -46,8 +46,8 @@ pub(super) async fn check_not_given_up(
                 return probe.has_report;
             }
             let sent_at = Instant::now();
-            match shared.bucket.head(ObjectKey::last_loss_of(log)).await {
-                Ok(size) => *last = Some(Probe { log, sent_at, has_report: size.is_some() }),
+            match shared.places.get_signal(ObjectKey::last_loss_of(log)).await {
+                Ok(found) => *last = Some(Probe { log, sent_at, has_report: found.is_some() }),
                 Err(_) => PROBE_BACKOFF.wait(shared.bucket.env()).await,
             }
         }

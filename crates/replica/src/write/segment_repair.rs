@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_bucket::format::Seal;
+use tidemark_bucket::format::{Seal, Segment};
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq};
 use tidemark_log::{SAVED_MARK_INTERVAL, raise_saved_mark, store_saved_mark};
+use tidemark_places::{Filled, Places, Quorum, Subset, Verdict};
 use tokio::time::sleep;
 
 use crate::state::StoredSegment;
@@ -24,12 +25,12 @@ const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
 /// `owner` is the log's nonce, unless the log has been retired. `first_uncovered` gives the oldest
 /// such segment after a slot.
 pub(super) async fn run_segment_repair(
-    bucket: &Bucket,
+    places: &Places,
     owner: Option<Nonce>,
     first_uncovered: impl Fn(Seq) -> Option<StoredSegment>,
     last_saved: impl Fn() -> Seq,
 ) {
-    let bucket = &bucket.in_background();
+    let bucket = &places.home().in_background();
     let (mut marked, mut just_restored) = (0, None);
     loop {
         if just_restored.is_none() {
@@ -39,6 +40,11 @@ pub(super) async fn run_segment_repair(
         if let Some(StoredSegment { position, sent_at, bytes }) = first_uncovered(after)
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
+            if let Some(quorum) = places.quorum() {
+                let was_lost = repair_in_quorum(quorum, position, bytes).await;
+                just_restored = was_lost.unwrap_or(false).then_some(position.seq);
+                continue;
+            }
             let last = Position { seq: last_saved(), ..position };
             let mark = async {
                 if let Some(owner) = owner
@@ -59,6 +65,19 @@ pub(super) async fn run_segment_repair(
             just_restored = was_lost.unwrap_or(false).then_some(position.seq);
         }
     }
+}
+
+/// As [`repair_segment`]. One place is enough for the gatherer, so this matters only after two faults.
+async fn repair_in_quorum(quorum: &Quorum, position: Position, bytes: Bytes) -> Result<bool> {
+    let key = ObjectKey::Segment(position);
+    if matches!(quorum.read_slot::<Segment>(key).await?, Verdict::Entry(..))
+        || quorum.own().bucket().manifest().await?.value.header.vector.includes(position)
+    {
+        return Ok(false);
+    }
+    Error::lost(key).raise_alarm();
+    tracing::warn!(%key, "writing a lost segment again");
+    Ok(quorum.fill_slot(key, bytes, Subset::ALL, || ()).await == Filled::Stored)
 }
 
 /// Makes sure that the stored segment at `position` still has its `bytes`. Returns whether it was

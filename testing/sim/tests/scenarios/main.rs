@@ -35,6 +35,7 @@ mod paused_processes;
 mod paused_replica;
 mod plain_keys;
 mod proposals;
+mod quorum_segments;
 mod random_runs;
 mod replay;
 mod restarts;

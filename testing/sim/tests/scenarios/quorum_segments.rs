@@ -1,0 +1,208 @@
+//! The replicas' logs, the join requests and the files in a quorum.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_crdt::Position;
+use tidemark_replica::Pull;
+use tidemark_sim::Region::{London, Sydney, UsEast};
+use tidemark_sim::{Cut, Damage, Node, Plan, Region, Request, Violation, Workload, World};
+use tokio::time::{Instant, sleep};
+
+use crate::{all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows};
+
+/// One compactor, so that the gatherer is in US-East.
+fn quorum() -> Plan {
+    Plan { quorum: true, compactors: 1, ..short_timers() }
+}
+
+async fn settle(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    sleep(secs(3)).await;
+    Ok(())
+}
+
+fn holders(world: &World, at: Position) -> Vec<Region> {
+    let has = |&region: &Region| world.bucket(region).objects().contains(&ObjectKey::Segment(at));
+    Region::ALL.into_iter().filter(has).collect()
+}
+
+fn is_segment_put(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Segment(_), .. })
+}
+
+/// Writes the row `name` at `from`, and checks that `to` shows it within `limit_ms`.
+async fn flows(world: &World, from: &Node, to: &Node, name: &str, limit_ms: u64) {
+    let (began, mut client) = (Instant::now(), world.client());
+    client.write(from, set(name, "booked")).await.unwrap();
+    assert!(client.read(to, vec![key(name)], Pull::None).await.unwrap().value[0].is_some());
+    assert!(began.elapsed() <= millis(limit_ms), "{name} takes {:?}", began.elapsed());
+}
+
+#[test]
+fn a_segment_goes_to_the_gatherers_place_and_the_nearest_other_with_no_carrier() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        for (replica, other) in regions(world).iter().zip([London, London, Sydney]) {
+            let at = world.client().write(replica, set("a", "booked")).await.unwrap().position;
+            sleep(millis(500)).await;
+            assert_eq!(holders(world, at), [UsEast, other]);
+            assert_eq!(holders(world, at.next()), []);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn sydney_joins_and_writes_on_without_its_link_to_us_east() {
+    for silent in [false, true] {
+        run_scenario(quorum(), async |world| {
+            settle(world).await?;
+            let ([us_east, _, sydney], terms) = (regions(world), world.tally().terms);
+            let (clients, log) = (Workload::default().start(world), sydney.home());
+            world.link(Sydney, UsEast).cut_off(Cut { silent, ..Cut::BLACK_HOLE });
+            for number in 0..20 {
+                let limit_ms = if number < 3 { 3_000 } else { 1_500 };
+                flows(world, sydney, us_east, &number.to_string(), limit_ms).await;
+            }
+            assert_eq!((sydney.home(), world.tally().terms), (log, terms));
+            drop(clients);
+
+            sydney.restart();
+            all_ready(world).await?;
+            flows(world, sydney, us_east, "after a restart", 3_000).await;
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn an_idle_log_is_followed_to_other_places_and_back() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.link(Sydney, UsEast).cut_off(Cut::BLACK_HOLE);
+        flows(world, sydney, us_east, "a", 3_500).await;
+        world.link(Sydney, UsEast).reconnect();
+        for name in ["b", "c", "d"] {
+            sleep(secs(2)).await;
+            flows(world, sydney, us_east, name, 1_500).await;
+        }
+        let at = world.client().write(sydney, set("e", "booked")).await.unwrap().position;
+        assert_eq!(holders(world, at), [UsEast, Sydney]);
+        Ok(())
+    });
+}
+
+/// Saves a write in London and Sydney alone, and kills its replica before a tide has it.
+async fn save_out_of_the_gatherers_sight(world: &World) -> Position {
+    let (sydney, gatherer) = (&world.replicas[2], &world.compactors[0]);
+    sydney.link_to(UsEast).cut_off(Cut { reads: false, writes: true, silent: false });
+    gatherer.pause();
+    let at = world.client().write(sydney, set("a", "booked")).await.unwrap().position;
+    sydney.kill();
+    at
+}
+
+#[test]
+fn a_drain_and_a_seal_wait_for_the_farthest_place_which_alone_has_a_saved_write() {
+    for is_damaged in [false, true] {
+        run_scenario(quorum(), async |world| {
+            settle(world).await?;
+            let segment = ObjectKey::Segment(save_out_of_the_gatherers_sight(world).await);
+            match is_damaged {
+                true => world.bucket(London).damage(segment, Damage::FlippedBit),
+                false => world.bucket(London).lose(segment),
+            }
+            world.compactors[0].resume();
+            let read = world.client().read(&world.replicas[0], vec![key("a")], Pull::Strong).await;
+            assert!(read.unwrap().value[0].is_some());
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_paused_owner_saves_nothing_although_one_of_its_seals_is_lost() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let sydney = regions(world)[2].clone();
+        let log = sydney.home().unwrap();
+        let (mut client, node) = (world.client(), sydney.clone());
+        client.timeout = secs(60);
+        let writing = world.spawn(async move { client.write(&node, set("a", "booked")).await });
+        sydney.pause_at(false, is_segment_put).await;
+        expect(world, secs(20), "it is retired", || world.newest_tide().vector.is_retired(log))
+            .await?;
+        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let bucket = world.bucket(UsEast);
+        bucket.objects().into_iter().filter(is_of_log).for_each(|key| bucket.lose(key));
+        // It must not learn from the tides that its log is retired.
+        sydney.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+        sydney.resume();
+        assert!(writing.await.is_err());
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_segment_that_both_places_lose_raises_an_alarm_and_keeps_its_log_from_ending() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let (london, mut client) = (&regions(world)[1], world.client());
+        world.compactors[0].pause();
+        let at = client.write(london, set("a", "booked")).await.unwrap().position;
+        client.write(london, set("b", "booked")).await.unwrap();
+        london.pause();
+        holders(world, at).into_iter().for_each(|it| world.bucket(it).lose(ObjectKey::Segment(at)));
+        world.compactors[0].resume();
+        sleep(secs(15)).await;
+        assert!(world.has_alarm_about(ObjectKey::Segment(at)));
+        assert!(world.newest_tide().damaged_logs.contains(&at.log));
+
+        // Its owner stores it again.
+        london.resume();
+        sleep(secs(8)).await;
+        assert!(shows(world, &world.replicas[0], "b").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_whose_own_place_is_gone_reads_files_and_tells_the_time_by_another() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let [us_east, london, _] = regions(world);
+        world.client().write(us_east, set("cold", "booked")).await.unwrap();
+        world.bucket(London).destroy(true);
+        sleep(secs(300)).await;
+        let now_ms = world.true_time_ms();
+        world.client().write(london, set("a", "booked")).await.unwrap();
+        assert!(world.last_timestamp().abs_diff(now_ms) < 100);
+
+        london.restart();
+        all_ready(world).await?;
+        assert!(shows(world, london, "cold").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_damaged_file_is_read_from_another_place_and_stored_again() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let [us_east, london, _] = regions(world);
+        world.client().write(us_east, set("cold", "booked")).await.unwrap();
+        world.quiesce().await?;
+        let files = Vec::from_iter(world.manifest().files().map(|file| file.key()));
+        files.iter().for_each(|&key| world.bucket(London).damage(key, Damage::ZeroedBlock));
+        london.restart();
+        all_ready(world).await?;
+        world.shows_everything(london, Pull::Recent).await?;
+
+        sleep(secs(10)).await;
+        world.bucket(UsEast).destroy(false);
+        files.iter().for_each(|&key| world.bucket(Sydney).lose(key));
+        london.restart();
+        all_ready(world).await?;
+        world.shows_everything(london, Pull::Recent).await
+    });
+}
