@@ -19,6 +19,11 @@ pub(crate) trait SlotSource<T>: Send + Sync {
         self.pacing_place()
     }
 
+    /// Whether a seal in that one place ends the log.
+    fn ends_at_any_seal(&self) -> bool {
+        true
+    }
+
     /// What the slot `key` holds. `None` means that the reader should ask again later.
     fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<T>>>>;
 

@@ -432,9 +432,9 @@ fn request<T: Entry>(
 ) -> BoxFuture<'static, (Ms, Answer<T>)> {
     let (source, permits) = (source.clone(), permits.clone());
     let request = async move {
-        // Only the source knows whether a seal in one place ends the log.
         if let Some((bytes, _memory)) = OptionFuture::from(prefetched).await.flatten()
-            && let Ok(held @ Slot::Filled(_)) = Slot::decode(log.slot(probe.slot()), bytes)
+            && let Ok(held) = Slot::decode(log.slot(probe.slot()), bytes)
+            && (matches!(held, Slot::Filled(_)) || source.ends_at_any_seal())
         {
             return (sent, Answer::Fetched { slot: probe.slot(), result: Ok(Some(held)) });
         }

@@ -187,7 +187,7 @@ async fn a_long_backlog_is_folded_in_batches_and_swept() {
     let mut tide_reader = TideReader::new(bucket.clone(), manifest(&rig).await.header.clone());
     let gatherer = GathererInfo::new(Role::Replica, "stand-in");
     let config = tidemark_gatherer::Config { gatherer, settings: NO_RETIREMENT, tide_gap: None };
-    let _gathering = Gatherer::start(bucket.clone(), tide_reader.progress(), config);
+    let _gathering = Gatherer::start(bucket.clone().into(), tide_reader.progress(), config);
     let _reading_tides = bucket.env().spawn(async move {
         loop {
             tide_reader.next().await;

@@ -85,7 +85,10 @@ impl TideReader {
         Self {
             cursor: Cursor::new(TideSources::new(&places), head, catch_up.memory),
             freshness: Freshness::default(),
-            loss_watch: places.quorum().is_none().then(|| LossWatch::start(&bucket, progress.subscribe())),
+            loss_watch: places
+                .quorum()
+                .is_none()
+                .then(|| LossWatch::start(&bucket, progress.subscribe())),
             checks: Checks::new(places),
             copy_probes: None,
             lost: None,

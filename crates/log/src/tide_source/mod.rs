@@ -69,7 +69,9 @@ impl TideSources {
             return Self(Box::new(move |_| home.clone()));
         };
         let detours: Arc<[_]> = quorum.places().iter().map(|_| Detour::default()).collect();
-        Self(Box::new(move |term| Arc::new(QuorumTides::new(quorum.clone(), term, detours.clone()))))
+        Self(Box::new(move |term| {
+            Arc::new(QuorumTides::new(quorum.clone(), term, detours.clone()))
+        }))
     }
 
     /// The source of the tides of `term`.

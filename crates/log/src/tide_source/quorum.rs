@@ -131,7 +131,7 @@ impl QuorumTides {
         let first = Subset::from_iter([nearest, witness.index()]);
         let (answers, ()) = futures::join!(self.ask(tide, first, request, suffice), async {
             if before.has_seal {
-                timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
+                timeout(MAX_LAG + near.distance(), near.bucket().manifest()).await.ok();
             }
         });
         let answers = answers?;
@@ -150,12 +150,15 @@ impl QuorumTides {
             return Ok(None);
         }
         let holders = answers.iter().filter(|(_, it)| it.is_tide());
-        holders.filter(|it| !self.detours[it.0].is_avoided()).for_each(|it| self.detours[it.0].record(true));
+        holders
+            .filter(|it| !self.detours[it.0].is_avoided())
+            .for_each(|it| self.detours[it.0].record(true));
         match answers.get(nearest).cloned() {
             Some(Answer { tide: Some(tide), .. }) => Ok(Some(tide)),
             Some(Answer { held: Held::Tide | Held::Nothing, .. }) => {
                 let is_coming = !counts && is_young && !self.is_avoided(near);
-                let patience = if is_coming { witness.distance().max(MIN_PATIENCE) } else { Duration::ZERO };
+                let patience =
+                    if is_coming { witness.distance().max(MIN_PATIENCE) } else { Duration::ZERO };
                 self.wait_for(near, id, patience).await
             }
             _ => download_anywhere(&self.quorum, id).await,
@@ -189,7 +192,7 @@ impl QuorumTides {
                 lacking.for_each(|(place, _)| self.detours[place].record(false));
             }
             if !self.is_proven(tide) && self.sightings.lock().of(tide).has_seal {
-                self.quorum.nearby_manifest().await.ok();
+                self.quorum.own().bucket().manifest().await.ok();
             }
             if self.is_proven(tide) || self.successor_at(tide).is_some() {
                 return;
@@ -248,6 +251,10 @@ impl SlotSource<Tide> for QuorumTides {
 
     fn backlog_place(&self) -> Bucket {
         self.pair()[0].bucket().clone()
+    }
+
+    fn ends_at_any_seal(&self) -> bool {
+        false
     }
 
     fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {

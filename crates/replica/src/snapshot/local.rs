@@ -13,8 +13,9 @@ use futures::future::try_join_all;
 use tidemark_bucket::format::{File, Manifest, TideHeader, may_be_seal};
 use tidemark_bucket::sst::{Source, SstStore};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
-use tidemark_log::check_reachable;
+use tidemark_log::{check_reachable, read_passed_tide};
 use tidemark_lsm::Tree;
+use tidemark_places::Places;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::index_loader::IndexLoader;
@@ -81,7 +82,7 @@ impl LocalSnapshot {
                 && wants_local_snapshot(&shared, saved.files().map(File::size).sum())
         });
         let saved = match saved {
-            Some(saved) if is_in_history(&shared.bucket, &saved.header, &newest).await => {
+            Some(saved) if is_in_history(&shared.places, &saved.header, &newest).await => {
                 Some(saved)
             }
             _ => None,
@@ -303,12 +304,17 @@ fn files_of(tree: &Tree) -> impl Iterator<Item = &File> {
 
 /// Whether the tide with `header` is in the bucket's chain of tides. It is not, for example, after
 /// the bucket was restored from a backup (rule X4 in `docs/protocol.md`).
-async fn is_in_history(bucket: &Bucket, header: &TideHeader, manifest: &Manifest) -> bool {
+async fn is_in_history(places: &Places, header: &TideHeader, manifest: &Manifest) -> bool {
     if header.tide <= manifest.header.tide {
         return manifest.header.descends_from(header.id());
     }
     // A 503 must not cost the local snapshot, whose download would need many more requests.
-    let bucket = &bucket.persistent();
+    let places = places.map_clients(Bucket::persistent);
+    if let Some(quorum) = places.quorum() {
+        return header.descends_from(manifest.header.id())
+            && read_passed_tide(quorum.clone(), header.id()).await.is_ok();
+    }
+    let bucket = places.home();
     // Tides are stored several at a time, so a backup can have this one and lack an earlier one.
     let first = (header.acknowledged.max(manifest.header.tide) + 1).min(header.tide);
     // Tides that were stored after a rollback have a gap before them, so earlier ones are sampled.
@@ -379,7 +385,10 @@ mod tests {
             for tide in tides {
                 bucket.put(ObjectKey::Tide(header.term, tide), vec![0; 100].into()).await.unwrap();
             }
-            assert_eq!(is_in_history(&bucket, &header, &manifest).await, is_complete);
+            assert_eq!(
+                is_in_history(&bucket.clone().into(), &header, &manifest).await,
+                is_complete
+            );
         }
     }
 
@@ -391,7 +400,10 @@ mod tests {
         let header = TideHeader { tide: 3, ..TideHeader::clone(&manifest.header) };
         for (tide, is_complete) in [(3, false), (2, true)] {
             bucket.put(ObjectKey::Tide(header.term, tide), vec![0; 100].into()).await.unwrap();
-            assert_eq!(is_in_history(&bucket, &header, &manifest).await, is_complete);
+            assert_eq!(
+                is_in_history(&bucket.clone().into(), &header, &manifest).await,
+                is_complete
+            );
         }
     }
 }

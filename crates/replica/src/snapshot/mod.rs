@@ -221,10 +221,14 @@ impl SnapshotManager {
             Some((tide.header.tide, sst))
         };
         if self.shared.places.quorum().is_some() {
-            let (passed, memory) = (self.shared.lock().header().clone(), self.shared.budget.backlog);
+            let (passed, memory) =
+                (self.shared.lock().header().clone(), self.shared.budget.backlog);
             let tides = passed_tides(&self.shared.places, header, &passed, memory as u64);
             let tides = tides.take((upto - header.tide) as usize);
-            return tides.try_filter_map(|tide| ready(Ok(left_in_bucket(tide)))).try_collect().await;
+            return tides
+                .try_filter_map(|tide| ready(Ok(left_in_bucket(tide))))
+                .try_collect()
+                .await;
         }
         let mut next = TideId { term: header.term, tide: header.tide + 1 };
         let mut slots = std::pin::pin!(slots_from(bucket, next, vec![next.term]));
