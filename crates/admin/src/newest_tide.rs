@@ -74,7 +74,7 @@ impl<'a> NewestTide<'a> {
     }
 
     /// Whether another tide of the same term soon comes.
-    pub async fn is_gathering(mut self) -> Result<bool> {
+    pub async fn sees_another(mut self) -> Result<bool> {
         if let Source::Home(walk) = &self.source {
             return is_gathering(self.places.home(), walk).await;
         }

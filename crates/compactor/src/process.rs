@@ -45,7 +45,7 @@ pub struct Compactor {
     folding: Task<()>,
     _reading_tides: Task<()>,
     _restoring_files: Task<()>,
-    _reporting: [Option<Task<()>>; 2],
+    _reporting: Vec<Option<Task<()>>>,
     _listing_copies: Task<()>,
 }
 
@@ -87,7 +87,7 @@ impl Compactor {
             bucket.require_listed_copies().await.ok();
             bucket.make_requested_listings().await;
         });
-        let reporting = [gather_places.report_silence(), gather_places.report_spare_places()];
+        let reporting = vec![gather_places.report_silence(), gather_places.report_spare_places()];
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),

@@ -80,8 +80,11 @@ impl EndListing {
     pub fn want(&mut self, after: TideNo, is_busy: bool, live_logs: usize) {
         let now = Instant::now();
         let by_fleet = DELAY_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
-        self.interval =
-            if self.log.home().is_throttled() { WAIT_FOR_FLOOR } else { by_fleet.min(WAIT_FOR_FLOOR) };
+        self.interval = if self.log.home().is_throttled() {
+            WAIT_FOR_FLOOR
+        } else {
+            by_fleet.min(WAIT_FOR_FLOOR)
+        };
         let waits_from = if is_busy { Some(now) } else { self.listed_at };
         let due = waits_from.map_or(now, |from| now.max(from + self.interval));
         // One listing serves all the drains that are due, and the owner was asked for these.
@@ -137,8 +140,7 @@ impl EndListing {
 
     fn start(&mut self, (slot, reason): (Position, NoSegment)) {
         let log = self.log.clone();
-        let list =
-            async move { log.examine(slot, reason, Search::Listing).await };
+        let list = async move { log.examine(slot, reason, Search::Listing).await };
         self.running = Some((slot.seq, self.newest(), self.log.home().env().spawn(list)));
         self.listed_at = Some(Instant::now());
         self.retry_at = Instant::now() + self.interval;

@@ -40,7 +40,9 @@ impl<'a> SegmentWriter<'a> {
     pub fn choose_places(&mut self, last: &TideHeader) {
         let Some(quorum) = self.places.quorum() else { return };
         let mut order = quorum.nearest(Kind::SegmentWrite);
-        order.sort_by_key(|it| it.index() != last.placement.home || it.is_silent(Kind::SegmentWrite));
+        order.sort_by_key(|it| {
+            it.index() != last.placement.home || it.is_silent(Kind::SegmentWrite)
+        });
         self.chosen = order.iter().take(Quorum::MAJORITY).map(|it| it.index()).collect();
         self.pacing_place = order[0].bucket();
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_bucket::{Address, Bucket, Env};
-use tidemark_places::{Found, find_database, Places};
+use tidemark_places::{Found, Places, find_database};
 
 /// Which database a command is about.
 #[derive(Clone, Debug, clap::Args)]

@@ -11,8 +11,8 @@ use futures::stream::FuturesOrdered;
 use tidemark_bucket::format::File;
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
 use tidemark_bucket::{FileName, Nonce, ObjectKey};
-use tidemark_places::Places;
 use tidemark_crdt::RowKey;
+use tidemark_places::Places;
 use tokio::sync::mpsc;
 
 use super::spill::{BLOCK_SIZE, BlockReader, Entry, Spill, SpillReader, SpillWriter};

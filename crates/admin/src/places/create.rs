@@ -12,7 +12,11 @@ use super::examine::{Candidate, check_separate, unfit};
 use crate::{Error, Result};
 
 /// Tests the buckets `wanted`, and creates an empty database in them. `places` only makes the clients.
-pub async fn create_quorum(places: &Places, wanted: &[PlaceInfo], settings: Settings) -> Result<()> {
+pub async fn create_quorum(
+    places: &Places,
+    wanted: &[PlaceInfo],
+    settings: Settings,
+) -> Result<()> {
     PlaceList::check_quorum(wanted).map_err(Error::BadPlaces)?;
     let nonce = || Nonce(places.env().random());
     let first = async { Root::read(&places.connect(&wanted[0])?).await }.await;

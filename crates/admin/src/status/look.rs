@@ -82,7 +82,7 @@ async fn gatherer(newest: NewestTide<'_>) -> Result<Option<GathererStatus>> {
         name: head.gatherer.name.to_string(),
         role: head.gatherer.role,
         term: head.term.to_string(),
-        alive: newest.is_gathering().await?,
+        alive: newest.sees_another().await?,
     }))
 }
 

@@ -12,8 +12,8 @@ use serde::Serialize;
 use tidemark_bucket::format::Role;
 use tidemark_crdt::{LogId, Seq, TideNo};
 
-pub(crate) use self::look::{NEXT_TIDE_TIMEOUT, is_gathering};
 pub use self::look::status;
+pub(crate) use self::look::{NEXT_TIDE_TIMEOUT, is_gathering};
 pub use self::places::PlaceStatus;
 
 /// A summary of a database.

@@ -67,6 +67,9 @@ impl Contents {
         // The time of the first request includes a new connection.
         place.bucket().head(ObjectKey::Manifest).await?;
         let manifest = if let Root::Home(manifest) = root { Some(manifest) } else { None };
-        Ok(Self { manifest, sizes: listed.iter().map(|&Listed { key, size }| (key, size)).collect() })
+        Ok(Self {
+            manifest,
+            sizes: listed.iter().map(|&Listed { key, size }| (key, size)).collect(),
+        })
     }
 }

@@ -76,7 +76,9 @@ impl Status {
                 .try_for_each(|why| writeln!(f, "{name} cannot be read from here: {why}"))?;
         }
         match self.spare_places {
-            Some(0) => writeln!(f, "\nNO PLACE CAN BE SPARED: the loss of another may stop the database."),
+            Some(0) => {
+                writeln!(f, "\nNO PLACE CAN BE SPARED: the loss of another may stop the database.")
+            }
             Some(_) => writeln!(f, "\nThe database survives the loss of any one place."),
             None => writeln!(
                 f,

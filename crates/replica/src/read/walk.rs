@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use tidemark_bucket::Error::Gone;
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::sst::{Delta, Joined, KeyRange, Merge, Readahead, Source};
 use tidemark_bucket::timing::LEASE_RENEWAL;
-use tidemark_bucket::{ObjectKey};
 use tidemark_crdt::{Row, RowKey, TideNo};
 use tokio::time::{sleep, timeout};
 

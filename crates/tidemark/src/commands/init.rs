@@ -113,7 +113,9 @@ impl Args {
         }
         process::run(1, async {
             let first = Bucket::connect_to(&Address::from(&self.places[0]), Env::system(1))?;
-            let created = create_quorum(&first.retrying_while_throttled().into(), &self.places, settings).await;
+            let created =
+                create_quorum(&first.retrying_while_throttled().into(), &self.places, settings)
+                    .await;
             created.context("cannot create the database")?;
             let list = Vec::from_iter(self.places.iter().map(PlaceInfo::to_string)).join(",");
             say!("Each store honours conditional writes, also in a race.");

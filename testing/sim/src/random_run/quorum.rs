@@ -16,7 +16,7 @@ use super::faults::{Omit, inject_faults};
 use super::mirrors::faults::{BucketFault, fail_bucket, fail_link, impair};
 use super::{Workload, recover};
 use crate::oracle::{bail, ensure};
-use crate::{Cut, Node, Plan, Promise, Region, ReplicaPlan, Report, SimRng};
+use crate::{Cut, Node, Plan, Region, ReplicaPlan, Report, SimRng};
 use crate::{Violation, World, simulate};
 
 /// By now every replica is ready, and the compactors have settled who does what.
@@ -67,7 +67,8 @@ pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
         OneAfterAnother,
         ForgetsDuringOutage,
     ]);
-    let mut plan = Plan { quorum: true, mirrors: false, compactors: plan.compactors.max(2), ..plan };
+    let mut plan =
+        Plan { quorum: true, mirrors: false, compactors: plan.compactors.max(2), ..plan };
     if matches!(row, DestroyedInCalm) {
         let replicas = Region::ALL.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
         plan = Plan { replicas, push_gap: None, tide_gap: None, ..plan };
@@ -171,7 +172,11 @@ async fn lose_objects(world: World) {
     let (rng, salt) = (world.rng(), world.rng().bits());
     let place_of = |key: ObjectKey| {
         // A tide and its copy are the same object.
-        let key = if let ObjectKey::TideCopy(tide, term) = key { ObjectKey::Tide(term, tide) } else { key };
+        let key = if let ObjectKey::TideCopy(tide, term) = key {
+            ObjectKey::Tide(term, tide)
+        } else {
+            key
+        };
         Region::ALL[((xxh3_64(key.to_string().as_bytes()) ^ salt) % 3) as usize]
     };
     let (share, max_gap_ms) = (rng.pick(&[0.1, 0.5, 1.0]), rng.pick(&[200, 2_000, 6_000]));
@@ -185,7 +190,11 @@ async fn lose_objects(world: World) {
 }
 
 /// Checks that for a while each write to `replica` is saved, and shown elsewhere, in time.
-async fn keeps_deadlines(world: &World, replica: &Node, workload: Workload) -> Result<(), Violation> {
+async fn keeps_deadlines(
+    world: &World,
+    replica: &Node,
+    workload: Workload,
+) -> Result<(), Violation> {
     let (rng, name, until) = (world.rng(), replica.name(), Instant::now() + 2 * MAX_SHOW_TIME);
     while Instant::now() < until {
         let (began, mut client) = (Instant::now(), world.client());

@@ -12,7 +12,8 @@ impl World {
     pub fn destroy_region(&self, region: Region) -> Self {
         self.bucket(region).destroy(self.rng().chance(0.5));
         self.nodes().filter(|node| node.region() == region).for_each(Node::destroy);
-        let rest = |nodes: &[Node]| nodes.iter().filter(|it| it.region() != region).cloned().collect();
+        let rest =
+            |nodes: &[Node]| nodes.iter().filter(|it| it.region() != region).cloned().collect();
         Self { replicas: rest(&self.replicas), compactors: rest(&self.compactors), ..self.clone() }
     }
 
@@ -23,13 +24,15 @@ impl World {
         let mut suspects = Vec::from_iter(places.map(|it| (it, self.bucket(it).objects())));
         let are_clean = || {
             suspects.iter_mut().try_for_each(|(region, keys)| {
-                let (manifest, objects) = (self.manifest(), self.bucket(*region).network.objects.lock());
+                let (manifest, objects) =
+                    (self.manifest(), self.bucket(*region).network.objects.lock());
                 let is_missing = |key, size| objects.size_of(key) != Some(size);
                 if let Some(file) = manifest.files().find(|it| is_missing(it.key(), it.size())) {
                     return Err(format!("{region:?} lacks {}", file.key()));
                 }
                 keys.retain(|&key| objects.contains(key));
-                let garbage = keys.iter().find(|&&key| !self.may_stay_in_quorum(key, objects.is_seal(key)));
+                let garbage =
+                    keys.iter().find(|&&key| !self.may_stay_in_quorum(key, objects.is_seal(key)));
                 garbage.map_or(Ok(()), |key| Err(format!("{key} is still in {region:?}")))
             })
         };

@@ -7,7 +7,9 @@ use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{Cut, Damage, Node, Plan, Region, Request, Violation, Workload, World};
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows};
+use crate::{
+    all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
 
 /// One compactor, so that the gatherer is in US-East.
 fn quorum() -> Plan {

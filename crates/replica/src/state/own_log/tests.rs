@@ -43,7 +43,7 @@ fn batch(values: usize) -> Vec<Op> {
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
     let (position, bytes) =
-        log.cut(floors(applied), SendTiming::default(), 0, Instant::now()).encode();
+        log.cut(floors(applied), SendTiming::default(), 0, Instant::now()).encode(0);
     (position.seq, Segment::decode(ObjectKey::Segment(position), bytes).unwrap())
 }
 
