@@ -107,7 +107,7 @@ impl Standby {
             self.choose_home();
             // Finding the join requests takes as long as sealing, so it starts now.
             let term = Nonce(self.bucket.env().random());
-            let joins = watch_joins(&self.bucket, term, self.progress.clone());
+            let joins = watch_joins(&self.places, term, self.progress.clone());
             let fitness = Fitness::new(Instant::now());
             let Some(_publishing) = self.begin(&mut takeover, term).await else {
                 watch.not_begun = Some(term);

@@ -11,9 +11,11 @@
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
 //! - `files` stores and reads snapshot files (Q12).
+//! - `gauges` has the metrics.
 
 mod ask;
 mod files;
+mod gauges;
 mod place;
 mod register;
 mod signals;
@@ -79,6 +81,7 @@ impl Quorum {
         let clients = listed.iter().map(connect).collect::<Result<Vec<_>>>()?;
         let database = clients[own].for_database(manifest.database);
         database.accept_quorum();
+        database.share_clocks_of(&clients);
         let place = |(index, (info, client)): (usize, (&PlaceInfo, &Bucket))| {
             Place::new(index, &info.name, client.for_database(manifest.database))
         };

@@ -85,6 +85,13 @@ struct KindState {
     in_flight: Arc<()>,
 }
 
+impl KindState {
+    fn is_trial_due(&self) -> bool {
+        self.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
+            && Arc::strong_count(&self.in_flight) <= MAX_TRIALS_IN_FLIGHT
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Failure {
     sent: Instant,
@@ -132,6 +139,12 @@ impl Place {
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer < Some(it.sent))
     }
 
+    /// Whether the place is silent for any kind of request.
+    pub fn is_silent_for_any(&self) -> bool {
+        let kinds = self.shared.kinds.lock();
+        kinds.iter().filter_map(|it| it.failure).any(|it| it.noted.elapsed() < SILENCE_TTL)
+    }
+
     /// Notes a timely answer, even one that says "no such object".
     pub fn note_answer(&self, kind: Kind) {
         if self.shared.kinds.lock()[kind as usize].failure.take().is_some() {
@@ -147,11 +160,15 @@ impl Place {
         }
     }
 
-    /// Whether a request should find out now if the silent place answers again.
+    /// Whether the place is silent, and a request should find out now if it answers again.
+    pub fn wants_trial(&self, kind: Kind) -> bool {
+        self.is_silent(kind) && self.shared.kinds.lock()[kind as usize].is_trial_due()
+    }
+
+    /// As [`Self::wants_trial`], for a silent place and a caller that will send that request.
     pub fn take_trial(&self, kind: Kind) -> bool {
         let state = &mut self.shared.kinds.lock()[kind as usize];
-        let is_due = state.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
-            && Arc::strong_count(&state.in_flight) <= MAX_TRIALS_IN_FLIGHT;
+        let is_due = state.is_trial_due();
         if is_due {
             state.last_trial = Some(Instant::now());
         }
