@@ -38,7 +38,7 @@ pub struct Config {
 
 /// Gathers, folds and sweeps, or stands by to do so. Dropping it stops all of that at once.
 pub struct Compactor {
-    bucket: Bucket,
+    bucket: Box<Bucket>,
     status: StatusTracker,
     gathering: Gatherer,
     stop: watch::Sender<bool>,
@@ -90,6 +90,7 @@ impl Compactor {
         let reporting = vec![gather_places.report_silence(), gather_places.report_spare_places()];
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
+            main_places: gather_places,
             bucket: gather_bucket.clone(),
             places,
             name,
@@ -100,7 +101,7 @@ impl Compactor {
         };
         let folding = env.spawn(standby.run(stopping));
         Ok(Self {
-            bucket: gather_bucket,
+            bucket: gather_bucket.into(),
             status,
             gathering,
             stop,

@@ -80,6 +80,11 @@ impl Places {
         }
     }
 
+    /// The version of the list of places.
+    pub fn version(&self) -> u32 {
+        self.home.known_manifest().map_or(0, |(known, _)| known.places.version)
+    }
+
     /// The index of the quorum's [own](Quorum::own) place, or else 0.
     pub fn own_index(&self) -> usize {
         self.quorum.as_ref().map_or(0, |quorum| quorum.own().index())

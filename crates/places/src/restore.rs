@@ -17,18 +17,23 @@ impl Places {
     }
 
     async fn restore_reported(&self, key: ObjectKey) -> Result<()> {
-        if let Some(quorum) = self.quorum() {
-            let Some(file) = self.named_file(key) else { return Ok(()) };
-            return quorum.restore_file(&file).await;
-        }
         let (ObjectKey::File(name), Some(mirror)) = (key, self.local_mirror()) else {
-            return self.restore_at_home(key).await;
+            return self.restore_file(key).await;
         };
         if !mirror.health.lock().damaged.remove(&name) {
             return self.restore_at_home(key).await;
         }
         let Some(file) = self.named_file(key) else { return Ok(()) };
         self.restore_if_damaged(&mirror, &file).await
+    }
+
+    /// Stores the file or twin `key` again if it is bad: at home, or in any place of a quorum.
+    pub async fn restore_file(&self, key: ObjectKey) -> Result<()> {
+        match (self.quorum(), self.named_file(key)) {
+            (Some(quorum), Some(file)) => quorum.restore_file(&file).await,
+            (Some(_), None) => Ok(()),
+            (None, _) => self.restore_at_home(key).await,
+        }
     }
 
     /// The file that `key` is, or is the twin of, if the newest known manifest names it.

@@ -36,7 +36,8 @@ use crate::status::StatusTracker;
 
 /// The task that stands by for an epoch, and folds while it holds one.
 pub(crate) struct FoldTask {
-    /// The client for the manifest.
+    /// The clients that read the tides, and the one of them that is used for the manifest.
+    pub main_places: Places,
     pub bucket: Bucket,
     /// The clients for tides, SSTs and sweeping, which are used from the background threads.
     pub places: Places,

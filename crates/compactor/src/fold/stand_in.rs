@@ -59,6 +59,7 @@ impl StandIn {
             let epoch = claimed.value.epoch;
             tracing::warn!(epoch, "no compactor is folding; this replica stands in");
             let task = FoldTask {
+                main_places: self.places.clone(),
                 bucket: self.places.home().clone(),
                 places: self.places.clone(),
                 name: String::new(),

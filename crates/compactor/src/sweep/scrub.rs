@@ -15,6 +15,8 @@ use tokio::time::sleep;
 const ROUND_PAUSE: Duration = Duration::from_secs(20);
 /// Files and twins are read at this rate, which is 90 GB a day.
 const BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+/// A quorum's files are read in all three places, and so across regions, at 5 GB a day from each.
+const QUORUM_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
 /// The least pause between two objects.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 
@@ -45,8 +47,13 @@ pub(super) async fn scrub_files(places: Places) {
                 .known_manifest()
                 .is_some_and(|(known, _)| bucket.named_file(&known, key).is_some())
             {
-                places.restore_at_home(key).await.unwrap_or_else(report_failure);
-                let time = Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
+                let rate = if places.quorum().is_some() {
+                    QUORUM_BYTES_PER_SECOND
+                } else {
+                    BYTES_PER_SECOND
+                };
+                places.restore_file(key).await.unwrap_or_else(report_failure);
+                let time = Duration::from_secs_f64(size as f64 / rate);
                 pause(&bucket, time.max(MIN_PAUSE)).await;
             }
         }

@@ -107,7 +107,7 @@ impl Standby {
         if end.after.header.tide > read_up_to {
             takeover.readers = None;
         }
-        let version = self.bucket.known_manifest().map_or(0, |(known, _)| known.places.version);
+        let version = self.places.version();
         let term = Term { id: term, first: end.after.header.tide + 1, version, home };
         let chosen = choose(quorum, promised, priority, |found| found.with_term(old, term)).await?;
         let Some(chosen) = chosen else { return Ok(None) };

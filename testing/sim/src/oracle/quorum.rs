@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::{Manifest, Seal, Slot, Tide, TideHeader};
+use tidemark_bucket::format::{Ballot, Manifest, Seal, Slot, Tide, TideHeader, Vote};
 use tidemark_crdt::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +24,8 @@ pub(super) struct Copies {
     holders: BTreeMap<ObjectKey, (u64, BTreeSet<Region>)>,
     /// The places that have had a seal in each slot.
     seals: BTreeMap<ObjectKey, BTreeSet<Region>>,
+    /// The places that have accepted each ballot.
+    accepted: BTreeMap<Ballot, BTreeSet<Region>>,
 }
 
 impl Copies {
@@ -70,7 +72,7 @@ impl Oracle {
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
                 let slot = ObjectKey::Tide(term, tide);
-                self.copies.add(region, slot, bytes)?;
+                self.copies.add(region, key, bytes)?;
                 let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
                 if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
                     self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
@@ -79,7 +81,19 @@ impl Oracle {
             }
             ObjectKey::File(_) => self.copies.add(region, key, bytes),
             ObjectKey::Manifest => {
-                self.published_in_quorum(Manifest::decode(bytes).map_err(undecodable)?)
+                let new = Manifest::decode(bytes).map_err(undecodable)?;
+                let is_chosen = self.manifest.as_ref().is_none_or(|it| new.rank() <= it.rank());
+                ensure!(is_chosen, Manifest, "{:?} is published before it is chosen", new.rank());
+                self.chosen_in_quorum(new)
+            }
+            ObjectKey::Vote(_) => {
+                let vote = Vote::decode(key, bytes).map_err(undecodable)?;
+                let Some((ballot, manifest)) = vote.accepted else { return Ok(()) };
+                let places = self.copies.accepted.entry(ballot).or_default();
+                if !places.insert(region) || places.len() != 2 {
+                    return Ok(());
+                }
+                self.chosen_in_quorum(Manifest::clone(&manifest))
             }
             _ => Ok(()),
         }
@@ -112,7 +126,8 @@ impl Oracle {
                 ensure!(!is_adopted, Tides, "a takeover has adopted {key}, which no place has had");
                 return Ok(());
             };
-            if !self.copies.is_stored(key) {
+            let is_copied = is_adopted && self.copies.is_stored(ObjectKey::TideCopy(next, term.id));
+            if !self.copies.is_stored(key) && !is_copied {
                 ensure!(!is_adopted, Tides, "a takeover has adopted {key} without storing it");
                 return Ok(());
             }
@@ -121,13 +136,12 @@ impl Oracle {
         }
     }
 
-    /// Records a manifest that some place has been given. That place may be behind.
-    fn published_in_quorum(&mut self, new: Manifest) -> Result<(), Violation> {
-        let rank = |it: &Manifest| (it.generation, it.terms.takeovers);
+    /// Records a manifest that has been chosen, now or long ago.
+    fn chosen_in_quorum(&mut self, new: Manifest) -> Result<(), Violation> {
         let (generation, header) = (new.generation, new.header.clone());
         match self.manifest.clone() {
-            Some(old) if rank(&new) < rank(&old) => return Ok(()),
-            Some(old) if rank(&new) == rank(&old) => {
+            Some(old) if new.rank() < old.rank() => return Ok(()),
+            Some(old) if new.rank() == old.rank() => {
                 ensure!(new == *old, Manifest, "two manifests have generation {generation}");
                 return Ok(());
             }

@@ -36,6 +36,8 @@ mod paused_replica;
 mod plain_keys;
 mod proposals;
 mod quorum_segments;
+mod quorum_sweeping;
+mod quorum_takeovers;
 mod random_runs;
 mod replay;
 mod restarts;

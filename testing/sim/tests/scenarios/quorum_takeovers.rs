@@ -1,0 +1,231 @@
+//! Takeovers in a quorum, and the loss and return of a region.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_bucket::ObjectKey;
+use tidemark_replica::Pull;
+use tidemark_sim::Region::{London, Sydney, UsEast};
+use tidemark_sim::{Cut, Latency, Node, Plan, Region, Request, Violation, Workload, World};
+use tokio::time::{Instant, sleep};
+
+use crate::{all_ready, expect, gatherer, key, millis, run_scenario, secs, set, short_timers};
+
+/// A compactor in US-East and one in London.
+pub fn quorum() -> Plan {
+    Plan { quorum: true, ..short_timers() }
+}
+
+fn cloud() -> Plan {
+    Plan { settings: Default::default(), latency: Latency::Cloud, ..quorum() }
+}
+
+pub async fn settle(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    expect(world, secs(20), "US-East gathers", || home(world) == UsEast).await?;
+    sleep(secs(3) + world.rng().millis(0..=1000)).await;
+    Ok(())
+}
+
+fn home(world: &World) -> Region {
+    Region::ALL[world.newest_tide().placement.home]
+}
+
+/// Writes at each replica for `time`, and checks the slowest save and the slowest way to all others.
+async fn keep_deadlines(world: &World, time: Duration, saved_ms: u64, shown_ms: u64) {
+    let began = Instant::now();
+    let write = async |(turn, from): (u32, &Node)| {
+        sleep(turn * millis(150)).await;
+        let (sent, mut client, row) = (Instant::now(), world.client(), from.name());
+        client.timeout = secs(20);
+        client.write(from, set(row, "booked")).await.unwrap();
+        let saved = sent.elapsed();
+        for to in &world.replicas {
+            client.read(to, vec![key(row)], Pull::None).await.unwrap();
+        }
+        (saved, sent.elapsed())
+    };
+    let turns = 0..time.div_duration_f64(millis(150)) as u32;
+    let times =
+        join_all(turns.flat_map(|it| world.replicas.iter().map(move |from| (it, from))).map(write));
+    let (saved, shown): (Vec<_>, Vec<_>) = times.await.into_iter().unzip();
+    let (saved, shown) = (saved.into_iter().max().unwrap(), shown.into_iter().max().unwrap());
+    println!("saved {saved:?} shown {shown:?} in {:?}", began.elapsed());
+    assert!(saved <= millis(saved_ms), "a write takes {saved:?} to save");
+    assert!(shown <= millis(shown_ms), "a write takes {shown:?} to show");
+}
+
+#[test]
+fn the_others_go_on_in_time_when_any_region_is_destroyed() {
+    for (region, takeovers, shown_ms) in
+        [(UsEast, 1, 6_000), (London, 0, 3_000), (Sydney, 0, 3_000)]
+    {
+        run_scenario(cloud(), async |world| {
+            settle(world).await?;
+            let clients = Workload::default().start(world);
+            sleep(secs(2)).await;
+            let (terms, left) = (world.tally().terms, world.destroy_region(region));
+            keep_deadlines(&left, secs(8), 3_000, shown_ms).await;
+            sleep(secs(20)).await;
+            assert_eq!(world.tally().terms - terms, takeovers, "without {region:?}");
+            drop(clients);
+            left.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn every_replica_goes_on_in_time_when_any_bucket_is_destroyed() {
+    for (region, shown_ms) in [(UsEast, 6_000), (London, 3_000), (Sydney, 3_000)] {
+        run_scenario(cloud(), async |world| {
+            settle(world).await?;
+            let clients = Workload::default().start(world);
+            sleep(secs(2)).await;
+            world.bucket(region).destroy(world.rng().chance(0.5));
+            keep_deadlines(world, secs(8), 3_000, shown_ms).await;
+            assert_eq!(gatherer(world).region(), if region == UsEast { London } else { UsEast });
+            drop(clients);
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn no_cut_link_makes_the_compactors_replace_each_other() {
+    for (one, other) in [(UsEast, London), (UsEast, Sydney), (London, Sydney)] {
+        run_scenario(cloud(), async |world| {
+            settle(world).await?;
+            let (clients, terms) = (Workload::default().start(world), world.tally().terms);
+            world.link(one, other).cut_off(Cut::BLACK_HOLE);
+            keep_deadlines(world, secs(30), 3_000, 6_000).await;
+            assert_eq!(world.tally().terms, terms, "without {one:?} to {other:?}");
+            drop(clients);
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_region_that_returns_catches_up_and_gets_the_gathering_back() {
+    run_scenario(cloud(), async |world| {
+        settle(world).await?;
+        let clients = Workload::default().start(world);
+        let mut others = world.clone();
+        others.replicas.retain(|it| it.region() != UsEast);
+        let links = [London, Sydney].map(|it| world.link(UsEast, it));
+        links.iter().for_each(|link| link.cut_off(Cut::BLACK_HOLE));
+        sleep(secs(120)).await;
+        assert_eq!(home(world), London);
+
+        let terms = world.tally().terms;
+        links.iter().for_each(|link| link.reconnect());
+        let caught_up = async {
+            sleep(secs(10)).await;
+            assert!(world.replicas[0].is_ready());
+            let behind =
+                world.newest_tide().tide - world.replicas[0].replica_status().unwrap().tide;
+            assert!(behind < 20, "it is {behind} tides behind");
+        };
+        futures::join!(keep_deadlines(&others, secs(25), 1_000, 2_500), caught_up);
+        assert_eq!((home(world), world.tally().terms), (UsEast, terms + 1));
+        drop(clients);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_replica_takes_over_if_the_only_compactor_goes_with_its_region() {
+    run_scenario(Plan { compactors: 1, ..cloud() }, async |world| {
+        settle(world).await?;
+        let left = world.destroy_region(UsEast);
+        left.flows_within(secs(10)).await
+    });
+}
+
+#[test]
+fn the_only_compactor_moves_its_home_while_its_own_bucket_is_down() {
+    run_scenario(Plan { compactors: 1, ..cloud() }, async |world| {
+        settle(world).await?;
+        world.bucket(UsEast).link().cut_off(Cut::BLACK_HOLE);
+        expect(world, secs(8), "it has moved", || home(world) == London).await?;
+        keep_deadlines(world, secs(20), 1_500, 2_500).await;
+        world.bucket(UsEast).heal();
+        expect(world, secs(20), "it is back", || home(world) == UsEast).await?;
+        world.quiesce().await
+    });
+}
+
+fn is_tide_put(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Tide(..), .. })
+}
+
+#[test]
+fn a_tide_that_counted_is_adopted_from_its_one_place_and_outlives_that_place() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let [old, standby] = world.compactors.first_chunk().unwrap();
+        let (us_east, london) = (&world.replicas[0], &world.replicas[1]);
+        // The last tides reach only US-East and Sydney, and the standby learns of none of them.
+        [standby, london].iter().for_each(|it| it.pause());
+        old.link_to(London).cut_off(Cut::BLACK_HOLE);
+        let mut client = world.client();
+        client.write(&world.replicas[2], set("a", "booked")).await.unwrap();
+        client.read(us_east, vec![key("a")], Pull::None).await.unwrap();
+        old.pause_at(false, is_tide_put).await;
+        let (last, terms) = (world.newest_tide(), world.tally().terms);
+        [us_east, &world.replicas[2]].iter().for_each(|it| it.pause());
+        world.bucket(UsEast).link().cut_off(Cut::BLACK_HOLE);
+        standby.resume();
+        expect(world, secs(15), "London has taken over", || world.tally().terms > terms).await?;
+        assert!(world.bucket(London).objects().contains(&last.id().copy_key()));
+
+        world.bucket(UsEast).heal();
+        standby.pause();
+        london.link_to(UsEast).cut_off(Cut::BLACK_HOLE);
+        world.bucket(Sydney).lose(last.id().key());
+        world.bucket(Sydney).lose(last.id().copy_key());
+        london.resume();
+        assert!(client.read(london, vec![key("a")], Pull::None).await.unwrap().value[0].is_some());
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_standby_that_was_paused_before_its_seal_begins_no_second_history() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let (clients, [old, standby]) =
+            (Workload::default().start(world), world.compactors.first_chunk().unwrap());
+        // Its requests come back after the slot has been filled and swept.
+        let (terms, slot) = (world.tally().terms, world.newest_tide().tide);
+        old.pause();
+        standby.pause_at(false, Request::is_seal).await;
+        old.resume();
+        sleep(secs(20)).await;
+        assert!(world.tally().terms == terms && world.manifest().header.tide > slot + 20);
+        standby.resume();
+        sleep(secs(10)).await;
+        drop(clients);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_standby_that_dies_at_any_step_of_its_swap_is_replaced() {
+    fn is_vote(request: &Request) -> bool {
+        matches!(request, Request::Put { key: ObjectKey::Vote(_), .. })
+    }
+    for delay_ms in [0, 150, 300, 450, 600, 750] {
+        run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+            settle(world).await?;
+            let [old, standby] = world.compactors.first_chunk().unwrap();
+            old.kill();
+            standby.pause_at(true, is_vote).await;
+            standby.resume();
+            sleep(millis(delay_ms)).await;
+            standby.kill();
+            world.flows_within(secs(10)).await?;
+            world.quiesce().await
+        });
+    }
+}
