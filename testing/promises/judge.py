@@ -8,12 +8,15 @@ import sys
 
 import history
 import judge_apps
+import judge_archive
+import judge_conditions
 import judge_contents
 import judge_deadlines
 import judge_freshness
 import judge_lasting
 import judge_mirrors
 import judge_queries
+import judge_quorum
 import judge_repairs
 from history import told
 
@@ -24,6 +27,9 @@ CHECKS = (
     + judge_deadlines.CHECKS
     + judge_mirrors.CHECKS
     + judge_queries.CHECKS
+    + judge_quorum.CHECKS
+    + judge_archive.CHECKS
+    + judge_conditions.CHECKS
 )
 # The other checks take every saved write to be there.
 DESPITE_LOSSES = [
@@ -53,11 +59,14 @@ class Judge:
         promise cannot hide a new one."""
         self.broken[promise].append((weight, how, evidence))
 
+    def measured(self, what, seconds):
+        self.worst[what] = max(self.worst.get(what, 0), seconds)
+
     def timed(self, promise, t0, t1, limit, what):
         """Judges one deadline. The recorder's own stalls are shown beside a miss, and never
         subtracted."""
         self.judged[promise] += 1
-        self.worst[promise] = max(self.worst.get(promise, 0), t1 - t0)
+        self.measured(promise, t1 - t0)
         if t1 - t0 > limit:
             self.broke(
                 promise,

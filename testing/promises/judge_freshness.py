@@ -100,7 +100,41 @@ def staleness(j, h):
             )
 
 
+def short_vectors(j, h):
+    """A tide's vector is known from the full ones of replicas that do not own the write's log."""
+    owners = {
+        c.answer["saved"]["log"]: c.node
+        for c in h.copies
+        if c.answer.get("saved") and not c.write.key
+    }
+    at_tide = collections.defaultdict(dict)
+    for r in h.reads:
+        at_tide[r.version["tide"]][r.node] = r.front
+    for r in h.all["glance"]:
+        if r.status != 200:
+            continue
+        tide, plus = r.answer["version"]["tide"], r.answer["version"].get("plus", {})
+        for w in h.groups.get(r.group, []):
+            if w.fate != "saved" or (w.log and w.log not in owners):
+                continue
+            fronts = [front for node, front in at_tide[tide].items() if node != owners.get(w.log)]
+            is_own = plus.get(str(w.log), 0) >= w.seq
+            if not (fronts or is_own):
+                continue
+            j.judged["D4"] += 1
+            times = int(is_own or h.has(fronts[0], w))
+            for row in r.answer.get("rows") or [r.answer["row"]]:
+                if marks(row).get(w.id, 0) != times:
+                    j.broke(
+                        "D4",
+                        f"a read on {r.node} at {r.t0:.2f} has {row} at {r.answer['version']}, "
+                        f"with write {w.id} saved as ({w.log}, {w.seq})",
+                        how="a short vector",
+                    )
+
+
 def watches(j, h):
+    j.judged["H3"] += sum(bool(h.run.history and s.resumed) for s in h.all["stream"])
     for watcher in h.all["watcher"]:
         events = [e for e in h.all["event"] if e.watcher == watcher.watcher]
         since = max((e.t1 for e in events if e.type in ("start", "reset")), default=INF)
@@ -108,6 +142,8 @@ def watches(j, h):
         for e in events:
             if e.front is not None:
                 heard[e.answer["table"], e.answer["key"]].append(e)
+            if e.type == "reset" and h.run.history:
+                j.broke("H3", f"{name(e)} is a reset, though its id is within the history")
             if (
                 e.type == "reset"
                 and e.resumed
@@ -132,6 +168,8 @@ def watches(j, h):
         for row in heard:
             if not watched(row):
                 j.broke("W2", f"watch {watcher.watcher} heard of {row}")
+            if len(shards := {e.shard for e in heard[row]}) > 1:
+                j.broke("H3", f"the shards {shards} of watch {watcher.watcher} all heard of {row}")
             for a, b in itertools.pairwise(
                 heard[row] if watcher.rows and row[1].endswith("/l") else []
             ):
@@ -171,4 +209,4 @@ def watches(j, h):
                 j.broke("W1", f"{name(last)} was the last for {row}, which has changed since")
 
 
-CHECKS = [sessions, strong, comebacks, staleness, watches]
+CHECKS = [sessions, strong, comebacks, staleness, short_vectors, watches]

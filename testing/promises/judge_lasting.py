@@ -14,10 +14,10 @@ from history import (
 
 def final_state(j, h):
     for dump in h.all["dump"]:
-        if dump.final and dump.status != 0:
+        if (dump.final or dump.needed) and dump.status != 0:
             j.broke(
                 "B9" if "scan" in dump.source else "O1",
-                f"{dump.source} failed with no fault left: {dump.said}",
+                f"{dump.source} failed: {dump.said}",
             )
     for dump in h.dumps:
         if not dump.final:

@@ -86,6 +86,8 @@ class Load:
             self.spawn(self.tenant(self.session(f"l{n}")))
         for n in range(8 if self.mix.queries else 0):
             self.spawn(self.dispatcher(self.session(f"q{n}")))
+        for n in range(4):
+            self.spawn(self.glancer(self.session(f"g{n}")))
         for node in self.replicas:
             self.spawn(self.probe(node))
         watched = [
@@ -95,7 +97,9 @@ class Load:
             ("notes", "rare", True),
         ] * self.mix.watchers
         for n, what in enumerate(watched):
-            self.spawn(self.watcher(n, *what))
+            self.record.add("watcher", watcher=n, table=what[0], prefix=what[1], rows=what[2])
+            for shard in ["0/3", "1/3", "2/3"] if self.mix.history and n >= 4 else [None]:
+                self.spawn(self.watcher(n, *what, shard))
 
     async def call(self, e, node, session, method, path, body=b"", headers=None, wait=7, **fields):
         if session and session.token:
@@ -144,6 +148,8 @@ class Load:
                 member=dice.choice(rows.MEMBERS),
                 if_exists=dice.random() < 0.3,
             )
+            if w["if_exists"] and self.mix.conditions and dice.random() < 0.6:
+                w.update(listed=True, note=f"busy/{w['id']}")
             if self.mix.queries:
                 fields = dice.sample(list(rows.INDEXED), dice.choice([0, 1, 1, 2, 2]))
                 w["indexed"] = {it: dice.choice([None, *rows.INDEXED[it] * 2]) for it in fields}
@@ -181,6 +187,10 @@ class Load:
 
     async def copy(self, w, node, session, pull="recent", wait=7, respell=False, **fields):
         body = {"ops": rows.operations(w), **({"if_exists": True} if w.get("if_exists") else {})}
+        if w.get("listed"):
+            body["if_exists"] = [
+                dict(zip(("table", "key"), rows.contested(w["group"]), strict=True))
+            ]
         self.writes_in_hand += 1
         try:
             status, answer = await self.call(
@@ -346,6 +356,16 @@ class Load:
                 follows = [*map(last["registers"].get, rows.INDEXED), last["key"]]
                 s.node = dice.choice(indexed)
 
+    async def glancer(self, s):
+        """Reads the rows that change most, with short vectors, so that they are always cached."""
+        while True:
+            await asyncio.sleep(s.dice.expovariate(1 / (0.05 if self.writing else 0.5)))
+            g, node = rows.group(s.dice.choice(self.active[:3])), s.dice.choice(self.replicas)
+            body = {"rows": [{"table": t, "key": k} for t, k in (rows.ledger(g), rows.mirror(g))]}
+            single = "GET", f"/v1/tables/mirror/rows/{g}?vector=short", b""
+            request = s.dice.choice([single, ("POST", "/v1/read?vector=short", body)])
+            await self.call("glance", node, None, *request, group=g)
+
     async def tenant(self, s):
         """Takes a lease, extends it at the last moment a few times, and then cancels the deadline
         or lets it pass."""
@@ -422,15 +442,17 @@ class Load:
 
     # Watches
 
-    async def watcher(self, number, table, prefix, with_rows):
+    async def watcher(self, number, table, prefix, with_rows, shard):
         """Hangs up now and then, also in mid-batch, and resumes on any replica."""
-        dice, place = random.Random(f"{self.seed}/watch{number}"), {}
-        self.record.add("watcher", watcher=number, table=table, prefix=prefix, rows=with_rows)
+        dice, place = random.Random(f"{self.seed}/watch{number}{shard or ''}"), {}
         path = f"/v1/tables/{table}/watch?prefix={prefix}" + ("" if with_rows else "&rows=false")
+        path += f"&shard={shard}" * bool(shard)
+        absences = [0.05, 0.05, 0.5, 3] + [25] * bool(self.mix.history)
         while True:
             node = dice.choice(self.replicas)
             stream = dict(
                 watcher=number,
+                shard=shard,
                 node=node.name,
                 life=node.life,
                 t0=self.record.now(),
@@ -449,9 +471,7 @@ class Load:
             finally:
                 self.record.add("stream", t1=self.record.now(), **stream)
             await asyncio.sleep(
-                dice.choice([0.05, 0.05, 0.5, 3])
-                if self.writing and stream["status"] == 200
-                else 0.1
+                dice.choice(absences) if self.writing and stream["status"] == 200 else 0.1
             )
 
     async def listen(self, node, path, stream, place, dice):
@@ -478,6 +498,7 @@ class Load:
                         self.record.add(
                             "event",
                             watcher=stream["watcher"],
+                            shard=stream["shard"],
                             node=node.name,
                             life=stream["life"],
                             t0=stream["t0"],

@@ -6,8 +6,11 @@ import asyncio
 import contextlib
 
 import objects
+from cluster import tell
 
 FILLED = 70  # seconds; the compactor looks for missing files once a minute
+BAD = [{"cut": "drop"}, {"cut": "reset"}, {"delay_ms": 3000}, {"unavailable": 0.5}]
+BAD += [{"denied": 1.0}, {"land_late": 0.5, "late_ms": 9000}, {"cut": "drop", "only": "writes"}]
 
 
 async def create(c, region):
@@ -30,29 +33,25 @@ async def set_places(c, prefixes, wait=120):
     return status == 0
 
 
-async def tell(node, method, path, body=b""):
-    answer = await node.call(method, f"/_store/{path}", body)
-    assert 200 <= answer.status < 300, answer
+def fault(c, region, what, begin, end=lambda: asyncio.sleep(0), exclusive=True):
+    node = c.stores()[region]
+    return c.fault("mirror", node.name, [node] * exclusive, "link_fault", begin, end, what=what)
 
 
-def fault(c, region, what, begin, end=lambda: asyncio.sleep(0)):
-    node = c.mirrors[region]
-    return c.fault("mirror", node.name, [node], "link_fault", begin, end, what=what)
-
-
-def faulty(c, region, clients="all", **faults):
-    node, path = c.mirrors[region], f"faults/{clients}"
+def faulty(c, region, clients="all", exclusive=True, **faults):
+    node, path = c.stores()[region], f"faults/{clients}"
     return fault(
         c,
         region,
         faults,
         lambda: tell(node, "PUT", path, faults),
         lambda: tell(node, "DELETE", path),
+        exclusive,
     )
 
 
 def throttled(c, region):
-    node = c.mirrors[region]
+    node = c.stores()[region]
     return fault(
         c,
         region,
@@ -63,22 +62,17 @@ def throttled(c, region):
 
 
 def down(c, region):
-    node = c.mirrors[region]
-
-    async def end():
-        c.start(node, "kept")
-        await c.until_ok(node, "/_store/healthz")
-
-    return fault(c, region, "down", lambda: c.stop(node), end)
+    node = c.stores()[region]
+    return fault(c, region, "down", lambda: c.stop(node), lambda: c.restart_store(node))
 
 
 def emptied(c, region):
-    return fault(c, region, "emptied", lambda: tell(c.mirrors[region], "DELETE", "objects"))
+    return fault(c, region, "emptied", lambda: tell(c.stores()[region], "DELETE", "objects"))
 
 
 def rolled_back(c, region):
     """At the end it goes back to what it was at the beginning."""
-    node = c.mirrors[region]
+    node = c.stores()[region]
     return fault(
         c,
         region,
@@ -100,10 +94,8 @@ async def cut_from_home(c, region):
 
 
 def any_fault(c, dice, region):
-    bad = [{"cut": "drop"}, {"cut": "reset"}, {"delay_ms": 3000}, {"unavailable": 0.5}]
-    bad += [{"denied": 1.0}, {"land_late": 0.5, "late_ms": 9000}, {"cut": "drop", "only": "writes"}]
     if dice.random() < 0.4:
-        return faulty(c, region, **dice.choice(bad))
+        return faulty(c, region, **dice.choice(BAD))
     return dice.choice([throttled, down, emptied, rolled_back, cut_from_home])(c, region)
 
 

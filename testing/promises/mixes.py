@@ -42,6 +42,10 @@ class Mix:
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
     places: int = 1  # with 3, London and Sydney have mirrors
+    quorum: bool = False  # the three places are a quorum
+    conditions: bool = False  # clients also make conditional writes
+    snapshots: bool = False  # an operator takes snapshots, and reads them out
+    history: int = 0  # in seconds; with one, watches stay away for long, and some have shards
     queries: bool = False  # the replicas that hold all rows have an index
     old: bool = False  # the fleet starts with the program in $TIDEMARK_OLD_BIN
     sessions: int = 120

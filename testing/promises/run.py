@@ -20,16 +20,30 @@ import time
 import traceback
 import urllib.parse
 
+import conditions
 import contract
 import judge
 import mirrors
+import mixes_conditions  # noqa: F401
+import mixes_history  # noqa: F401
+import mixes_quorum  # noqa: F401
+import quorum
 import rows
+from archive import Archivist
 from cluster import REGIONS, Cluster, Record
 from judge_deadlines import most_objects
 from load import Load
 from mixes import MIXES, SIZES
+from objects import listed
 
 MENDED = 70  # the compactor looks for lost files once a minute
+OPTIONS = {
+    "queries": "adds an index, and queries of it",
+    "quorum": "makes three buckets a quorum",
+    "conditions": "adds conditional writes",
+    "snapshots": "adds snapshots and restores",
+}
+ROLES = ("store", "compactor", "replica")
 
 
 class Run:
@@ -38,10 +52,14 @@ class Run:
         self.name, self.seed, self.seconds, self.folder = name, seed, seconds, folder
         mix = MIXES[name]
         self.mix = dataclasses.replace(
-            mix, places=max(mix.places, args.places), queries=mix.queries or args.queries
+            mix,
+            places=3 if args.quorum or mix.quorum else max(mix.places, args.places),
+            **{it: getattr(mix, it) or getattr(args, it) for it in OPTIONS},
         )
         self.dice, self.record = random.Random(f"{seed}/{name}"), Record(folder + "/record.jsonl")
-        self.cluster, self.groups = Cluster(binary, folder, self.record, seed), 4000 + 30 * seconds
+        flags = {role: getattr(args, f"{role}_flags").split() for role in ROLES}
+        self.cluster = Cluster(binary, folder, self.record, seed, flags)
+        self.groups = 4000 + 30 * seconds
         self.settings = self.mix.settings[(seed - 1) % len(self.mix.settings)]
         self.latency = self.mix.latencies[
             (seed - 1) // len(self.mix.settings) % len(self.mix.latencies)
@@ -63,6 +81,9 @@ class Run:
             latency=self.latency,
             expire=mix.expire,
             places=mix.places,
+            quorum=mix.quorum,
+            history=mix.history,
+            flags=c.flags,
             gives_up=mix.gives_up,
             sizes={f"r{n}": size for n, size in enumerate(mix.sizes)},
         )
@@ -73,14 +94,16 @@ class Run:
         assert await c.until_ok(c.store, "/_store/healthz", 10), "the store did not start"
         with open(self.folder + "/import.jsonl", "w") as file:
             file.writelines(json.dumps(row) + "\n" for row in rows.imported(self.groups))
-        for command in (
-            ["init", *(f"--{k}={v}s" for k, v in self.settings.items())],
-            ["import", file.name],
-        ):
-            status, said = await c.cli(*command)
-            assert status == 0, said
         if mix.places == 3:
             await asyncio.gather(*(mirrors.create(c, region) for region in REGIONS[1:]))
+        init = ["init", *(f"--{k}={v}s" for k, v in self.settings.items())]
+        init += [f"--history={mix.history}s"] * bool(mix.history)
+        if mix.quorum:
+            await quorum.init(c, init)
+        else:
+            await c.must(*init)
+        await c.must("import", file.name)
+        if mix.places == 3 and not mix.quorum:
             assert await mirrors.set_places(c, dict.fromkeys(c.mirrors, "db")), "places set failed"
         if mix.partition:
             await c.stop(c.store)
@@ -92,7 +115,8 @@ class Run:
             c.start(c.front)
             await c.until_ok(c.front, "/_store/healthz", 10)
         c.compactors += [
-            c.add(f"c{n}", "compactor", "us-east", *["--expire"] * mix.expire) for n in range(2)
+            c.add(f"c{n}", "compactor", REGIONS[n * mix.quorum], *["--expire"] * mix.expire)
+            for n in range(2)
         ]
         c.replicas += [
             c.add(f"r{n}", "replica", REGIONS[n % 3], *SIZES[size])
@@ -107,6 +131,8 @@ class Run:
             "a replica never became ready"
         )
         await self.load.start()
+        if mix.conditions:
+            conditions.Bookings(self.load).start()
         if mix.apps:
             from apps import Apps  # only this mix needs the Python client, and its httptools
 
@@ -121,10 +147,10 @@ class Run:
         while self.load.writes_in_hand:
             await asyncio.sleep(0.02)
 
-    async def converge(self):
+    async def converge(self, again=False):
         """Waits while the probes time each replica, and takes every digest once 10 s have
         passed."""
-        if self.converged:
+        if self.converged and not again:
             return
         self.converged, began, replicas = True, self.record.now(), self.cluster.replicas
         await asyncio.sleep(10)
@@ -164,10 +190,11 @@ class Run:
         )
         with open(f"{self.folder}/{entry['file']}", "w") as file:
             yield file, entry
-        self.record.add("dump", t1=self.record.now(), **entry)
+        self.record.add("dump", **{"t1": self.record.now()} | entry)
 
-    async def export(self, source, final=False):
+    async def export(self, source, final=False, needed=False):
         with self.dump(source, final) as (file, entry):
+            entry["needed"] = needed
             entry["status"], entry["said"] = await self.cluster.cli(
                 "export", "--temp", self.folder, who="us-east.admin", stdout=file
             )
@@ -175,7 +202,7 @@ class Run:
     async def scan(self, node):
         with self.dump(f"a scan of {node.name}", True) as (file, entry):
             entry["status"], end = 0, time.monotonic() + 90
-            for table in ("apps", "ballast", "leases", "mirror", "notes", "t"):
+            for table in ("apps", "ballast", "leases", "loads", "mirror", "notes", "t"):
                 query = {"limit": 1000, "pull": "strong", "timeout_ms": 20000}
                 while True:
                     got = await node.call(
@@ -205,8 +232,10 @@ class Run:
                 break
             await asyncio.sleep(1)
         began = self.record.now()
-        while self.settings["keep"] <= 5:
-            objects = (await c.store.call("GET", "/_store/stats")).json()["objects"]
+        while self.settings["keep"] <= 5 and not self.mix.history:
+            stats = [await store.call("GET", "/_store/stats") for store in c.deciding()]
+            objects = max(it.json()["objects"] for it in stats)
+            objects -= len(await listed(c.store, "restored", "/b/"))
             self.record.add("bucket", t=self.record.now(), objects=objects)
             if objects <= most_objects(self.settings) or self.record.now() - began > 45:
                 break
@@ -257,6 +286,8 @@ class Run:
                 operator = self.load.spawn(
                     self.operator() if not self.mix.partition else asyncio.sleep(0)
                 )
+                archivist = Archivist(self)
+                archiving = self.load.spawn(archivist.work(self.mix.snapshots))
                 while self.loaded < self.seconds and not (self.loaded and self.mix.gives_up):
                     self.load.writing, self.converged, self.round_began = (
                         True,
@@ -273,6 +304,7 @@ class Run:
                     await self.converge()
                 operator.cancel()
                 await lasting.aclose()
+                await archivist.finish(archiving)
                 await self.wind_down()
             if self.load.failures:
                 raise self.load.failures[0]
@@ -324,7 +356,8 @@ def every(args):
                     "--seconds",
                     str(args.seconds),
                     f"--places={args.places}",
-                    *["--queries"] * args.queries,
+                    *(f"--{it}" for it in OPTIONS if getattr(args, it)),
+                    *(f"--{role}-flags={getattr(args, f'{role}_flags')}" for role in ROLES),
                     *out,
                 ]
             ),
@@ -361,7 +394,10 @@ if __name__ == "__main__":
         "--out", help="keep the record and the logs here (otherwise only if a promise breaks)"
     )
     parser.add_argument("--places", type=int, default=1, choices=[1, 3], help="how many buckets")
-    parser.add_argument("--queries", action="store_true", help="adds an index, and queries of it")
+    for option, text in OPTIONS.items():
+        parser.add_argument(f"--{option}", action="store_true", help=text)
+    for role in ROLES:
+        parser.add_argument(f"--{role}-flags", default="", help=f"further flags of each {role}")
     args = parser.parse_args()
     try:
         sys.exit(every(args) if args.mix == "all" else one(args))

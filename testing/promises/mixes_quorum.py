@@ -1,0 +1,117 @@
+"""The mixes that lose one bucket, link or region of a quorum. Every promise must still hold."""
+
+from asyncio import sleep
+
+import mirrors
+import quorum
+from cluster import REGIONS
+from mixes import COLD_READERS, DEFAULT, DISKS, SHORT, hold, in_turn, mix, stopped, together
+
+QUORUM = dict(quorum=True, sessions=60, keyed=0.7, strong=0.2, expire=True)
+
+
+def in_some_order(run):
+    first = run.seed % 3
+    return REGIONS[first:] + REGIONS[:first]
+
+
+async def healed(c):
+    """A fault in another place is survived only after a snapshot, and the healing of this one."""
+    await sleep(5)
+    await mirrors.until_filled(c)
+
+
+@mix(**QUORUM, settings=(SHORT,))
+async def sites_destroyed(run, c, dice):
+    """Each region in turn is destroyed with its bucket, and returns empty."""
+    await sleep(5)
+    for region in in_some_order(run):
+        await hold(quorum.destroyed(c, region), 18)
+        await healed(c)
+
+
+@mix(**QUORUM, sizes=COLD_READERS)
+async def site_stays_away(run, c, dice):
+    """A region is destroyed. Nodes of the others then fail and restart, and the writes stop, before
+    it returns."""
+    await sleep(16)
+    region = in_some_order(run)[0]
+    others = [node for node in c.replicas if node.region != region]
+    async with quorum.destroyed(c, region):
+        await sleep(16)
+        await hold(stopped(c, dice, await c.gatherer()), 8)
+        await hold(
+            together(c.down(n, "kill", dice.choice(DISKS)) for n in dice.sample(others, 2)), 1
+        )
+        await sleep(12)
+        await run.stop_writes()
+        await run.converge()
+        await run.export("an export with one place gone", needed=True)
+    await run.converge(again=True)
+
+
+@mix(**QUORUM)
+async def site_returns(run, c, dice):
+    """Each region in turn is cut off or goes dark, and returns with what it had."""
+    await sleep(16)
+    for region in in_some_order(run):
+        away = dice.choice([quorum.isolated, quorum.isolated, quorum.dark])
+        await hold(away(c, region), dice.choice([3, 14, 20]))
+        await sleep(12)
+
+
+@mix(**QUORUM, sizes=COLD_READERS)
+async def bad_places(run, c, dice):
+    """One bucket at a time is down, slow, throttled or half working, or one link is cut."""
+
+    async def trouble():
+        await sleep(dice.uniform(4, 10))
+        a, b = dice.sample(REGIONS, 2)
+        if dice.random() < 0.35:
+            fault = quorum.link_cut(c, a, b, dice.choice(["drop", "reset"]))
+        else:
+            fault = quorum.silent(c, dice, a)
+        await hold(fault, dice.choice([0.5, 3, 12]))
+
+    await sleep(12)
+    await in_turn(45, trouble)
+
+
+@mix(**QUORUM, settings=(SHORT, DEFAULT, SHORT | {"keep": 0}))
+async def forgetful_place(run, c, dice):
+    """One bucket is emptied or rolled back again and again, while replicas and gatherers are paused
+    or killed, so that seals and tides matter."""
+    region = in_some_order(run)[0]
+
+    async def forget():
+        await sleep(dice.uniform(1, 5))
+        await hold(quorum.forgetful(c, dice, region), dice.choice([0.3, 2, 6]))
+
+    async def gatherer():
+        await sleep(dice.uniform(5, 10))
+        await hold(stopped(c, dice, await c.gatherer()), dice.choice([2, 7]))
+
+    async def replica():
+        await sleep(dice.uniform(1, 4))
+        await hold(stopped(c, dice, dice.choice(c.replicas)), dice.choice([1, 9]))
+
+    await sleep(4)
+    await in_turn(40, forget, gatherer, replica)
+
+
+@mix(**QUORUM)
+async def split_views(run, c, dice):
+    """Each process misses one bucket, and not the same one, while gatherers fail."""
+
+    async def gatherer():
+        await sleep(dice.uniform(5, 9))
+        await hold(stopped(c, dice, await c.gatherer()), dice.choice([2, 6]))
+
+    await sleep(6)
+    async with together(
+        quorum.unreachable(c, node.name, dice.choice(REGIONS), dice.choice(["drop", "reset"]))
+        for node in c.compactors + c.replicas
+    ):
+        await sleep(8)
+        await in_turn(18, gatherer)
+    await sleep(5)

@@ -1,0 +1,89 @@
+"""A quorum of three buckets, and the faults of one bucket, link or region. Like `load.py`, it only
+records. As with a mirror, the fault of one bucket or link stops the clock of no deadline."""
+
+import asyncio
+import contextlib
+import shutil
+
+import mirrors
+from cluster import REGIONS
+from mixes import together
+
+EXPERIMENTAL = ["--experimental"]
+
+
+async def init(c, command):
+    c.prefixes = dict.fromkeys(c.mirrors, "db")
+    await c.must(*command, *(f"--place={it}={url}" for it, url in c.urls().items()), *EXPERIMENTAL)
+    c.quorum = True
+
+
+def fleet_of(c, region):
+    return [node for node in c.compactors + c.replicas if node.region == region]
+
+
+@contextlib.asynccontextmanager
+async def noted(c, region, what, fault):
+    """Also records whether the gatherer depended on that bucket, at the start or at the end."""
+    before, t0 = await c.gatherer(1), c.record.now()
+    async with fault:
+        yield
+        after = await c.gatherer(1)
+    is_home = any(not node or node.region == region for node in (before, after))
+    c.record.add("place-fault", region=region, what=what, t0=t0, t1=c.record.now(), is_home=is_home)
+
+
+def wiped(c, region):
+    """The store is killed, and all that it held is gone. At the end it returns empty."""
+    store = c.stores()[region]
+
+    async def begin():
+        await c.stop(store)
+        await asyncio.to_thread(shutil.rmtree, store.data)
+
+    return mirrors.fault(c, region, "destroyed", begin, lambda: c.restart_store(store))
+
+
+def destroyed(c, region):
+    """The bucket, the replicas and the compactor of a region are gone at once, with their disks."""
+    faults = [wiped(c, region), *(c.down(node, "kill", "empty") for node in fleet_of(c, region))]
+    return noted(c, region, "site destroyed", together(faults))
+
+
+def dark(c, region):
+    """The same, but the disks are kept."""
+    faults = [mirrors.down(c, region), *map(c.down, fleet_of(c, region))]
+    return noted(c, region, "site down", together(faults))
+
+
+def isolated(c, region):
+    """The region reaches only its own bucket, and no other region reaches that."""
+    others = [store for it, store in c.stores().items() if it != region]
+    faults = [c.link("cut", node, stores=others, cut="drop") for node in fleet_of(c, region)]
+    faults += [unreachable(c, f"region:{it}", region) for it in REGIONS if it != region]
+    return noted(c, region, "site isolated", together(faults))
+
+
+def unreachable(c, clients, region, how="drop"):
+    return mirrors.faulty(c, region, clients, exclusive=False, cut=how)
+
+
+def link_cut(c, a, b, how):
+    """Neither region reaches the other's bucket."""
+    return together(
+        noted(c, to, "link cut", unreachable(c, f"region:{origin}", to, how))
+        for origin, to in ((a, b), (b, a))
+    )
+
+
+def silent(c, dice, region):
+    """The bucket fails in some way, and keeps what it has."""
+    bad = [*mirrors.BAD, {"cut": "drop", "only": "reads"}, {"lose_answer": 0.5}]
+    faults = [lambda it=it: mirrors.faulty(c, region, **it) for it in bad]
+    faults += [lambda: mirrors.throttled(c, region), *[lambda: mirrors.down(c, region)] * 2]
+    return noted(c, region, "bucket failed", dice.choice(faults)())
+
+
+def forgetful(c, dice, region):
+    fault = dice.choice([mirrors.emptied, mirrors.rolled_back, mirrors.rolled_back, wiped])
+    return noted(c, region, "bucket forgot", fault(c, region))
