@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`, `clients`,
-`repair-gap` or `rollback`.
+"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of one of the mixes that
+README.md names.
 Each forgery for that mix changes the record in one way, and the judge must then report its promise
 more often than before. Exits with 1 if one goes unnoticed."""
 
@@ -8,20 +8,13 @@ import itertools
 import pickle
 import sys
 
+import forgeries_conditions  # noqa: F401
+import forgeries_history  # noqa: F401
 import history
 import judge
 import rows
+from forging import FORGERIES, forges, line_of
 from history import marks
-
-FORGERIES = []
-
-
-def forges(promise, mix="sampler"):
-    def register(function):
-        FORGERIES.append((mix, promise, function))
-        return function
-
-    return register
 
 
 def batches(h):
@@ -48,14 +41,6 @@ def recount(h, wanted, times):
     )
     count(ledger, w, times)
     count(mirror, w, times)
-
-
-def line_of(lines, entry):
-    return next(
-        line
-        for line in lines
-        if line["e"] == entry.e and all(line[k] == getattr(entry, k) for k in line)
-    )
 
 
 def first_version(h):
@@ -123,6 +108,13 @@ def a_refused_write_appears(h, lines):
 @forges("D4")
 def an_answer_is_ahead_of_its_version(h, lines):
     set_back(h, [next(r for r, shown, *_ in batches(h) if shown)])
+
+
+@forges("D4")
+def a_cached_row_is_older_than_its_short_vector(h, lines):
+    for r in h.all["glance"]:
+        if row := r.answer.get("row"):
+            row["counters"].pop(f"w{max(marks(row), default=0)}", None)
 
 
 @forges("D5")

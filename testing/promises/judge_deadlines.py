@@ -228,6 +228,13 @@ def resent_to_a_stranger(call):
     return call.e == "copy" and "@" in (call.write.key or "") and len(call.write.copies) > 1
 
 
+def throttling(h, call):
+    for f in h.faults_on(None, call.t0 - 15, call.t1):
+        if f.kind == "mirror" and (f.what == "throttled" or "unavailable" in f.what):
+            return "one place throttling"
+    return "no throttling"
+
+
 def needless_errors(j, h):
     """A replica that nothing was done to may make a call wait for a takeover, or shed load. It may
     not claim a trouble that it does not have."""
@@ -240,7 +247,7 @@ def needless_errors(j, h):
             j.broke(
                 "L9",
                 f"{name(call)} got 429 under a light load: {call.answer.get('detail')}",
-                how="a write" if call.e == "copy" else "a read, with no throttling",
+                how="a write" if call.e == "copy" else f"a read, with {throttling(h, call)}",
             )
         if call.status not in (503, 504) or not h.settled(call.node, call.t0, call.t1):
             continue
