@@ -48,7 +48,7 @@ class Python:
 
     async def write(self, row, mark, key, if_exists):
         try:
-            await self.call(
+            saved = await self.call(
                 self.db.write,
                 [tidemark.RowId(TABLE, row).incr(mark)],
                 idempotency_key=key,
@@ -60,7 +60,7 @@ class Python:
             return dict(outcome="unknown", said=str(error), key=error.idempotency_key)
         except tidemark.KeyExpired as error:
             return dict(outcome="expired", said=str(error))
-        return dict(outcome="saved")
+        return dict(outcome="saved", saved=plain(saved))
 
     async def read(self, row):
         try:
@@ -92,7 +92,7 @@ class Verbs:
         return status, said, answer
 
     async def write(self, row, mark, key, if_exists):
-        status, said, _ = await self.call(
+        status, said, answer = await self.call(
             "incr",
             TABLE,
             row,
@@ -106,7 +106,8 @@ class Verbs:
             3: "expired" if "do not send" in said else "unknown",
         }.get(status, f"exit status {status}")
         given = re.search(r"--idempotency-key ([\w.:@-]*\w)", said)
-        return dict(outcome=outcome, said=said * bool(status), key=key or (given and given[1]))
+        key = key or (given and given[1])
+        return dict(outcome=outcome, said=said * bool(status), key=key, saved=answer.get("saved"))
 
     async def read(self, row):
         status, said, answer = await self.call("get", TABLE, row)
@@ -140,6 +141,8 @@ class Apps:
                     self.load.spawn(
                         self.user(client, random.Random(f"{self.load.seed}/{kind}{n}/{task}"))
                     )
+                if kind == "asyncio" and self.load.mix.crowds:
+                    self.load.spawn(self.crowd(client, random.Random(f"{self.load.seed}/c{n}")))
                 if kind == "asyncio" and n < 3:
                     self.load.spawn(
                         self.python_watch(client, random.Random(f"{self.load.seed}/{n}"))
@@ -200,7 +203,18 @@ class Apps:
                 row = await self.write(client, dice)
             else:
                 row = dice.choice([row, self.current_row()])
-            await self.call("app-read", client, client.read(row), row=row)
+            await self.read(client, row)
+
+    def read(self, client, row):
+        return self.call("app-read", client, client.read(row), row=row)
+
+    async def crowd(self, client, dice):
+        """Many reads at the same moment, which a client may send together."""
+        while True:
+            await asyncio.sleep(dice.expovariate(1 / (0.4 if self.load.writing else 3)))
+            newest = self.numbered // 25
+            rows = [f"r{max(0, newest - int(dice.expovariate(0.3)))}" for _ in range(12)]
+            await asyncio.gather(*(self.read(client, row) for row in rows))
 
     async def python_watch(self, client, dice):
         """Leaves its watch now and then, also before the first event, and begins another at the

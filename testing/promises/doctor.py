@@ -598,6 +598,11 @@ def the_verbs_go_backward(h, lines):
     late_view(h, "app-read", "verbs").version["tide"] = 1
 
 
+@forges("D4", "clients")
+def a_client_reports_a_vector_that_it_remembered(h, lines):
+    late_view(h, "app-read", "asyncio").version.update(first_version(h))
+
+
 @forges("C2", "clients")
 def a_client_calls_a_saved_write_refused(h, lines):
     line_of(lines, app_write(h, "saved"))["outcome"] = "refused"

@@ -93,6 +93,19 @@ def app_sessions(j, h):
                 j.broke(promise, f"{name(view)} is at {view.version}, after {newest}")
 
 
+def app_versions(j, h):
+    """The version that a client reports says exactly which writes its answer has."""
+    saved = by("row", [call for call in h.all["app-write"] if call.saved])
+    for view in views(h):
+        for call in saved[view.row]:
+            j.judged["D4"] += 1
+            log, v = call.saved["log"], view.version
+            is_in = log < v["next_log"] and v["logs"].get(str(log), INF) >= call.saved["seq"]
+            if is_in != (call.id in marks(view.found)):
+                what = f"{name(view)} at {v}, {'lacks' if is_in else 'has'} write {call.id}"
+                j.broke("D4", f"{what}, saved as {call.saved}", how="a client")
+
+
 def app_failovers(j, h):
     for call in h.all["app-read"] + h.all["app-write"]:
         if call.client != "verbs" and call.retry_for:
@@ -129,4 +142,4 @@ def app_watches(j, h):
                     )
 
 
-CHECKS = [app_outcomes, app_sessions, app_failovers, app_watches]
+CHECKS = [app_outcomes, app_sessions, app_versions, app_failovers, app_watches]

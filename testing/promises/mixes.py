@@ -39,6 +39,7 @@ class Mix:
     expire: bool = False
     clocks: bool = False  # every process runs with libfaketime
     apps: bool = False  # the real clients run too
+    crowds: bool = False  # they also read in bursts, and send their writes to other replicas
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
     places: int = 1  # with 3, London and Sydney have mirrors
@@ -701,6 +702,12 @@ async def clients(run, c, dice):
             together(any_fault(c, dice, node) for node in c.replicas[:4]), dice.choice([3, 8, 18])
         )
         await sleep(4)
+
+
+@mix(apps=True, crowds=True, sessions=20, settings=(DEFAULT, SHORT | {"remember": 3600}))
+async def crowds(run, c, dice):
+    """As `clients`, but the clients read in bursts, and have their own replicas for writing."""
+    await clients(run, c, dice)
 
 
 @mix(
