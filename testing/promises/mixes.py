@@ -228,6 +228,22 @@ async def no_list(run, c, dice):
             await run.converge()
 
 
+@mix(front=True, strong=0.4, expire=True, latencies=("express", "cloud", "standard"))
+async def unsorted(run, c, dice):
+    """Listings come in no order, while replicas die with a backlog and the gatherer is replaced."""
+
+    async def both():
+        async with stopped(c, dice, await c.gatherer()):
+            await hold(together(c.down(n) for n in dice.sample(c.replicas, 2)), dice.choice([1, 8]))
+        await sleep(dice.uniform(4, 10))
+
+    async with c.in_front("unsorted", unsorted=True):
+        await sleep(5)
+        await in_turn(30, both)
+        await run.stop_writes()
+        await run.converge()
+
+
 @mix(front=True, settings=(SHORT,), expire=True)
 async def late_twice(run, c, dice):
     """Requests to the store land late, lose their answers, or land again after their object was
