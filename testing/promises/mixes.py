@@ -39,9 +39,14 @@ class Mix:
     expire: bool = False
     clocks: bool = False  # every process runs with libfaketime
     apps: bool = False  # the real clients run too
+    crowds: bool = False  # they also read in bursts, and send their writes to other replicas
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
     places: int = 1  # with 3, London and Sydney have mirrors
+    quorum: bool = False  # the three places are a quorum
+    conditions: bool = False  # clients also make conditional writes
+    snapshots: bool = False  # an operator takes snapshots, and reads them out
+    history: int = 0  # in seconds; with one, watches stay away for long, and some have shards
     queries: bool = False  # the replicas that hold all rows have an index
     old: bool = False  # the fleet starts with the program in $TIDEMARK_OLD_BIN
     sessions: int = 120
@@ -221,6 +226,22 @@ async def no_list(run, c, dice):
             async with c.down(dice.choice(c.replicas), "kill", dice.choice(DISKS)):
                 await run.stop_writes()
             await run.converge()
+
+
+@mix(front=True, strong=0.4, expire=True, latencies=("express", "cloud", "standard"))
+async def unsorted(run, c, dice):
+    """Listings come in no order, while replicas die with a backlog and the gatherer is replaced."""
+
+    async def both():
+        async with stopped(c, dice, await c.gatherer()):
+            await hold(together(c.down(n) for n in dice.sample(c.replicas, 2)), dice.choice([1, 8]))
+        await sleep(dice.uniform(4, 10))
+
+    async with c.in_front("unsorted", unsorted=True):
+        await sleep(5)
+        await in_turn(30, both)
+        await run.stop_writes()
+        await run.converge()
 
 
 @mix(front=True, settings=(SHORT,), expire=True)
@@ -697,6 +718,12 @@ async def clients(run, c, dice):
             together(any_fault(c, dice, node) for node in c.replicas[:4]), dice.choice([3, 8, 18])
         )
         await sleep(4)
+
+
+@mix(apps=True, crowds=True, sessions=20, settings=(DEFAULT, SHORT | {"remember": 3600}))
+async def crowds(run, c, dice):
+    """As `clients`, but the clients read in bursts, and have their own replicas for writing."""
+    await clients(run, c, dice)
 
 
 @mix(
