@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -15,7 +16,7 @@ use tidemark_bucket::format::TideId;
 use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_bucket::{Result, Task};
 use tidemark_places::{Filled, Mirror, Places, Subset};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::claim_slot;
 
@@ -24,6 +25,9 @@ use crate::claim_slot;
 /// tides as soon as it is back.
 const MAX_SPARE_TIDES: usize = 32;
 const MAX_SPARE_BYTES: usize = 64 << 20;
+/// It is also given up after this long, and a second for each megabyte. The mirror's readers have
+/// the tide from the home by then.
+const SPARE_PUT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The writer of one term's log. Clones share their PUTs, which end with the last of them.
 #[derive(Clone)]
@@ -89,7 +93,16 @@ impl TideWriter {
         {
             bytes -= size;
         }
-        spare.push_back((size, self.places.env().spawn(puts)));
+        let deadline = sleep(SPARE_PUT_TIMEOUT + Duration::from_micros(size as u64));
+        // After a pause the deadline comes first, so that no retry is sent.
+        let limited = async {
+            tokio::select! {
+                biased;
+                () = deadline => {}
+                () = puts => {}
+            }
+        };
+        spare.push_back((size, self.places.env().spawn(limited)));
     }
 }
 

@@ -122,7 +122,7 @@ impl Checks {
         let places = self.places.clone();
         self.start(async move {
             Ok(Finding::Read(match places.quorum() {
-                Some(quorum) => quorum.own().bucket().manifest().await?.value,
+                Some(quorum) => quorum.nearby_manifest().await?,
                 None => places.home().manifest().await?.value,
             }))
         });

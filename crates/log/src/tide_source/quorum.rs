@@ -131,7 +131,7 @@ impl QuorumTides {
         let first = Subset::from_iter([nearest, witness.index()]);
         let (answers, ()) = futures::join!(self.ask(tide, first, request, suffice), async {
             if before.has_seal {
-                timeout(MAX_LAG + near.distance(), near.bucket().manifest()).await.ok();
+                timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
             }
         });
         let answers = answers?;
@@ -192,7 +192,7 @@ impl QuorumTides {
                 lacking.for_each(|(place, _)| self.detours[place].record(false));
             }
             if !self.is_proven(tide) && self.sightings.lock().of(tide).has_seal {
-                self.quorum.own().bucket().manifest().await.ok();
+                self.quorum.nearby_manifest().await.ok();
             }
             if self.is_proven(tide) || self.successor_at(tide).is_some() {
                 return;

@@ -36,6 +36,7 @@ mod paused_replica;
 mod plain_keys;
 mod proposals;
 mod quorum_segments;
+mod quorum_tides;
 mod random_runs;
 mod replay;
 mod restarts;

@@ -1,0 +1,241 @@
+//! How the readers of a quorum prove tides, and know that they are current.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::TideId;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::Region::{London, Sydney, UsEast};
+use tidemark_sim::{
+    Cut, Damage, Failure, Latency, Node, PartialFault, Plan, Region, ReplicaPlan, Request,
+    RequestKind, Violation, World,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::early_tides::{fill_tides, times_to_show};
+use crate::{all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, shows};
+
+fn no_tides() -> PartialFault {
+    PartialFault::denying(RequestKind::Put, "tides/")
+}
+
+/// No snapshot is published during a scenario, so a resync cannot hide a tide that is not found.
+fn quorum() -> Plan {
+    let replicas = Region::ALL.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
+    let mut plan = Plan { quorum: true, replicas, latency: Latency::Cloud, ..Plan::default() };
+    plan.settings.snapshot_every = secs(600);
+    plan
+}
+
+async fn settle(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    sleep(secs(3)).await;
+    Ok(())
+}
+
+async fn tide_at(world: &World, replica: &Node) -> u64 {
+    world.client().read(replica, Vec::new(), Pull::None).await.unwrap().version.tide()
+}
+
+fn has(world: &World, region: Region, key: ObjectKey) -> bool {
+    world.bucket(region).objects().contains(&key)
+}
+
+#[test]
+fn each_region_downloads_tides_from_its_own_place_and_is_never_stale() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let are_fresh = async || {
+            for _ in 0..250 {
+                sleep(millis(20)).await;
+                for replica in &world.replicas {
+                    let read = world.client().read(replica, Vec::new(), Pull::None).await.unwrap();
+                    assert!(!read.stale, "{} says {:?}", replica.name(), read.age);
+                }
+            }
+        };
+        are_fresh().await;
+        let writing = fill_tides(world, &world.replicas[0]);
+        sleep(secs(3)).await;
+        let received = |to| Region::ALL.map(|it| world.bucket(it).traffic_from(to).bytes_down);
+        let before = [London, Sydney].map(received);
+        are_fresh().await;
+        for (region, before) in [London, Sydney].into_iter().zip(before) {
+            let after = received(region);
+            let all = after.iter().sum::<u64>() - before.iter().sum::<u64>();
+            let near = after[region as usize] - before[region as usize];
+            assert!(near * 10 > all * 9, "{region:?} gets {near} of {all} bytes nearby");
+        }
+        drop(writing);
+        world.converge().await
+    });
+}
+
+/// Lets the gatherer store a tide with the row `a` only in Sydney, and kills it. The standby is paused.
+async fn leave_tide_in_sydney(world: &World) -> (TideId, &Node) {
+    let old = gatherer(world);
+    let standby = world.compactors.iter().find(|it| it.name() != old.name()).unwrap();
+    standby.pause();
+    [UsEast, London].into_iter().for_each(|place| old.link_to(place).impair(no_tides()));
+    let writer = world.replicas[0].clone();
+    world.client().write(&writer, set("a", "booked")).await.unwrap();
+    sleep(millis(700)).await;
+    old.kill();
+    let last = world.newest_tide().id();
+    let unproven = TideId { tide: last.tide + 1, ..last };
+    assert!(has(world, Sydney, unproven.key()));
+    (unproven, standby)
+}
+
+#[test]
+fn a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let (unproven, standby) = leave_tide_in_sydney(world).await;
+        standby.link_to(Sydney).cut_off(Cut { silent: false, ..Cut::BLACK_HOLE });
+        assert!(tide_at(world, &world.replicas[2]).await < unproven.tide);
+        standby.resume();
+        expect(world, secs(5), "a takeover", || world.newest_tide().tide >= unproven.tide).await?;
+        assert_ne!(world.newest_tide().term, unproven.term);
+        times_to_show(world, &world.replicas[0], &world.replicas[2], 3).await;
+        world.heal();
+        world.converge().await
+    });
+}
+
+#[test]
+fn an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let [us_east, london, _] = regions(world);
+        london.pause();
+        let (adopted, standby) = leave_tide_in_sydney(world).await;
+        standby.resume();
+        expect(world, secs(5), "a takeover", || world.newest_tide().term != adopted.term).await?;
+        assert!(world.newest_tide().descends_from(adopted));
+        let world = &world.destroy_region(Sydney);
+        london.resume();
+        times_to_show(world, us_east, london, 1).await;
+        us_east.restart();
+        all_ready(world).await?;
+        assert!(shows(world, us_east, "a").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reader_goes_around_its_own_place_and_comes_back() {
+    let harms: [fn(&World, Region); 5] = [
+        |world, own| world.bucket(own).link().cut_off(Cut::BLACK_HOLE),
+        |world, own| world.bucket(own).fail_requests(RequestKind::Get, Failure::Error),
+        |world, own| world.bucket(own).fail_requests(RequestKind::Get, Failure::Delay(secs(2))),
+        |world, own| world.bucket(own).fail_requests(RequestKind::Put, Failure::Delay(secs(2))),
+        |world, own| world.bucket(own).link().impair(no_tides()),
+    ];
+    for (harm, own) in harms.into_iter().zip([London, Sydney].into_iter().cycle()) {
+        run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+            settle(world).await?;
+            let (writer, reader) = (&world.replicas[0], &world.replicas[own as usize]);
+            let _writing = fill_tides(world, writer);
+            sleep(secs(2)).await;
+            let before = times_to_show(world, writer, reader, 20).await;
+            harm(world, own);
+            let during = times_to_show(world, writer, reader, 20).await;
+            assert!(during[15] < millis(900) && during[19] < secs(3), "{during:?}");
+            assert!(reader.is_ready());
+            world.bucket(own).heal();
+            sleep(secs(5)).await;
+            let after = times_to_show(world, writer, reader, 20).await;
+            assert!(after[10] < before[10] + millis(60), "{after:?} against {before:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_reader_that_sees_each_tide_in_only_one_place_goes_by_the_acknowledgements() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let _writing = fill_tides(world, us_east);
+        world.link(Sydney, UsEast).cut_off(Cut::BLACK_HOLE);
+        sleep(secs(4)).await;
+        for _ in 0..5 {
+            let times = times_to_show(world, us_east, sydney, 5).await;
+            assert!(times[4] < millis(1200) && sydney.is_ready(), "{times:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_404s_of_a_place_that_the_gatherer_cannot_reach_make_nobody_current() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let _writing = fill_tides(world, us_east);
+        [UsEast, London].into_iter().for_each(|it| world.link(Sydney, it).cut_off(Cut::BLACK_HOLE));
+        sleep(secs(4)).await;
+        assert!(world.client().read(sydney, Vec::new(), Pull::None).await.unwrap().stale);
+        assert!(!sydney.is_ready());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reader_finds_tides_that_its_two_nearest_places_lack_or_have_damaged() {
+    for is_damaged in [false, true] {
+        run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+            settle(world).await?;
+            let [us_east, london, _] = regions(world);
+            london.pause();
+            // London's place is down while these are stored, and the home then forgets them.
+            world.bucket(London).link().impair(no_tides());
+            let first = world.newest_tide().tide + 1;
+            for number in 0..10 {
+                world.client().write(us_east, set(&number.to_string(), "booked")).await.unwrap();
+            }
+            sleep(secs(2)).await;
+            world.bucket(London).heal();
+            let last = world.newest_tide().id();
+            for key in (first..=last.tide).map(|tide| TideId { tide, ..last }.key()) {
+                match is_damaged {
+                    true => world.bucket(UsEast).damage(key, Damage::FlippedBit),
+                    false => world.bucket(UsEast).lose(key),
+                }
+            }
+            london.resume();
+            let resumed = Instant::now();
+            while tide_at(world, london).await < last.tide {
+                assert!(resumed.elapsed() < secs(8), "London does not catch up");
+                sleep(millis(20)).await;
+            }
+            world.converge().await
+        });
+    }
+}
+
+#[test]
+fn a_reader_whose_tides_were_swept_resyncs_although_its_own_place_has_an_old_manifest() {
+    let mut plan = Plan { compactors: 1, ..quorum() };
+    (plan.settings.snapshot_every, plan.settings.keep) = (secs(1), secs(0));
+    run_scenario(plan, async |world| {
+        settle(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        sydney.pause();
+        let is_put = |request: &Request| matches!(request, Request::Put { .. });
+        world.bucket(Sydney).link().lose_requests(is_put);
+        world.client().write(us_east, set("a", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+        let missed = world.newest_tide().id().key();
+        let _writing = fill_tides(world, us_east);
+        let is_swept = || !has(world, UsEast, missed) && !has(world, London, missed);
+        expect(world, secs(30), "the tide is swept", is_swept).await?;
+        sydney.resume();
+        for _ in 0..100 {
+            let read = world.client().read(sydney, vec![key("a")], Pull::None).await;
+            assert!(!read.is_ok_and(|read| !read.stale && read.value[0].is_none()));
+            sleep(millis(50)).await;
+        }
+        assert!(shows(world, sydney, "a").await);
+        Ok(())
+    });
+}
