@@ -109,7 +109,8 @@ impl QuorumTides {
 
     async fn probe(&self, tide: TideNo) -> Result<Option<Tide>> {
         let ([near, witness], id) = (self.pair(), self.id(tide));
-        let (before, counts) = (self.sightings.lock().of(tide), self.is_proven(tide));
+        let before = self.sightings.lock().of(tide);
+        let counts = self.is_proven(tide);
         // Both of the pair may lack a tide that is stored, if one has forgotten it.
         let is_overdue = before.first_probed.is_some_and(|at| at.elapsed() > VERIFY_404_AFTER);
         let (expected, nearest) = (*self.expected.lock(), near.index());
@@ -131,7 +132,7 @@ impl QuorumTides {
         let first = Subset::from_iter([nearest, witness.index()]);
         let (answers, ()) = futures::join!(self.ask(tide, first, request, suffice), async {
             if before.has_seal {
-                timeout(MAX_LAG + near.distance(), near.bucket().manifest()).await.ok();
+                timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
             }
         });
         let answers = answers?;
@@ -192,7 +193,7 @@ impl QuorumTides {
                 lacking.for_each(|(place, _)| self.detours[place].record(false));
             }
             if !self.is_proven(tide) && self.sightings.lock().of(tide).has_seal {
-                self.quorum.own().bucket().manifest().await.ok();
+                self.quorum.nearby_manifest().await.ok();
             }
             if self.is_proven(tide) || self.successor_at(tide).is_some() {
                 return;
