@@ -36,12 +36,9 @@ mod paused_replica;
 mod plain_keys;
 mod proposals;
 mod quorum_segments;
-<<<<<<< HEAD
 mod quorum_sweeping;
 mod quorum_takeovers;
-=======
 mod quorum_tides;
->>>>>>> tides
 mod random_runs;
 mod replay;
 mod restarts;
