@@ -6,15 +6,27 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
-use serde::de::DeserializeOwned;
+use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Serialize};
 
+use crate::batches::Call;
+use crate::envelope::Envelope;
 use crate::fleet::{Attempt, ExpectedLatency, Failure, Fleet, check_token};
 use crate::session::Session;
 use crate::watch::Content;
-use crate::{Answer, Digest, Error, Fields, Options, Page, Pull, Row, RowId, Version, Watch};
+use crate::{Answer, Code, Digest, Error, Fields, Options, Page, Pull, Row, RowId, Watch};
 
+const KNOWN_VECTOR: &str = "tidemark-known-vector";
 const DIGEST: &str = "/v1/digest";
+
+/// What a read needs of its replica.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Needs<'a> {
+    Rows,
+    Index(&'a str),
+    /// Only what it has at once. That it is behind is then no sign of a fault.
+    NoWait,
+}
 
 /// One session with a database, on whichever of its replicas answers.
 ///
@@ -95,8 +107,14 @@ impl Client {
         Self { fleet: self.fleet.clone(), session: Arc::new(Session::new(Some(token.into()))) }
     }
 
-    /// One row, or `None` if it does not exist.
+    /// One row, or `None` if it does not exist. Concurrent calls of a client's sessions may share a
+    /// request.
     pub async fn get(&mut self, row: &RowId, pull: Pull) -> Result<Answer<Option<Row>>, Error> {
+        let fleet = self.fleet.clone();
+        let call = Call::begin(&fleet);
+        if let Some(result) = call.in_batch(&self.session, row, pull).await {
+            return result;
+        }
         // In a body and not in the path, where URL parsers would take the key `..` for the parent
         // directory.
         let answer = self.read(std::slice::from_ref(row), pull).await?;
@@ -212,35 +230,32 @@ impl Client {
         pull: Pull,
         build: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Answer<T>, Error> {
-        self.send_read_of(None, method, path, pull, build).await
+        self.send_read_of(Needs::Rows, method, path, pull, build).await
     }
 
-    /// As [`Self::send_read`], for a read that may need a replica with a certain `index`.
+    /// As [`Self::send_read`], for a read with other `needs`.
     pub(crate) async fn send_read_of<T: DeserializeOwned>(
         &mut self,
-        index: Option<&str>,
+        needs: Needs<'_>,
         method: Method,
         path: &str,
         pull: Pull,
         build: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Answer<T>, Error> {
-        #[derive(Deserialize)]
-        struct Common {
-            version: Version,
-            stale: bool,
-            age_ms: u64,
-            session: String,
-        }
-        // Two passes, since `serde(flatten)` loses raw values and 128-bit counters.
-        let decode = |bytes: &[u8]| -> serde_json::Result<(T, Common)> {
-            Ok((serde_json::from_slice(bytes)?, serde_json::from_slice(bytes)?))
+        let known = &*self.fleet.last_vector.get();
+        let decode = |bytes: &[u8]| -> serde_json::Result<(Answer<T>, String)> {
+            let Envelope { value, version, stale, age_ms, session } =
+                serde_json::from_slice(bytes)?;
+            let version = self.fleet.last_vector.complete(version, known);
+            let version = version.ok_or_else(|| de::Error::missing_field("logs"))?;
+            Ok((Answer { value, version, stale, age_ms }, session))
         };
         let sent = self.session_token();
         let sent = sent.as_deref();
         check_token(sent)?;
         let attempt = |attempt| {
             let request = Attempt::request(attempt, method.clone(), path, sent);
-            let request = build(request).query(&[("pull", pull)]);
+            let request = build(request).query(&[("pull", pull)]).header(KNOWN_VECTOR, &known.id);
             async move {
                 let body = attempt.send(request).await?.bytes().await;
                 let body = body.map_err(|error| attempt.broken(&error))?;
@@ -252,13 +267,20 @@ impl Client {
         } else {
             ExpectedLatency::Quick
         };
-        let on_failure = |_, failure: &mut Failure| self.note_failure(sent, failure);
+        let on_failure = |_, failure: &mut Failure| {
+            self.note_failure(sent, failure);
+            failure.is_final |=
+                needs == Needs::NoWait && failure.error.code() == Some(Code::BehindSession);
+        };
+        let index = if let Needs::Index(index) = needs { Some(index) } else { None };
         let host = index.and_then(|index| self.fleet.index_hosts.get(index));
         let (mut answer, mut replica) =
             self.fleet.retry_with(host, expected, attempt, on_failure).await?;
-        self.fleet.record_freshness(replica, answer.1.stale);
+        if needs != Needs::NoWait {
+            self.fleet.record_freshness(replica, answer.0.stale);
+        }
         let mut asked = vec![replica];
-        while answer.1.stale
+        while answer.0.stale
             && pull == Pull::Recent
             && let Some(first) = self.fleet.take_alternative(&asked)
         {
@@ -269,17 +291,16 @@ impl Client {
             if index.is_some() {
                 asked.extend(self.fleet.passed_between(first, from));
             }
-            self.fleet.record_freshness(from, other.1.stale);
-            if !other.1.stale || other.1.age_ms < answer.1.age_ms {
+            self.fleet.record_freshness(from, other.0.stale);
+            if !other.0.stale || other.0.age_ms < answer.0.age_ms {
                 (answer, replica) = (other, from);
             }
         }
         if let Some(index) = index {
             self.fleet.index_hosts.record(index, replica);
         }
-        let (value, Common { version, stale, age_ms, session }) = answer;
-        self.session.advance(sent, &session);
-        Ok(Answer { value, version, stale, age_ms })
+        self.session.advance(sent, &answer.1);
+        Ok(answer.0)
     }
 
     /// Moves the session, if the failure of a request with the token `sent` has shown it any data.

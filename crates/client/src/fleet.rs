@@ -12,9 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
+use crate::batches::Batches;
 use crate::health::{Condition, Health};
 use crate::index_hosts::IndexHosts;
 use crate::keys::Keys;
+use crate::vectors::LastVector;
 use crate::{Error, Options};
 
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +35,8 @@ pub(crate) struct Fleet {
     health: Arc<Health>,
     pub keys: Keys,
     pub index_hosts: IndexHosts,
+    pub batches: Batches,
+    pub last_vector: LastVector,
     has_asked_for_home: OnceCell<()>,
     options: Options,
 }
@@ -61,6 +65,8 @@ impl Fleet {
             health,
             keys,
             index_hosts: IndexHosts::default(),
+            batches: Batches::default(),
+            last_vector: LastVector::default(),
             has_asked_for_home: OnceCell::new(),
             options,
         })

@@ -28,7 +28,9 @@
 //! To do without HTTP altogether, embed `tidemark-replica` instead.
 
 mod answer;
+mod batches;
 mod client;
+mod envelope;
 mod error;
 mod events;
 mod fleet;
@@ -40,6 +42,7 @@ mod options;
 mod outdated;
 mod queries;
 mod session;
+mod vectors;
 mod watch;
 mod write;
 

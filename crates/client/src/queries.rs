@@ -5,7 +5,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::client::json_body;
+use crate::client::{Needs, json_body};
 use crate::{Answer, Client, Error, Page, Pull, Query, Row};
 
 impl Client {
@@ -60,6 +60,7 @@ impl Client {
     ) -> Result<Answer<T>, Error> {
         query.count = count;
         let index = format!("{}.{}", query.table, query.index);
-        self.send_read_of(Some(&index), Method::POST, "/v1/query", pull, json_body(&query)).await
+        self.send_read_of(Needs::Index(&index), Method::POST, "/v1/query", pull, json_body(&query))
+            .await
     }
 }

@@ -14,6 +14,13 @@ impl State {
         self.rows.get(key)
     }
 
+    /// Appends to `json` what a read shows of the row `key`, if that is small and cached. This counts
+    /// as a use.
+    pub fn write_cached_json(&mut self, key: &RowKey, json: &mut Vec<u8>) -> bool {
+        let own = self.shown_layer(key);
+        self.rows.write_json(key, own, json).is_some()
+    }
+
     /// Caches `row`, which must be as of the end of the last tide applied.
     pub fn cache_row(&mut self, key: RowKey, row: Arc<Row>) {
         self.rows.insert(key, row);

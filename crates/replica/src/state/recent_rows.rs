@@ -23,12 +23,12 @@ pub(crate) struct RecentRows {
 }
 
 impl RecentRows {
-    pub(super) fn add(&mut self, position: Position, rows: Vec<RowKey>) {
+    pub(super) fn add<'a>(&mut self, position: Position, rows: impl Iterator<Item = &'a RowKey>) {
         let memory_of = |row: &RowKey| row.as_bytes().len() + ENTRY_OVERHEAD;
         for row in rows {
-            if self.rows.back().is_none_or(|(at, last)| (*at, last) != (position, &row)) {
-                self.memory += memory_of(&row);
-                self.rows.push_back((position, row));
+            if self.rows.back().is_none_or(|(at, last)| (*at, last) != (position, row)) {
+                self.memory += memory_of(row);
+                self.rows.push_back((position, row.clone()));
             }
             while let Some((_, row)) = self.rows.pop_front_if(|_| self.memory > MAX_MEMORY) {
                 (self.memory, self.forgotten) = (self.memory - memory_of(&row), self.forgotten + 1);

@@ -5,7 +5,7 @@
 //!
 //! The rows that everyone writes change in every tide, far more often than any one replica reads
 //! them. So a delta is only queued when it arrives, and the row is joined with a batch of them when
-//! it is next read.
+//! it is next read. A row that is read as JSON keeps that until it changes.
 
 use std::sync::Arc;
 
@@ -14,9 +14,11 @@ use tidemark_bucket::sst::Value;
 use tidemark_crdt::{Row, RowKey, TideNo, Undecodable};
 
 /// The map's own memory for each row.
-const ENTRY_OVERHEAD: usize = 152;
+const ENTRY_OVERHEAD: usize = 168;
 /// The most bytes of pending deltas for one row. Joining them takes some tens of microseconds.
 const MAX_PENDING_BYTES: usize = 2048;
+/// Only a row with at most this much memory is encoded as JSON while the lock is held.
+const MAX_ENCODED_MEMORY: usize = 16 << 10;
 /// One row may take this fraction of the cache, so that it cannot displace all others.
 const MAX_ROW_DIVISOR: usize = 2;
 
@@ -34,6 +36,8 @@ pub(crate) struct RowCache {
 #[derive(Clone)]
 pub(crate) struct CachedRow {
     row: Arc<Row>,
+    /// What a read returns for `row`, or else empty.
+    json: Box<[u8]>,
     /// Encoded deltas still to be joined, end to end and oldest first.
     pending: Vec<u8>,
     /// The row's memory when it was last measured.
@@ -68,6 +72,35 @@ impl RowCache {
         self.apply_pending(key.as_bytes())
     }
 
+    /// Appends to `out` the JSON of the row `key` with the layer of `own` writes on top, unless that
+    /// is large or not cached.
+    pub fn write_json(&mut self, key: &RowKey, own: Option<Row>, out: &mut Vec<u8>) -> Option<()> {
+        let mut entry = self.rows.to_back(key)?;
+        if !entry.pending.is_empty() {
+            self.apply_pending(key.as_bytes());
+            entry = self.rows.get_mut(key)?;
+        }
+        if entry.memory + own.as_ref().map_or(0, Row::memory) > MAX_ENCODED_MEMORY {
+            return None;
+        }
+        match own {
+            Some(own) => {
+                let mut row = Row::clone(&entry.row);
+                row.join(own, 0);
+                serde_json::to_writer(out, &row.value(key)).ok()?;
+            }
+            None if entry.json.is_empty() => {
+                let start = out.len();
+                serde_json::to_writer(&mut *out, &entry.row.value(key)).ok()?;
+                entry.json = out[start..].into();
+                self.size += entry.json.len();
+                self.evict();
+            }
+            None => out.extend_from_slice(&entry.json),
+        }
+        Some(())
+    }
+
     /// `row` must be the state at the end of the last tide applied.
     pub fn insert(&mut self, key: RowKey, row: Arc<Row>) {
         // A receipt is rarely read twice.
@@ -78,7 +111,7 @@ impl RowCache {
         if memory > self.budget / MAX_ROW_DIVISOR {
             return;
         }
-        let entry = CachedRow { row, pending: Vec::new(), memory, growth: 0 };
+        let entry = CachedRow { row, json: Box::default(), pending: Vec::new(), memory, growth: 0 };
         self.size += entry.size();
         self.size -= self.rows.insert(key, entry).map_or(0, |old| old.size());
         self.evict();
@@ -167,7 +200,7 @@ impl RowCache {
 
 impl CachedRow {
     pub fn size(&self) -> usize {
-        self.memory + self.pending.capacity()
+        self.memory + self.json.len() + self.pending.capacity()
     }
 
     /// The row `key` with the next tide's encoded `delta` on top, unless that is split or cannot be
@@ -184,6 +217,7 @@ impl CachedRow {
     }
 
     fn apply_pending(&mut self, key: &[u8], tidemark: TideNo) -> Result<(), Undecodable> {
+        self.json = Box::default();
         let (row, pending) = (Arc::make_mut(&mut self.row), std::mem::take(&mut self.pending));
         let mut rest = &pending[..];
         while !rest.is_empty() {

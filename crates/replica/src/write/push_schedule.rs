@@ -60,12 +60,33 @@ pub(super) struct PushSchedule {
     busy_pushes: u32,
     /// Whether something was waiting for the next push before that was due.
     is_awaited: bool,
+    /// Whether the gap may be cut short: it is neither set by the operator nor stretched.
+    may_hurry: bool,
+    is_hurried: bool,
 }
 
 impl PushSchedule {
     pub fn new(fixed_gap: Option<Duration>) -> Self {
         let origin = Instant::now();
-        Self { fixed_gap, origin, next: None, back_to_back: 0, busy_pushes: 0, is_awaited: false }
+        let (next, back_to_back, busy_pushes, is_awaited, may_hurry, is_hurried) =
+            Default::default();
+        Self {
+            fixed_gap,
+            origin,
+            next,
+            back_to_back,
+            busy_pushes,
+            is_awaited,
+            may_hurry,
+            is_hurried,
+        }
+    }
+
+    /// Makes the next push due `now`, because many writes wait for it.
+    pub fn hurry(&mut self, now: Instant) {
+        if let Some((due, _)) = self.next.as_mut().filter(|_| self.may_hurry) {
+            (*due, self.is_hurried) = (now.min(*due), true);
+        }
     }
 
     /// Notes that something is waiting for the next push `now`.
@@ -95,10 +116,14 @@ impl PushSchedule {
         let own_min_gap = if conditions.is_throttled { MAX_STRETCHED_GAP } else { Duration::ZERO };
         let gap = self.fixed_gap.unwrap_or(timing.gap).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
+        self.may_hurry = self.fixed_gap.is_none() && gap == timing.gap && !conditions.is_throttled;
+        // After a hurried push, the next is probably hurried too.
+        let is_hurried = std::mem::take(&mut self.is_hurried);
+        let gap = if is_hurried { Duration::from_millis(BURST_GAP_MS.into()) } else { gap };
         SendTiming {
             at_ms: (at - self.origin).as_millis() as u64,
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
-            steady: self.back_to_back >= STEADY_AFTER,
+            steady: self.back_to_back >= STEADY_AFTER && !is_hurried,
             jitter_ms: conditions.jitter.min(timing.max_jitter).as_millis() as u16,
             pressure: conditions.pressure(),
         }
@@ -149,6 +174,23 @@ mod tests {
             }
             push_after(500);
             assert!(!push_after(500).steady);
+        }
+    }
+
+    #[test]
+    fn many_writes_cut_the_gap_short_unless_it_is_fixed_or_stretched() {
+        let stretched = Conditions { min_gap: MAX_STRETCHED_GAP, ..Conditions::default() };
+        let throttled = Conditions { is_throttled: true, ..Conditions::default() };
+        for (fixed_gap, conditions, is_cut_short) in [
+            (None, Conditions::default(), true),
+            (Some(Duration::from_secs(1)), Conditions::default(), false),
+            (None, stretched, false),
+            (None, throttled, false),
+        ] {
+            let (mut schedule, now) = (PushSchedule::new(fixed_gap), Instant::now());
+            schedule.push(now, true, conditions);
+            schedule.hurry(now);
+            assert_eq!(schedule.earliest() == now, is_cut_short);
         }
     }
 

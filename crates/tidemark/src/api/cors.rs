@@ -11,8 +11,8 @@ use http::{HeaderValue, Method, StatusCode};
 use tidemark_http::Response;
 use tidemark_origin::OriginPolicy;
 
-const REQUEST_HEADERS: &str =
-    "authorization, cache-control, content-type, idempotency-key, last-event-id, tidemark-session";
+const REQUEST_HEADERS: &str = "authorization, cache-control, content-type, idempotency-key, last-event-id, \
+     tidemark-known-vector, tidemark-session";
 const RESPONSE_HEADERS: &str = "retry-after, tidemark-cache";
 
 /// Whether a browser asks what an allowed origin may send. That question carries no token.

@@ -15,11 +15,12 @@ use tidemark_crdt::WriteKey;
 use tidemark_replica::{Replica, RequestKind, RequestOptions, Requester, Session};
 use tokio::time::Instant;
 
-use super::params::Params;
+use super::params::{Params, Vector};
 use super::route::Route;
 use tidemark_http::{Budget, Peer, Permit, Problem, RequestBody, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
+const KNOWN_VECTOR: HeaderName = HeaderName::from_static("tidemark-known-vector");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// The most time that a body may take to arrive, whatever the request's `timeout_ms`.
@@ -38,6 +39,17 @@ impl FromStr for SessionHeader {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let mut tokens = text.split('.').map(str::parse);
         Ok(Self { first: tokens.next().transpose()?, others: tokens.collect::<Result<_, _>>()? })
+    }
+}
+
+/// The value of `Tidemark-Known-Vector`.
+struct VectorId(u64);
+
+impl FromStr for VectorId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
     }
 }
 
@@ -69,10 +81,18 @@ pub struct Input<'a> {
 }
 
 impl<'a> Input<'a> {
-    /// The query string.
+    /// The query string, and the form of the version.
     pub fn params(&self) -> Result<Params<'a>, Problem> {
         let uri = &self.head.uri;
-        Params::parse(uri.query().unwrap_or_default(), Route::of(uri.path()).endpoint.parameters())
+        let own = Route::of(uri.path()).endpoint.parameters();
+        let mut params = Params::parse(uri.query().unwrap_or_default(), own)?;
+        let advice = "`Tidemark-Known-Vector` must be the `id` of an earlier version, or 0";
+        if let (Some(VectorId(id)), Vector::Full) =
+            (self.header(KNOWN_VECTOR, advice)?, params.vector)
+        {
+            params.vector = Vector::UnlessKnown(id);
+        }
+        Ok(params)
     }
 
     /// Admission control: waits until the replica has CPU for a request of this `kind`. Returns the

@@ -20,6 +20,8 @@ const MAX_TIMEOUT_MS: u64 = 3_600_000;
 pub enum Vector {
     Full,
     Short,
+    /// The short form with an id, and with the tide's vector unless that has this id.
+    UnlessKnown(u64),
 }
 
 /// The parameters that every call accepts, so that a client can send the same ones everywhere.

@@ -7,11 +7,11 @@ use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{Position, Row, RowKey, Seq, TideNo};
 
-use super::{Overlay, OwnLog, OwnOp};
+use super::{OwnLog, OwnOp, Record};
 
 /// The saved segments of an ended log that no tide covers yet.
 pub(crate) struct EndedSegments {
-    overlay: Overlay,
+    record: Record,
     /// The last segment that a tide includes.
     covered: Seq,
     /// The last saved segment that had any writes.
@@ -22,15 +22,15 @@ impl OwnLog {
     /// Takes out what reads show of this log, if anything. The log must take no more writes.
     pub fn take_shown(&mut self) -> Option<EndedSegments> {
         let (last, covered) = (self.shown()?, self.covered);
-        let overlay = std::mem::take(&mut self.overlay);
-        Some(EndedSegments { overlay, covered, last })
+        let record = std::mem::replace(&mut self.record, Record::new(self.id));
+        Some(EndedSegments { record, covered, last })
     }
 }
 
 impl EndedSegments {
     /// The segments that are left on top of the tide with `header`, if any.
     pub fn after(mut self, header: &TideHeader) -> Option<Self> {
-        self.overlay.forget_layers();
+        self.record.shown.forget_layers();
         self.covered = header.vector.logs.get(&self.last.log).copied().unwrap_or(self.covered);
         (!header.vector.includes(self.last)).then_some(self)
     }
@@ -46,11 +46,11 @@ impl EndedSegments {
 
     /// See [`OwnLog::shown_layer`].
     pub fn shown_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
-        self.overlay.layer(key, tide, self.covered, self.last.seq)
+        self.record.layer(key, tide, self.covered, self.last.seq)
     }
 
     /// See [`OwnLog::shown_rows`].
     pub fn shown_rows(&self, keys: &KeyRange) -> Vec<(RowKey, Vec<OwnOp>)> {
-        self.overlay.rows(keys, self.covered, self.last.seq)
+        self.record.rows(keys, self.covered, self.last.seq)
     }
 }

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use tidemark_crdt::{Seq, TideNo};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::overruled::RowHash;
+use super::record::RowHash;
 
 /// The bits that each write to a row sets.
 const PROBES: u64 = 8;

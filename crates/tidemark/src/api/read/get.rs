@@ -5,11 +5,12 @@ use tidemark_crdt::RowValue;
 use tidemark_http::{Problem, Response, json};
 use utoipa::ToSchema;
 
-use super::{ReadMetadata, reply};
+use super::cached::{CachedRows, ONE_ROW};
+use super::{ReadMetadata, read_and_reply};
 use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::route::Route;
-use crate::api::{problem_in_session, schema};
+use crate::api::schema;
 
 /// One row.
 #[derive(Serialize, ToSchema)]
@@ -40,9 +41,11 @@ pub async fn get(
     let keys = [route.row()?];
     let replica = replica.for_rows(&keys)?;
     let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
-    let answer = replica.read(&keys, &options).await;
-    let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;
-    reply(replica, answer, params.vector, |rows, metadata| {
+    if let Some(response) = CachedRows::try_reply(replica, &keys, &options, ONE_ROW, params.vector)
+    {
+        return Ok(response);
+    }
+    read_and_reply(replica, &keys, &options, params.vector, |rows, metadata| {
         json(&RowAnswer { row: &rows[0], metadata })
     })
     .await

@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
 use tidemark_http::{Problem, Response, json};
+use tidemark_replica::{Pull, RequestKind};
 use utoipa::ToSchema;
 
-use super::{ReadMetadata, reply};
+use super::cached::{CachedRows, MANY_ROWS};
+use super::{ReadMetadata, read_and_reply};
 use crate::api::guarded::Guarded;
 use crate::api::input::{Input, Object};
-use crate::api::{problem_in_session, schema};
+use crate::api::schema;
 
 /// Room for the most keys there may be, at their longest, with every byte escaped.
 const MAX_READ_REQUEST_SIZE: usize = 8 << 20;
@@ -19,6 +21,9 @@ const MAX_READ_REQUEST_SIZE: usize = 8 << 20;
 struct ReadRequest {
     #[schema(value_type = Vec<RowName>, max_items = 1000)]
     rows: Vec<Object<RowName>>,
+    /// Wait for nothing: neither for rows, nor for a pull, nor for the session.
+    #[serde(default)]
+    cached_only: bool,
 }
 
 /// Names a row.
@@ -36,6 +41,11 @@ struct RowName {
 struct RowsAnswer<'a> {
     #[schema(value_type = Vec<Option<schema::Row>>)]
     rows: &'a [Option<RowValue>],
+    /// With `cached_only`, the indexes of the rows that were not read. They are null in `rows`. Left
+    /// out if there are none.
+    #[schema(value_type = Vec<usize>, required = false)]
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    missed: &'a [usize],
     #[serde(flatten)]
     metadata: ReadMetadata<'a>,
 }
@@ -52,16 +62,30 @@ struct RowsAnswer<'a> {
 pub async fn read(replica: Guarded<'_>, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let (request, _permit) = input.json::<ReadRequest>(MAX_READ_REQUEST_SIZE, &params).await?;
-    let keys = keys(request)?;
+    let keys = keys(&request.rows)?;
     let replica = replica.for_rows(&keys)?;
-    let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
-    let answer = replica.read(&keys, &options).await;
-    let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;
-    reply(replica, answer, params.vector, |rows, metadata| json(&RowsAnswer { rows, metadata }))
-        .await
+    if request.cached_only {
+        if params.pull == Pull::Strong {
+            return Err(Problem::invalid("a strong read must wait, so it cannot be `cached_only`"));
+        }
+        let options = input.admit(replica, RequestKind::Read, &params).await?;
+        return CachedRows::read(replica, &keys, &options, MANY_ROWS)?.reply(params.vector);
+    }
+    let kind = replica.read_kind(&keys);
+    let options = input.admit(replica, kind, &params).await?;
+    if kind == RequestKind::Read
+        && let Some(response) =
+            CachedRows::try_reply(replica, &keys, &options, MANY_ROWS, params.vector)
+    {
+        return Ok(response);
+    }
+    read_and_reply(replica, &keys, &options, params.vector, |rows, metadata| {
+        json(&RowsAnswer { rows, missed: &[], metadata })
+    })
+    .await
 }
 
-fn keys(ReadRequest { rows }: ReadRequest) -> Result<Vec<RowKey>, Problem> {
+fn keys(rows: &[Object<RowName>]) -> Result<Vec<RowKey>, Problem> {
     if rows.len() > limits::ROWS {
         let (most, has) = (limits::ROWS, rows.len());
         return Err(Problem::invalid(format!("a read takes up to {most} rows, not {has}")));

@@ -1,5 +1,6 @@
 //! The reads, one module for each call, and what all their answers have in common.
 
+mod cached;
 pub mod digest;
 pub mod fields;
 pub mod get;
@@ -7,15 +8,19 @@ pub mod many;
 pub mod query;
 pub mod scan;
 pub mod tables;
+mod version;
 
+use futures::future::BoxFuture;
 use http::{HeaderName, HeaderValue};
-use serde::{Serialize, Serializer};
+use serde::Serialize;
+use tidemark_crdt::{RowKey, RowValue};
 use tidemark_http::{Problem, Response};
-use tidemark_replica::{Error, ReadResult, Replica, Session, Version};
+use tidemark_replica::{Error, ReadResult, Replica, RequestOptions, Session};
 use utoipa::ToSchema;
 
+pub use self::version::VersionJson;
 use super::params::Vector;
-use super::schema;
+use super::{problem_in_session, schema};
 
 const CACHE: HeaderName = HeaderName::from_static("tidemark-cache");
 
@@ -34,16 +39,31 @@ struct ReadMetadata<'a> {
     session: &'a Session,
 }
 
-/// A version, in the form that the client asked for.
-pub struct VersionJson<'a>(pub &'a Version, pub Vector);
-
-impl Serialize for VersionJson<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.1 {
-            Vector::Full => self.0.full().serialize(serializer),
-            Vector::Short => self.0.short().serialize(serializer),
+impl<'a> ReadMetadata<'a> {
+    fn of<T>(answer: &'a ReadResult<T>, vector: Vector) -> Self {
+        Self {
+            version: VersionJson(&answer.version, vector),
+            stale: answer.stale,
+            age_ms: answer.age.as_millis() as u64,
+            session: &answer.session,
         }
     }
+}
+
+/// Reads the rows `keys`, with any waiting that this takes. It is boxed, so that a read of cached rows
+/// does not carry that state.
+fn read_and_reply<'a>(
+    replica: &'a Replica,
+    keys: &'a [RowKey],
+    options: &'a RequestOptions,
+    vector: Vector,
+    encode: fn(&Vec<Option<RowValue>>, ReadMetadata) -> Response,
+) -> BoxFuture<'a, Result<Response, Problem>> {
+    Box::pin(async move {
+        let answer = replica.read(keys, options).await;
+        let answer = answer.map_err(|error| problem_in_session(replica, error, options))?;
+        reply(replica, answer, vector, encode).await
+    })
 }
 
 /// Answers with the JSON that `encode` makes of the value and the metadata. The response keeps the
@@ -54,21 +74,15 @@ async fn reply<T: Send + 'static>(
     vector: Vector,
     encode: fn(&T, ReadMetadata) -> Response,
 ) -> Result<Response, Problem> {
-    replica.encode_answer(answer.memory.size(), move || encode_reply(answer, vector, encode)).await
+    let size = answer.memory.size();
+    let reply = move || {
+        let response = encode(&answer.value, ReadMetadata::of(&answer, vector));
+        finish_reply(answer, response)
+    };
+    replica.encode_answer(size, reply).await
 }
 
-fn encode_reply<T>(
-    mut answer: ReadResult<T>,
-    vector: Vector,
-    encode: fn(&T, ReadMetadata) -> Response,
-) -> Result<Response, Problem> {
-    let metadata = ReadMetadata {
-        version: VersionJson(&answer.version, vector),
-        stale: answer.stale,
-        age_ms: answer.age.as_millis() as u64,
-        session: &answer.session,
-    };
-    let mut response = encode(&answer.value, metadata);
+fn finish_reply<T>(mut answer: ReadResult<T>, mut response: Response) -> Result<Response, Problem> {
     if !answer.memory.resize(response.body().whole_length()) {
         return Err(Error::Overloaded.into());
     }
