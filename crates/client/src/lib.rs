@@ -30,6 +30,7 @@
 mod answer;
 mod batches;
 mod client;
+mod condition;
 mod envelope;
 mod error;
 mod events;
@@ -51,6 +52,7 @@ pub use tidemark_crdt::Json;
 
 pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};
 pub use self::client::{Client, Scan};
+pub use self::condition::Condition;
 pub use self::error::{Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;

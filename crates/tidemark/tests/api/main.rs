@@ -2,9 +2,11 @@
 //! written, since a well-behaved HTTP library would normalise most of what is tested here.
 
 mod audit;
+mod cached_reads;
 mod client;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod clock;
+mod conditions;
 mod cut_off;
 mod dev;
 mod drain;

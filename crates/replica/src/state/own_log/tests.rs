@@ -41,9 +41,12 @@ fn batch(values: usize) -> Vec<Op> {
     vec![Op { row: row(), change }; values]
 }
 
+fn cut_unencoded(log: &mut OwnLog, applied: TideNo) -> CutSegment {
+    log.cut(floors(applied), SendTiming::default(), 0, Instant::now())
+}
+
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
-    let (position, bytes) =
-        log.cut(floors(applied), SendTiming::default(), 0, Instant::now()).encode();
+    let (position, bytes) = cut_unencoded(log, applied).encode();
     (position.seq, Segment::decode(ObjectKey::Segment(position), bytes).unwrap())
 }
 
@@ -192,4 +195,44 @@ fn a_row_that_is_read_after_each_of_many_writes() {
     next.vector.logs.insert(1, 198);
     log.on_tide_applied(&next);
     assert_eq!(count(log.shown_layer(&row(), 2)), 1000);
+}
+
+/// Visiting all of the row's writes for each of these deletes would take minutes.
+#[test]
+fn a_row_that_is_deleted_in_every_tide_while_the_tidemark_stands_still() {
+    let (mut log, mut next) = (OwnLog::new(1, Nonce(1)), TideHeader::clone(&header(1)));
+    let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
+    for tide in 2..40_000 {
+        (0..10).for_each(|_| drop(append(&mut log, vec![op.clone()], tide - 1)));
+        next.tide = tide;
+        next.vector.logs.insert(1, cut_unencoded(&mut log, tide - 1).position.seq);
+        log.on_tide_applied(&next);
+        let delete = delete(tide, 2, tide, Past::of_tides(tide - 1));
+        assert_eq!(log.report_overruled(row().as_bytes(), &delete), 10);
+    }
+}
+
+#[test]
+fn a_scan_gets_the_saved_operations_of_its_rows_in_the_order_of_the_log() {
+    let op = |key, by| Op {
+        row: RowKey::new("t", key).unwrap(),
+        change: Change::Incr { field: "n".into(), by },
+    };
+    let mut log = OwnLog::new(1, Nonce(1));
+    for segment in [[("c", 1), ("a", 2), ("c", 3)], [("d", 4), ("c", 5), ("b", 6)]] {
+        append(&mut log, segment.map(|(key, by)| op(key, by)).into(), 1);
+        save(&mut log);
+    }
+    append(&mut log, vec![op("b", 7)], 1);
+    let shown = |log: &OwnLog| {
+        let keys = KeyRange { from: b"t\0b".into(), until: Some(b"t\0d".into()) };
+        let ops = log.shown_rows(&keys, 0).into_iter().flat_map(|(_, ops)| ops);
+        Vec::from_iter(ops.map(|it| it.op().clone()))
+    };
+    assert_eq!(shown(&log), [op("b", 6), op("c", 1), op("c", 3), op("c", 5)]);
+
+    let mut next = TideHeader::clone(&header(2));
+    next.vector.logs.insert(1, 1);
+    log.on_tide_applied(&next);
+    assert_eq!(shown(&log), [op("b", 6), op("c", 5)]);
 }
