@@ -316,12 +316,13 @@ async fn cached_rows_are_those_of_an_ordinary_read_while_writes_and_tides_change
         (answer, format!("[{}]", String::from_utf8(json).unwrap()))
     };
     assert_eq!(cached(&replicas[0]).0.value, [0, 1, 2]);
-    let mut different = std::collections::BTreeSet::new();
+    let (mut different, mut writes) = (std::collections::BTreeSet::new(), Vec::new());
     for step in 0..600 {
         if step % 7 == 0 {
             let (writer, key) = (replicas[step % 2].clone(), ["a", "b", "a"][step % 3]);
             let op = if step % 11 == 0 { delete(key) } else { incr(key) };
-            tokio::spawn(async move { save(&writer, json!([op]), &Default::default()).await });
+            let write = async move { save(&writer, json!([op]), &Default::default()).await };
+            writes.push(Env::system(0).spawn(write));
         }
         for replica in &replicas {
             let read = replica.read(&keys, &options).await.unwrap();
