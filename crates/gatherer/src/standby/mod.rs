@@ -101,9 +101,13 @@ impl Standby {
     pub async fn run(mut self) {
         // The task that records a false takeover. Dropping a task stops it, so it is kept here.
         let mut _counting = None;
-        let mut watch = Watch::default();
+        let (mut watch, mut next) = (Watch::default(), None);
         loop {
-            let Some(mut takeover) = self.wait_for_occasion(&mut watch).await else { continue };
+            let takeover = match next.take() {
+                None => self.wait_for_occasion(&mut watch).await,
+                next => next,
+            };
+            let Some(mut takeover) = takeover else { continue };
             self.choose_home();
             // Finding the join requests takes as long as sealing, so it starts now.
             let term = Nonce(self.bucket.env().random());
@@ -115,6 +119,9 @@ impl Standby {
             };
             let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
             watch = Watch::default();
+            if ending.goes_on {
+                next = Some(Takeover::without_waiting(self.moving_end().await));
+            }
             if ending.has_failed {
                 self.stay_out.begin();
             }

@@ -34,6 +34,8 @@ pub enum Kind {
     FileWrite,
     /// A PUT of any other object.
     Write,
+    /// The requests that raise a vote's promise, which may be several.
+    Promise,
     List,
     Delete,
 }

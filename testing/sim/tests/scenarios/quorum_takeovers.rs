@@ -96,6 +96,7 @@ fn no_cut_link_makes_the_compactors_replace_each_other() {
         run_scenario(cloud(), async |world| {
             settle(world).await?;
             let (clients, terms) = (Workload::default().start(world), world.tally().terms);
+            sleep(secs(2)).await;
             world.link(one, other).cut_off(Cut::BLACK_HOLE);
             keep_deadlines(world, secs(30), 3_000, 6_000).await;
             assert_eq!(world.tally().terms, terms, "without {one:?} to {other:?}");
@@ -179,6 +180,7 @@ fn a_tide_that_counted_is_adopted_from_its_one_place_and_outlives_that_place() {
         expect(world, secs(15), "London has taken over", || world.tally().terms > terms).await?;
         assert!(world.bucket(London).objects().contains(&last.id().copy_key()));
 
+        sleep(secs(1)).await;
         world.bucket(UsEast).heal();
         standby.pause();
         london.link_to(UsEast).cut_off(Cut::BLACK_HOLE);

@@ -28,7 +28,7 @@ use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result};
 
 use self::rules::Request;
 use self::votes::Held;
-use super::{Answers, Kind, Place, Quorum, Subset};
+use super::{Answers, Kind, Place, Quorum};
 
 /// The wait for a rival's swap. It is time for two round trips to the other side of the world, on
 /// new connections.
@@ -173,7 +173,8 @@ impl Quorum {
             let key = votes.key;
             async move { Held::apply(place.bucket(), key, last_seen, &request).await }
         };
-        self.ask_first(Kind::Write, Subset::ALL, send, suffice).await
+        let kind = if matches!(request, Request::Promise(_)) { Kind::Promise } else { Kind::Write };
+        self.ask_until(kind, send, suffice).await
     }
 
     async fn give_way<T>(&self, lost: Ballot, votes: &Votes) -> Option<T> {
