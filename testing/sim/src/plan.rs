@@ -69,6 +69,8 @@ pub struct Plan {
     pub keyed_writes: f64,
     /// The share of those keys that are plain.
     pub plain_keys: f64,
+    /// Whether a workload also has clients that make conditional writes.
+    pub conditional_writes: bool,
     /// Whether an operator changes `remember` during a random run.
     pub changes_remember: bool,
     /// Whether compactors delete due rows, and workloads give rows deadlines.
@@ -97,6 +99,7 @@ impl Default for Plan {
             latency: Latency::Standard,
             keyed_writes: 0.0,
             plain_keys: 0.0,
+            conditional_writes: false,
             changes_remember: false,
             expire: false,
             indexes: Vec::new(),

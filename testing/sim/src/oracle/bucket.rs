@@ -342,7 +342,7 @@ impl Oracle {
         }
         self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;
-        Ok(())
+        self.check_conditions()
     }
 
     /// Checks the times in the `header` of the next tide.

@@ -10,6 +10,7 @@
 //! - `keyed` does the same for the attempts of a keyed write and for proposals, and `receipts`
 //!   checks how long keys are remembered. `expiry` checks the reaper's deletes, and `clocks`
 //!   compares clocks and timestamps with the true time.
+//! - `conditions` checks that conditional writes are linearizable.
 //! - `rows` is the conflict rules, and `reads` and `queries` check answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 //! - `mirrors` checks what is stored in the other buckets.
@@ -17,6 +18,7 @@
 
 mod bucket;
 mod clocks;
+mod conditions;
 mod expiry;
 mod history;
 mod keyed;
@@ -73,6 +75,10 @@ pub struct Tally {
     pub accepted_proposals: u64,
     /// Proposals that a tide dropped.
     pub dropped_proposals: u64,
+    /// Conditional writes that were saved.
+    pub true_conditions: u64,
+    /// Conditional writes whose receipts say that a condition was false.
+    pub false_conditions: u64,
     /// Attempts of keyed writes that were given another attempt's answer.
     pub replayed: u64,
     /// Attempts that were rejected because their key was too old.
@@ -124,6 +130,8 @@ impl std::ops::AddAssign for Tally {
         self.saved_unknowingly += other.saved_unknowingly;
         self.accepted_proposals += other.accepted_proposals;
         self.dropped_proposals += other.dropped_proposals;
+        self.true_conditions += other.true_conditions;
+        self.false_conditions += other.false_conditions;
         self.replayed += other.replayed;
         self.expired_keys += other.expired_keys;
         self.reused_keys += other.reused_keys;

@@ -25,6 +25,8 @@ pub enum Promise {
     CaughtUp,
     /// `if_exists` is judged on exactly the write's causal past.
     IfExists,
+    /// Conditional writes are linearizable.
+    Conditions,
     /// A write is stamped on arrival, above all that it has seen.
     Stamp,
     /// Every write still to come has seen every tide up to the tidemark.

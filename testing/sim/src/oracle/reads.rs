@@ -120,6 +120,7 @@ impl Oracle {
             Error::Invalid(_) => asked.has_lost_token,
             Error::TooLarge
             | Error::NoSuchRow(_)
+            | Error::ConditionFailed { .. }
             | Error::RowDeleted(_)
             | Error::KeyExpired
             | Error::KeyReused => false,

@@ -50,6 +50,10 @@ impl Oracle {
         let unseen = shown.union(&self.writes_where(was_saved_here)).missing_from(past);
         ensure!(unseen.is_none(), Stamp, "write {id} has not seen {unseen:?}, which was shown");
 
+        // A conditional write takes its past when it is judged.
+        if !sent.conditions.is_empty() {
+            return Ok(());
+        }
         // The reaper's deletes have no client, so nobody knows when they were sent.
         let is_later = |other: WriteId, by| {
             let other = &self.sent[other];

@@ -7,7 +7,7 @@ use tidemark_crdt::{Change, Json, Op, RowKey, Text};
 use tidemark_replica::{Pull, Scan};
 use tokio::time::sleep;
 
-use super::{indexes, keyed};
+use super::{conditions, indexes, keyed};
 use crate::{Client, Node, SimRng, World};
 
 const TABLE: &str = "shipments";
@@ -63,6 +63,7 @@ impl Workload {
         let queriers = 0..if world.plan().indexes.is_empty() { 0 } else { 3 };
         let clients =
             clients.chain(queriers.map(|_| world.spawn(indexes::work(world.clone(), self.rows))));
+        let clients = clients.chain(conditions::start(world, self));
         clients.chain(self.queue.then(|| world.spawn(work_queue(world.clone())))).collect()
     }
 
@@ -112,7 +113,7 @@ impl Workload {
     }
 
     /// Low numbers come up more often, so that some rows are contended and others stay cold.
-    fn any_key(&self, rng: &SimRng) -> RowKey {
+    pub(super) fn any_key(&self, rng: &SimRng) -> RowKey {
         let number = rng.below(1 + rng.below(self.rows));
         RowKey::new(TABLE, &format!("S{number}")).expect("it is a good key")
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidemark_crdt::{Batch, LogId, Op, WriteKey};
+use tidemark_crdt::{Batch, Condition, LogId, Op, Precondition, WriteKey};
 use tidemark_replica::{Error, KeyedAnswer, Outcome, Pull, WriteError};
 use tokio::time::{Instant, sleep};
 
@@ -73,10 +73,37 @@ impl World {
         ops: Vec<Op>,
         if_exists: bool,
     ) -> KeyedWrite {
+        self.prepare(client, key, ops, if_exists, Vec::new())
+    }
+
+    /// As [`Self::keyed_write`], for a write that is saved only if `conditions` hold.
+    pub fn conditional_write(
+        &self,
+        client: &Client,
+        key: WriteKey,
+        conditions: Vec<Condition>,
+        ops: Vec<Op>,
+    ) -> KeyedWrite {
+        self.prepare(client, key, ops, false, conditions)
+    }
+
+    fn prepare(
+        &self,
+        client: &Client,
+        key: WriteKey,
+        ops: Vec<Op>,
+        if_exists: bool,
+        conditions: Vec<Condition>,
+    ) -> KeyedWrite {
         let (oracle, asked) = (self.context.oracle.clone(), client.ask(client.write_pull));
         let (pull, token, known) = (client.write_pull, client.token, asked.known.clone());
         let (id, ops) = oracle.lock().send_keyed(key.clone(), ops, if_exists, asked);
-        let batch = Batch::new(ops).expect("scenarios send only good writes");
+        let batch = match conditions.is_empty() {
+            true => Batch::new(ops),
+            false => Batch::new(oracle.lock().add_conditions(id, conditions.clone()))
+                .and_then(|batch| batch.only_if(Precondition::Conditions(conditions))),
+        };
+        let batch = batch.expect("scenarios send only good writes");
         let write = KeyedWrite { oracle, id, key, batch, if_exists, pull, token, known };
         self.context.keyed_writes.lock().push(write.clone());
         write

@@ -9,6 +9,7 @@ mod changing_places;
 mod clocks;
 mod cold_reads;
 mod compactors;
+mod conditions;
 mod damage;
 mod disk;
 mod expiry;

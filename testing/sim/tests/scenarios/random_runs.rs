@@ -118,6 +118,13 @@ fn keyed_writes_take_effect_once_in_every_other_kind_of_random_run() {
 }
 
 #[test]
+fn conditional_writes_are_linearizable_in_random_runs() {
+    let total @ Tally { true_conditions, false_conditions, .. } = tally_of(Kind::Conditions, 60);
+    assert!(true_conditions > 200 && false_conditions > 200, "{total:?}");
+    assert!(total.replayed > 500 && total.terms > 60 && total.expired_rows > 10, "{total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly_however_much_is_traced() {
     check_each(0..12, |seed| {
         let [first, second] = [(); 2].map(|()| random_run(seed, Level::TRACE));
