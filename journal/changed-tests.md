@@ -1081,3 +1081,14 @@ from 1.85 s to 3.45 s, its row was deleted between 2.39 s and 2.60 s, and none o
 Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_exists` may get it. The row that it names needs a delete that was not refused, that the session had not seen,
 that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
 A second reader found this change and the one before it sound.
+
+## The last answers of conditional writes
+
+At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens
+of them named one row, which takes one change for each trip to the gatherer. In three traces that were read, a write was saved every 0.3 to 1 s throughout.
+So a conditional write now gets 15 s, and one more for each conditional write that was saved meanwhile. A stall or a livelock still fails, and other writes keep their limit.
+
+## One set of tests for all clients
+
+The Python client's tests of calls, failover, sessions, queries, large rows and watches moved to `clients/tests`, and now run with the TypeScript and Rust clients too. The 27 Rust tests that had the same names or steps were deleted.
+What only they had asserted was added: that the index's replica is remembered, that `too_large` and `key_reused` move the session, that a watch moves no other session, and that a read passes a paused replica.

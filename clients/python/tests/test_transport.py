@@ -40,7 +40,7 @@ def serve(handle: Callable[[socket.socket], None]) -> Iterator[str]:
     [None, b"HTTP/1.1 200 OK\r\nx-slow: ", b"HTTP/1.1 200 OK\r\ncontent-length: 9999\r\n\r\n"],
     ids=["silent", "slow head", "slow body"],
 )
-def test_no_call_outlives_retry_for(connect: type[Client], start: bytes | None) -> None:
+def test_no_call_outlives_retry_for(connect_python: type[Client], start: bytes | None) -> None:
     def drip(connection: socket.socket) -> None:
         connection.sendall(start or b"")
         for _ in range(600):
@@ -48,14 +48,14 @@ def test_no_call_outlives_retry_for(connect: type[Client], start: bytes | None) 
             connection.sendall(b"x" if start else b"")
 
     with serve(drip) as url:
-        db, began = connect([url, url], timeout=60, retry_for=2), time.monotonic()
+        db, began = connect_python([url, url], timeout=60, retry_for=2), time.monotonic()
         with pytest.raises(WriteUnknown):
             db.write([S1.incr("scans")])
         assert time.monotonic() - began < 4
 
 
 def test_a_name_that_never_resolves_is_within_retry_for(
-    connect: type[Client], monkeypatch: pytest.MonkeyPatch
+    connect_python: type[Client], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     has_failed = threading.Event()
 
@@ -66,12 +66,12 @@ def test_a_name_that_never_resolves_is_within_retry_for(
     monkeypatch.setattr(socket, "getaddrinfo", hang)
     began = time.monotonic()
     with pytest.raises(WriteRefused, match="unreachable"):
-        connect("http://replica.test", timeout=60, retry_for=2).write([S1.incr("scans")])
+        connect_python("http://replica.test", timeout=60, retry_for=2).write([S1.incr("scans")])
     has_failed.set()
     assert time.monotonic() - began < 4
 
 
-def test_a_connection_is_used_again(connect: type[Client]) -> None:
+def test_a_connection_is_used_again(connect_python: type[Client]) -> None:
     connections = []
 
     def answer_all(connection: socket.socket) -> None:
@@ -80,12 +80,12 @@ def test_a_connection_is_used_again(connect: type[Client]) -> None:
             connection.sendall(b"HTTP/1.1 103 Early Hints\r\n\r\n" + ANSWER)
 
     with serve(answer_all) as url:
-        db = connect(url, retry_for=0)
+        db = connect_python(url, retry_for=0)
         assert [db.status()["name"] for _ in range(3)] == ["a"] * 3
     assert len(connections) == 1
 
 
-def test_a_late_or_unasked_answer_goes_to_no_other_call(connect: type[Client]) -> None:
+def test_a_late_or_unasked_answer_goes_to_no_other_call(connect_python: type[Client]) -> None:
     wrong = ANSWER.replace(b'"a"', b'"b"')
     has_timed_out = threading.Event()
     replies = [ANSWER, ANSWER + wrong, wrong]
@@ -97,7 +97,7 @@ def test_a_late_or_unasked_answer_goes_to_no_other_call(connect: type[Client]) -
             connection.sendall(reply)
 
     with serve(answer) as url:
-        db = connect(url, timeout=1, retry_for=0)
+        db = connect_python(url, timeout=1, retry_for=0)
         with pytest.raises(ReadFailed, match="unanswered"):
             db.status()
         has_timed_out.set()
@@ -134,8 +134,8 @@ def test_writes_beyond_the_limit_wait_unsent_and_reads_pass_them(
     assert len(writes) <= 5
 
 
-def test_a_write_over_the_limit_is_refused(cluster: Cluster, connect: type[Client]) -> None:
-    db = connect(cluster.start(1))
+def test_a_write_over_the_limit_is_refused(cluster: Cluster, connect_python: type[Client]) -> None:
+    db = connect_python(cluster.start(1))
     with pytest.raises(WriteRefused, match="too_large"):
         db.write([S1.set(f"f{index}", "v" * 65_000) for index in range(200)])
     db.write([S1.incr("scans")])

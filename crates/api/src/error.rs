@@ -58,9 +58,9 @@ pub enum Code {
     Other,
 }
 
-#[cfg(feature = "program")]
 impl Code {
     /// The HTTP status of a response with this code.
+    #[cfg(feature = "program")]
     pub fn status(self) -> StatusCode {
         match self {
             Self::Invalid => StatusCode::BAD_REQUEST,

@@ -12,10 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
+use crate::budget::RetryBudget;
 use crate::health::{Condition, Health};
 use crate::index_hosts::IndexHosts;
 use crate::keys::Keys;
-use crate::{Error, Options};
+use crate::{Code, Error, Options};
 
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Asking for the first key's home saves about this much time, so it may not take longer.
@@ -30,6 +31,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) struct Fleet {
     connections: Connections,
     replicas: Vec<String>,
+    budget: RetryBudget,
     health: Arc<Health>,
     pub keys: Keys,
     pub index_hosts: IndexHosts,
@@ -58,6 +60,7 @@ impl Fleet {
         Ok(Self {
             connections,
             replicas,
+            budget: RetryBudget::new(),
             health,
             keys,
             index_hosts: IndexHosts::default(),
@@ -109,6 +112,7 @@ impl Fleet {
                     if expected == ExpectedLatency::Quick {
                         self.health.record_latency(replica, sent.elapsed());
                     }
+                    self.budget.record_success();
                     return Ok((value, replica));
                 }
                 Err(failure) => failure,
@@ -125,16 +129,30 @@ impl Fleet {
             }
 
             tried += 1;
+            if tried == order.len() {
+                self.budget.record_failed_round();
+            } else if failure.error.code() == Some(Code::Overloaded) && !self.budget.take_retry() {
+                tried = order.len();
+            }
             let was_cut_short = timeout < full && sent.elapsed() >= timeout;
             let is_late = time_left().is_zero() && (round > 0 || tried == count) && !was_cut_short;
             if is_late || self.options.fail_fast && tried == order.len() && !failure.needs_retry {
                 return Err(failure.error);
             }
             if tried == order.len() {
-                // With jitter, so that the clients of a failed replica do not all return together.
-                let jittered = backoff.mul_f64(rand::random_range(0.5..1.0));
-                sleep(jittered.max(failure.retry_after).min(time_left())).await;
-                (round, tried, backoff) = (round + 1, 0, MAX_BACKOFF.min(backoff * 2));
+                loop {
+                    // With jitter, so that the clients of a failed replica do not all return
+                    // together.
+                    let jittered = backoff.mul_f64(rand::random_range(0.5..1.0));
+                    sleep(jittered.max(failure.retry_after).min(time_left())).await;
+                    backoff = MAX_BACKOFF.min(backoff * 2);
+                    if self.budget.take_retry() {
+                        break;
+                    } else if time_left().is_zero() {
+                        return Err(failure.error);
+                    }
+                }
+                (round, tried) = (round + 1, 0);
                 self.check_nearer_replica();
                 order = self.health.order_without_unresponsive();
             }

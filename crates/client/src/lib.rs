@@ -28,6 +28,7 @@
 //! To do without HTTP altogether, embed `tidemark-replica` instead.
 
 mod answer;
+mod budget;
 mod client;
 mod condition;
 mod error;

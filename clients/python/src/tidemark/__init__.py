@@ -11,7 +11,7 @@ answers. Every write has an idempotency key and is sent again until it has an an
 effect once. If no answer comes, `WriteUnknown` has the key, with which it is safe to go on trying.
 
 Both clients share all logic, which is sans-I/O: `_calls` builds the requests, `_fleet` picks
-the replica and says whether to try again, with the help of `_health` and `_keys`, `_session` keeps
+the replica and says whether to try again, with `_health`, `_budget` and `_keys`, `_session` keeps
 the token, and `_watch` keeps a stream's place. `_sync` and `_async` only carry out what those ask
 for, each with a transport of its own. The transports share `_http` and `_pool`, and
 `_admission` limits the asynchronous client's calls in flight.

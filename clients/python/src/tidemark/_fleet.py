@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
 from ._admission import Admission, Lane
+from ._budget import RetryBudget
 from ._calls import MALFORMED, Call
 from ._errors import (
     FROM_RECEIPT,
@@ -105,6 +106,7 @@ class Fleet:
         self.origins = [Origin(url) for url in urls]
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
+        self._budget = RetryBudget()
         self._index_hosts = IndexHosts()
         self._has_asked_for_home = False
         self._timeout = timeout
@@ -167,7 +169,7 @@ class Fleet:
             # A write whose key has no home waits for the gatherer, which is slow when idle.
             yield from self._is_ready(order[0], PROBE_TIMEOUT, deadline)
             self._has_asked_for_home = True
-        rounds, made, pause, is_in_doubt = 0, 0, MIN_PAUSE, False
+        rounds, made, is_in_doubt = 0, 0, False
         while True:
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
@@ -182,6 +184,7 @@ class Fleet:
                         self._keys.learn(index, reply.json)
                     if call.is_quick:
                         self._health.note_latency(index, time.monotonic() - sent)
+                    self._budget.note_success()
                     return result, received, index
                 failure = _failure(reply)
                 self._keys.learn(index, failure.problem)
@@ -202,19 +205,34 @@ class Fleet:
             made += 1
             if attempts and (rounds, made) == (0, 1):
                 yield from self._admit(Lane.RESENDS, deadline)
-            spare = self._spare_time(deadline)
+            if made == len(order):
+                self._budget.note_failed_round()
+            elif failure.code == "overloaded" and not self._budget.take_retry():
+                made = len(order)
             is_in_doubt |= call.is_write and not failure.refused
             is_last_round = not self.retry_for or (
                 self._fail_fast and not is_in_doubt and not is_misdated
             )
-            if spare <= 0 or (made == len(order) and is_last_round):
+            is_over = self._spare_time(deadline) <= 0
+            if not is_over and made == len(order):
+                is_over = is_last_round or not (yield from self._pause(rounds, failure, deadline))
+            if is_over:
                 raise error from (reply if isinstance(reply, Exception) else None)
             if made == len(order):
-                # Jitter, so that the clients of a failed replica do not all return together.
-                yield min(spare, max(pause * random.uniform(0.5, 1), failure.retry_after))
-                rounds, made, pause = rounds + 1, 0, min(pause * 2, MAX_PAUSE)
+                rounds, made = rounds + 1, 0
                 yield from self._probe_nearer_replica(deadline)
                 order = self._health.order_without_unresponsive()
+
+    def _pause(self, rounds: int, failure: Failure, deadline: float) -> Plan[bool]:
+        """Waits after a failed round until the budget allows another. Says whether it does."""
+        while (spare := self._spare_time(deadline)) > 0:
+            # Jitter, so that the clients of a failed replica do not all return together.
+            pause = min(MIN_PAUSE * 2 ** min(rounds, 8), MAX_PAUSE) * random.uniform(0.5, 1)
+            yield min(spare, max(pause, failure.retry_after))
+            if self._budget.take_retry():
+                return True
+            rounds += 1
+        return False
 
     def _admit(self, lane: Lane, deadline: float) -> Plan[bool]:
         """Waits for a permit in `lane`. Says whether there is still time for an attempt."""

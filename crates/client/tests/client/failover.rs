@@ -5,122 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidemark_client::{Client, Error, Options, Pull, WriteError};
-use tidemark_lab::cluster::Port;
+use tidemark_client::{Client, Options, Pull, WriteError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::{FIRST, SECOND, THIRD, client, scans, shipment, start, without_retries};
-
-#[tokio::test]
-async fn a_session_outlives_its_replica() -> Result<()> {
-    let cluster = start(2).await?;
-    let (mut db, row) = (client(&cluster)?, shipment("S1"));
-    db.write([row.incr("scans", 1)]).await?;
-    cluster.wipe(FIRST).await?;
-
-    assert_eq!(db.get(&row, Pull::None).await?.value.unwrap().counters["scans"], 1);
-    db.write([row.incr("scans", 1)]).await?;
-    assert_eq!(scans(&mut db, &row).await?, 2);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_write_that_never_connected_is_refused() -> Result<()> {
-    let nobody = Port::reserve()?;
-    let mut db = Client::with_options([format!("http://{}", nobody.address())], without_retries())?;
-    let outcome = db.write([shipment("S1").incr("scans", 1)]).await;
-    assert!(matches!(outcome, Err(WriteError::Refused(Error::Unreachable { .. }))), "{outcome:?}");
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_refused_write_goes_elsewhere_or_waits() -> Result<()> {
-    let cluster = start(2).await?;
-    let row = shipment("S1");
-    cluster.cut(FIRST).await?;
-    while cluster.is_ready(FIRST).await {
-        sleep(Duration::from_millis(50)).await;
-    }
-
-    let mut alone = Client::with_options([cluster.url(FIRST)], without_retries())?;
-    let outcome = alone.write([row.incr("scans", 100)]).await;
-    assert!(matches!(outcome, Err(WriteError::Refused(Error::Answered { .. }))), "{outcome:?}");
-
-    let mut db = client(&cluster)?;
-    db.write([row.incr("scans", 1)]).await?;
-
-    let mut with_retries = Client::new([cluster.url(FIRST)])?;
-    let heal = async {
-        sleep(Duration::from_millis(500)).await;
-        cluster.heal(FIRST).await
-    };
-    let (saved, healed) = tokio::join!(with_retries.write([row.incr("scans", 1)]), heal);
-    healed?;
-    saved?;
-    assert_eq!(scans(&mut db, &row).await?, 2);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_reader_leaves_a_stale_replica_and_returns_when_that_is_ready() -> Result<()> {
-    let cluster = start(2).await?;
-    let (mut db, row) = (client(&cluster)?, shipment("S1"));
-    let nearest = db.status().await?["name"].clone();
-    cluster.cut(FIRST).await?;
-    while cluster.is_ready(FIRST).await {
-        sleep(Duration::from_millis(50)).await;
-    }
-    db.get(&row, Pull::Recent).await?;
-    assert_ne!(db.status().await?["name"], nearest);
-
-    cluster.heal(FIRST).await?;
-    while db.status().await?["name"] != nearest {
-        sleep(Duration::from_millis(100)).await;
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_paused_replica_fails_no_write_and_no_read() -> Result<()> {
-    let cluster = start(2).await?;
-    let (mut writer, mut reader, row) = (client(&cluster)?, client(&cluster)?, shipment("S1"));
-    // By its second write at the latest, a client names the replica as the home of its keys.
-    writer.write([row.incr("scans", 1)]).await?;
-    assert_ne!(writer.write([row.incr("scans", 10)]).await?.log, 0);
-    cluster.pause(FIRST)?;
-
-    let (outcome, read) =
-        tokio::join!(writer.write([row.incr("scans", 100)]), reader.get(&row, Pull::Recent));
-    outcome?;
-    read?;
-    cluster.resume(FIRST)?;
-    cluster.wait_ready(FIRST).await?;
-    assert_eq!(scans(&mut writer, &row).await?, 111);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_token_that_a_ready_replica_never_reaches_moves_no_other_session() -> Result<()> {
-    let cluster = start(1).await?;
-    let urls = [behind_every_session().await?, cluster.url(FIRST)];
-    let (db, row) = (
-        Client::with_options(urls, Options { http1: true, ..Options::default() })?,
-        shipment("S1"),
-    );
-    let token = {
-        let mut writer = client(&cluster)?;
-        writer.write([row.incr("scans", 1)]).await?;
-        writer.session_token().unwrap()
-    };
-    db.resume(token).get(&row, Pull::None).await?;
-    assert_eq!(db.status().await?["name"], "behind");
-
-    let too_long = db.resume("x".repeat(1 << 20)).get(&row, Pull::None).await;
-    assert!(matches!(too_long, Err(Error::Usage(_))));
-    Ok(())
-}
 
 #[tokio::test]
 async fn a_request_that_is_too_long_fails_for_good_and_moves_no_other_session() -> Result<()> {
@@ -154,23 +44,6 @@ async fn a_request_that_is_too_long_fails_for_good_and_moves_no_other_session() 
 }
 
 #[tokio::test]
-async fn all_sessions_leave_a_replica_that_is_behind_because_it_is_cut_off() -> Result<()> {
-    let cluster = start(2).await?;
-    let (db, row) = (client(&cluster)?, shipment("S1"));
-    let first = db.status().await?["name"].clone();
-    cluster.cut(FIRST).await?;
-    while cluster.is_ready(FIRST).await {
-        sleep(Duration::from_millis(50)).await;
-    }
-    let mut elsewhere = Client::new([cluster.url(SECOND)])?;
-    elsewhere.write([row.incr("scans", 1)]).await?;
-
-    db.resume(elsewhere.session_token().unwrap()).get(&row, Pull::None).await?;
-    assert_ne!(db.status().await?["name"], first);
-    Ok(())
-}
-
-#[tokio::test]
 async fn under_load_and_crashes_nothing_counts_twice() -> Result<()> {
     let cluster = start(3).await?;
     let db = client(&cluster)?;
@@ -198,30 +71,6 @@ async fn count(mut db: Client, index: usize) -> Result<()> {
     assert!(saved.iter().all(|field| counters.contains_key(field)), "{saved:?} in {counters:?}");
     assert!(counters.values().all(|&count| count == 1), "{counters:?}");
     Ok(())
-}
-
-/// An HTTP/1.1 server that is ready, and answers a request with a session token as if that were
-/// forged.
-async fn behind_every_session() -> Result<String> {
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let url = format!("http://{}", listener.local_addr()?);
-    tokio::spawn(async move {
-        while let Ok((mut client, _)) = listener.accept().await {
-            let mut head = Vec::new();
-            while !head.ends_with(b"\r\n\r\n") {
-                head.push(client.read_u8().await?);
-            }
-            let has_token = String::from_utf8_lossy(&head).contains("tidemark-session");
-            let status = if has_token { 503 } else { 200 };
-            let body = r#"{"name":"behind","code":"behind_session","detail":""}"#;
-            let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
-            client.write_all(answer.as_bytes()).await?;
-            client.shutdown().await?;
-            tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
-        }
-        anyhow::Ok(())
-    });
-    Ok(url)
 }
 
 #[tokio::test]

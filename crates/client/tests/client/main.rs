@@ -1,4 +1,4 @@
-//! The client against real replicas, which are killed, paused and cut off while it runs.
+//! What only the Rust client has, against real replicas. `clients/tests` has what all clients share.
 //!
 //! They run the `tidemark` program that was built with the workspace, so run `cargo build` first
 //! when testing this crate alone.
@@ -6,11 +6,7 @@
 mod calls;
 mod connections;
 mod failover;
-mod large_rows;
 mod lost_answers;
-mod queries;
-mod security;
-mod sessions;
 mod watch;
 
 use std::time::Duration;

@@ -14,6 +14,8 @@ use crate::{Promise, Violation};
 
 /// With no faults, a key whose home is dead gets its answer within this time.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A row takes one conditional change at a time. With no faults, each delays its rivals by less than this.
+const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// With no faults, a compactor that was just started gathers within this time.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -113,9 +115,13 @@ impl World {
     pub async fn answers_every_key(&self) -> Result<(), Violation> {
         let (writes, deadline) =
             (self.context.keyed_writes.lock().clone(), Instant::now() + ANSWER_TIMEOUT);
+        let saved_before = self.tally().true_conditions;
         let resend = async |write: &KeyedWrite| {
+            let is_conditional = !write.batch.precondition().conditions().is_empty();
             while !write.is_answered() {
                 let answer = self.client().send(&self.rng().pick(&self.replicas), write).await;
+                let turns = if is_conditional { self.tally().true_conditions - saved_before } else { 0 };
+                let deadline = deadline + TURN_TIMEOUT * turns as u32;
                 let (id, is_in_time) = (write.id, Instant::now() < deadline);
                 ensure!(is_in_time, Available, "write {id} is still told {answer:?}");
                 sleep(Duration::from_millis(100)).await;

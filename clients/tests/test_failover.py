@@ -11,9 +11,9 @@ from urllib.parse import urlsplit
 
 import pytest
 from cluster import Cluster
+from remote import WITH_FETCH
 
 from tidemark import Client, ReadFailed, RowDeleted, RowId, WriteRefused, WriteUnknown
-from tidemark._health import Condition, Health
 
 S1 = RowId("shipments", "S1")
 
@@ -23,6 +23,7 @@ def scans(db: Client, row: RowId = S1) -> int:
     return found.counters["scans"] if found else 0
 
 
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
 def test_a_session_outlives_its_replica(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(2))
     saved = db.write([S1.incr("scans")])
@@ -119,18 +120,9 @@ def test_a_paused_replica_costs_no_write(cluster: Cluster, connect: type[Client]
     db.write([S1.incr("scans")])
     assert db.write([S1.incr("scans", 10)]).log != 0
     cluster.pause(0)
+    connect(cluster.urls).get(S1)
     db.write([S1.incr("scans", 100)])
     assert scans(db) == 111
-
-
-def test_a_wrong_clock_costs_no_write(
-    cluster: Cluster, connect: type[Client], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    urls, now = cluster.start(1), time.time()
-    for skew in (-86_400, 86_400):
-        monkeypatch.setattr(time, "time", lambda skew=skew: now + skew)
-        connect(urls).write([S1.incr("scans")])
-    assert scans(connect(urls)) == 2
 
 
 def test_a_reader_leaves_a_stale_replica_and_returns_when_that_is_ready(
@@ -167,7 +159,7 @@ def test_a_token_that_a_ready_replica_never_reaches_moves_no_other_session(
         assert db.status()["name"] == "behind"
         server.shutdown()
     with pytest.raises(ValueError, match="too long"):
-        db.session("x" * 100_000)
+        db.session("x" * 100_000).get(S1)
 
 
 def test_all_sessions_leave_a_replica_that_is_behind_because_it_is_cut_off(
@@ -229,13 +221,6 @@ def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: ty
         ages[far] = 0
         time.sleep(1.1)
         assert not db.get(S1).stale
-
-
-def test_concurrent_stale_reads_all_ask_a_replica_that_was_stale_before() -> None:
-    health = Health(2)
-    health.set(1, Condition.DEGRADED)
-    time.sleep(1.1)
-    assert [health.take_alternative({0}) for _ in range(3)] == [1, 1, 1]
 
 
 def test_failing_fast_ends_a_call_once_every_replica_has_failed_it(

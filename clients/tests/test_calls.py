@@ -1,15 +1,14 @@
 """Every call, with nothing going wrong."""
 
-import asyncio
 import time
 from datetime import timedelta
 
 import pytest
 import trustme
 from cluster import Cluster
+from remote import WITH_FETCH
 
 from tidemark import (
-    AsyncClient,
     Client,
     KeyExpired,
     NoSuchRow,
@@ -23,6 +22,7 @@ from tidemark import (
 S1 = RowId("shipments", "S1")
 
 
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
 def test_every_operation_reads_back(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(1))
     db.write([S1.set("status", None), S1.set("note", "x"), S1.add("tags", "old")])
@@ -55,6 +55,7 @@ def test_every_operation_reads_back(cluster: Cluster, connect: type[Client]) -> 
     assert db.get(S1).value is None
 
 
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
 def test_any_text_is_an_idempotency_key(cluster: Cluster, connect: type[Client]) -> None:
     db, scan = connect(cluster.start(1)), [S1.incr("scans")]
     keys = ["a", " a", "a ", '"a"', "1042.3@x", "scans@3", " " + "é" * 127]
@@ -118,22 +119,6 @@ def test_a_token_carries_the_session_to_another_region(
         there.session("forged").get(S1)
 
 
-def test_tasks_that_share_a_session_each_read_their_own_writes(cluster: Cluster) -> None:
-    async def book(db: AsyncClient, key: str) -> None:
-        row = RowId("shipments", key)
-        saved = await db.write([row.incr("scans")])
-        assert (await db.get(row, pull="none")).version.includes(saved)
-
-    async def main(urls: list[str]) -> None:
-        async with AsyncClient(urls) as db:
-            shared = [book(db, f"shared-{index}") for index in range(5)]
-            own = [book(db.session(), f"own-{index}") for index in range(50)]
-            await asyncio.gather(*shared, *own)
-            assert len([row async for row in db.scan("shipments")]) == 55
-
-    asyncio.run(main(cluster.start(1)))
-
-
 def test_tokens_and_tls(cluster: Cluster, connect: type[Client]) -> None:
     authority = trustme.CA()
     identity = authority.issue_cert("127.0.0.1")
@@ -152,5 +137,11 @@ def test_tokens_and_tls(cluster: Cluster, connect: type[Client]) -> None:
         reader.write([S1.delete()])
     with pytest.raises(ReadFailed, match="unauthenticated"):
         connect(urls, tls_ca=ca).get(S1)
-    with pytest.raises(WriteRefused, match="CERTIFICATE_VERIFY_FAILED"):
+    with pytest.raises(WriteRefused, match=r"(?i)certificate.*unreachable"):
         connect(urls, retry_for=0).write([S1.delete()])
+
+
+def test_a_url_with_a_query_or_a_fragment_is_refused(connect: type[Client]) -> None:
+    for url in "http://127.0.0.1:7400/depot#1", "http://127.0.0.1:7400?pull=strong", "ftp://a":
+        with pytest.raises(ValueError, match="not a URL"):
+            connect(url)

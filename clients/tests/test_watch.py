@@ -1,13 +1,13 @@
 """Live changes, across the loss of a replica."""
 
-import asyncio
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from cluster import Cluster, wait_until
+from remote import WITH_FETCH
 
-from tidemark import AsyncClient, Change, Client, KeyChange, ReadFailed, Reset, RowId, Watch
+from tidemark import Change, Client, KeyChange, ReadFailed, Reset, RowId, Watch
 
 
 def book(db: Client, *keys: str) -> None:
@@ -27,6 +27,7 @@ def expect(watch: Watch, *keys: str) -> Change:
             return change
 
 
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
 def test_a_watch_misses_nothing_when_its_replica_dies(
     cluster: Cluster, connect: type[Client]
 ) -> None:
@@ -111,17 +112,6 @@ def test_a_deeply_nested_value_is_watched_and_read(cluster: Cluster, connect: ty
         assert value == ["]", 1.5, {}, None]
 
 
-def test_a_cancelled_wait_loses_no_event(cluster: Cluster) -> None:
-    async def main(urls: list[str]) -> None:
-        async with AsyncClient(urls) as db, db.watch("shipments") as watch:
-            with pytest.raises(TimeoutError):
-                await asyncio.wait_for(anext(watch), 1)
-            await db.write([RowId("shipments", "S1").incr("scans")])
-            assert isinstance(await anext(watch), Change)
-
-    asyncio.run(main(cluster.start(1)))
-
-
 def test_a_watch_without_rows_names_the_rows_that_change(
     cluster: Cluster, connect: type[Client]
 ) -> None:
@@ -147,26 +137,6 @@ def test_an_event_that_waited_is_not_older_than_the_sessions_calls(
             change = next(watch)
             assert isinstance(change, Change)
             assert (change.row, change.version.includes(deleted)) == (None, True), key
-
-
-def test_an_async_event_that_waited_is_not_older_than_a_read(cluster: Cluster) -> None:
-    async def main(urls: list[str]) -> None:
-        row = RowId("shipments", "S1")
-        async with (
-            AsyncClient(urls) as db,
-            AsyncClient(urls) as other,
-            db.watch("shipments") as watch,
-            other.watch("shipments") as witness,
-        ):
-            await other.write([row.set("status", "booked")])
-            await anext(witness)
-            await other.write([row.delete()])
-            assert (await db.get(row, pull="strong")).value is None
-            change = await anext(watch)
-            assert isinstance(change, Change)
-            assert change.row is None
-
-    asyncio.run(main(cluster.start(1)))
 
 
 def test_a_row_that_is_read_again_is_not_older_than_its_event(

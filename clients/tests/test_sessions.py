@@ -1,9 +1,11 @@
 """Whatever shows a client some data moves its session."""
 
+from typing import Any
+
 import pytest
 from cluster import Cluster
 
-from tidemark import Change, Client, NoSuchRow, ReadFailed, RowId
+from tidemark import Change, Client, ReadFailed, RowId, WriteRefused
 
 ROW = RowId("shipments", "S1")
 
@@ -25,20 +27,28 @@ def assert_ahead_of(url: str, db: Client) -> None:
         behind.session(db.session_token).get(ROW, pull="none")
 
 
-def test_no_such_row_moves_the_session(urls: list[str], connect: type[Client]) -> None:
-    connect(urls[1]).write([ROW.delete()])
-    db = connect(urls[1])
-    with pytest.raises(NoSuchRow):
-        db.write([ROW.incr("scans")], if_exists=True)
-    assert_ahead_of(urls[0], db)
+def test_an_error_that_shows_data_moves_the_session(urls: list[str], connect: type[Client]) -> None:
+    connect(urls[1]).write([ROW.delete()], idempotency_key="order-17")
+    requirements: dict[str, dict[str, Any]] = {
+        "no_such_row": {"if_exists": True},
+        "condition_failed": {"only_if": [ROW.exists()]},
+        "key_reused": {"idempotency_key": "order-17"},
+    }
+    for code, options in requirements.items():
+        db = connect(urls[1])
+        with pytest.raises(WriteRefused, match=code):
+            db.write([ROW.incr("scans")], pull="none", **options)
+        assert_ahead_of(urls[0], db)
 
 
 def test_a_watch_moves_the_session(urls: list[str], connect: type[Client]) -> None:
     db = connect(urls[1])
+    idle = db.session()
     with db.watch("shipments") as watch:
         at_start = db.session_token
         assert at_start is not None
         connect(urls[1]).write([ROW.delete()])
         next(event for event in watch if isinstance(event, Change) and event.row is None)
     assert db.session_token != at_start
+    assert idle.session_token is None
     assert_ahead_of(urls[0], db)

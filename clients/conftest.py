@@ -1,16 +1,17 @@
-"""Every test that takes `connect` runs twice: with `Client`, and with `AsyncClient`."""
+"""A test that takes `connect` runs with every client, and `connect_python` with Python's two."""
 
 import asyncio
 import inspect
 from collections.abc import AsyncIterator, Iterator
-from contextlib import AbstractAsyncContextManager, ExitStack
+from contextlib import AbstractAsyncContextManager, ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any, cast
 
 import pytest
 from cluster import Cluster
+from remote import CLIENTS, Driver
 
-from tidemark import AsyncClient, AsyncWatch, Client
+from tidemark import AsyncClient, AsyncWatch, Client, Saved
 
 
 class Blocking:
@@ -25,6 +26,13 @@ class Blocking:
         if not callable(member):
             return member
         return lambda *args, **kwargs: self._resolve(member(*args, **kwargs))
+
+    def write_at_once(self, writes: list[dict[str, Any]]) -> list[Saved | BaseException]:
+        async def gather() -> list[Any]:
+            calls = [self._inner.session().write(**write) for write in writes]
+            return await asyncio.gather(*calls, return_exceptions=True)
+
+        return self._runner.get_loop().run_until_complete(gather())
 
     def __enter__(self) -> Any:
         return self._resolve(self._inner.__aenter__())
@@ -56,13 +64,29 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
     cluster.stop()
 
 
-@pytest.fixture(params=["sync", "async"])
-def connect(request: pytest.FixtureRequest) -> Iterator[type[Client]]:
+@contextmanager
+def python_clients(name: str) -> Iterator[type[Client]]:
     with asyncio.Runner() as runner, ExitStack() as clients:
 
         def connect(*args: Any, **kwargs: Any) -> Any:
-            if request.param == "sync":
+            if name == "python":
                 return clients.enter_context(Client(*args, **kwargs))
             return clients.enter_context(Blocking(AsyncClient(*args, **kwargs), runner))
 
         yield cast(type[Client], connect)
+
+
+@pytest.fixture(params=["python", "python-async"])
+def connect_python(request: pytest.FixtureRequest) -> Iterator[type[Client]]:
+    with python_clients(request.param) as connect:
+        yield connect
+
+
+@pytest.fixture(params=CLIENTS)
+def connect(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[type[Client]]:
+    if request.param.startswith("python"):
+        with python_clients(request.param) as connect:
+            yield connect
+    else:
+        with closing(Driver(request.param, cluster)) as driver:
+            yield cast(type[Client], driver.connect)

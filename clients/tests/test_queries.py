@@ -1,7 +1,7 @@
 """Queries, scans in reverse and the list of tables."""
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, send
 
 from tidemark import Client, ReadFailed, RowId
 
@@ -24,8 +24,14 @@ def test_a_query_finds_the_replica_with_the_index(cluster: Cluster, connect: typ
 
     with pytest.raises(ReadFailed, match="equals"):
         db.count("shipments", "heavy", ["SYD", 9, 9])
-    with pytest.raises(TypeError, match="list"):
-        db.count("shipments", "heavy", "SY")
+
+    def refusals() -> list[bytes]:
+        metrics = send("GET", f"{cluster.urls[0]}/metrics").splitlines()
+        return [line for line in metrics if b'"query"' in line and b"unavailable" in line]
+
+    before = refusals()
+    assert db.count("shipments", "heavy").value == 4
+    assert refusals() == before != [], "the client remembers where the index is"
 
     backward = db.scan("shipments", before="D", reverse=True, page_size=2)
     assert [row.key for row in backward] == ["C", "B", "A"]

@@ -20,6 +20,10 @@ def test_it_is_named_and_read_in_pages(cluster: Cluster, connect: type[Client]) 
 
     with pytest.raises(ReadFailed, match="too_large"):
         db.get(LARGE)
+    stranger = connect(cluster.urls, timeout=60)
+    with pytest.raises(ReadFailed, match="too_large"):
+        stranger.get(LARGE)
+    assert stranger.session_token is not None, "the error shows that the row exists"
     with pytest.raises(RowTooLarge) as raised:
         list(db.scan("t"))
     assert raised.value.row == LARGE

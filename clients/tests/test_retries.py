@@ -1,0 +1,88 @@
+"""What a client sends again, against servers that stand in for replicas."""
+
+import json
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import pytest
+from remote import write_at_once
+
+from tidemark import Client, RowId, Saved, WriteRefused, WriteUnknown
+
+SCAN = {"ops": [RowId("shipments", "S1").incr("scans")]}
+
+
+@contextmanager
+def replica(refusal: Callable[[], str | None], keys: list[str]) -> Iterator[str]:
+    """Notes each write's key, and refuses it with the code that `refusal` gives, if any."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.answer(200, {"home": 7, "clock": time.time()})
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            keys.append(self.headers["Idempotency-Key"])
+            if code := refusal():
+                self.answer(503, {"code": code, "detail": "", "outcome": "refused"})
+            else:
+                self.answer(200, {"saved": {"log": 1, "seq": 1}, "session": "t"})
+
+        def answer(self, status: int, body: object) -> None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        def log_message(self, *_: Any) -> None:
+            pass
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 1024
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_an_outage_does_not_multiply_the_requests(connect: type[Client]) -> None:
+    keys: list[str] = []
+    with replica(lambda: "bucket_unreachable", keys) as url:
+        outcomes = write_at_once(connect(url, retry_for=5), [SCAN] * 100)
+    assert {type(outcome) for outcome in outcomes} == {WriteRefused}
+    # With no budget, each is sent about nine times.
+    assert 100 < len(keys) < 200
+
+
+def test_calls_that_waited_for_the_budget_succeed_after_the_outage(connect: type[Client]) -> None:
+    keys: list[str] = []
+    with replica(lambda: "not_ready" if len(keys) < 115 else None, keys) as url:
+        outcomes = write_at_once(connect(url, retry_for=60), [SCAN] * 100)
+    assert {type(outcome) for outcome in outcomes} == {Saved}
+
+
+def test_one_overloaded_replica_uses_up_no_budget(connect: type[Client]) -> None:
+    with replica(lambda: "overloaded", []) as busy, replica(lambda: None, []) as idle:
+        outcomes = write_at_once(connect([busy, idle], fail_fast=True), [SCAN] * 100)
+    assert {type(outcome) for outcome in outcomes} == {Saved}
+
+
+def test_a_conditional_write_names_no_home_and_is_sent_again_if_contended(
+    connect: type[Client],
+) -> None:
+    keys: list[str] = []
+    with replica(lambda: "contended" if len(keys) == 1 else None, keys) as url:
+        connect(url).write(SCAN["ops"], only_if=[RowId("shipments", "S1").exists()])
+    assert ["@" in key for key in keys] == [False, False]
+
+
+@pytest.mark.parametrize("connect", ["typescript-fetch"], indirect=True)
+def test_a_browser_keeps_its_key_since_a_refusal_may_answer_a_repeat(connect: type[Client]) -> None:
+    keys: list[str] = []
+    with replica(lambda: "not_ready", keys) as url, pytest.raises(WriteUnknown) as unknown:
+        connect([url, url], retry_for=0).write(SCAN["ops"])
+    assert keys == [unknown.value.idempotency_key] * 2

@@ -1,0 +1,193 @@
+/** The HTTP API: each call's request, and how to read its answer. No I/O. */
+
+import { type Json, stringifyJson } from "./json.js";
+import { Row, RowId, Version } from "./model.js";
+import type { Answer, Digest, Fields, Op, Page, Saved, WatchEvent } from "./model.js";
+import type * as options from "./options.js";
+
+const MAX_KEY_BYTES = 255;
+
+type Params = Record<string, string | number | boolean | null | undefined>;
+
+/** A request that any replica can take. */
+export interface Call<T> {
+  readonly path: string;
+  readonly params: Params;
+  readonly headers?: Record<string, string>;
+  readonly body?: string;
+  readonly signal: AbortSignal | undefined;
+  /** Reads the answer, and throws if that is not Tidemark's. */
+  readonly decode: (body: unknown) => T;
+  /** Whether a healthy replica may need more than about a second. */
+  readonly isSlow: boolean;
+  readonly write?: { readonly key: string | undefined; readonly isConditional: boolean };
+  /** The secondary index that the replica must have. */
+  readonly index?: string;
+  /** Whether the answer is a stream, which `decode` is given in place of a body. */
+  readonly isStream?: boolean;
+}
+
+interface WireRow {
+  table: string;
+  key: string;
+  registers: Record<string, Json>;
+  counters: Record<string, number | bigint>;
+  sets: Record<string, string[]>;
+}
+
+interface WireVersion {
+  tide: number;
+  next_log: number;
+  logs: Record<number, number>;
+}
+
+interface WirePage {
+  rows: WireRow[];
+  next: string | null;
+  too_large?: string[];
+}
+
+export function write(ops: Iterable<Op>, given: options.WriteOptions): Call<Saved> {
+  const { onlyIf, ifExists = false, idempotencyKey: key, pull = "recent", signal } = given;
+  if (key !== undefined) checkKey(key);
+  const body = stringifyJson({
+    ops: [...ops],
+    if: onlyIf === undefined ? undefined : [...onlyIf],
+    if_exists: typeof ifExists === "boolean" ? ifExists : names(ifExists),
+  });
+  const decode = (answer: unknown): Saved => {
+    const { saved, replayed = false } = answer as { saved: Saved; replayed?: boolean };
+    return { log: saved.log, seq: saved.seq, replayed };
+  };
+  const isConditional = onlyIf !== undefined;
+  const [isSlow, write] = [isConditional || pull === "strong", { key, isConditional }];
+  return { path: "/v1/write", params: { pull }, body, signal, decode, isSlow, write };
+}
+
+/** The rows are in a body and not in the path, where URL parsers would take `..` for the parent. */
+export function read(rows: Iterable<RowId>, given: options.ReadOptions) {
+  const call = reading("/v1/read", {}, given, (body) =>
+    (body as { rows: (WireRow | null)[] }).rows.map(rowOrNull),
+  );
+  return { ...call, body: stringifyJson({ rows: names(rows) }) };
+}
+
+export function fields({ table, key }: RowId, given: options.Paging): Call<Answer<Fields>> {
+  const params = { key, after: given.after, limit: given.limit };
+  return reading(tablePath(table, "fields"), params, given, (body) => {
+    const { row, next } = body as { row: WireRow | null; next: string | null };
+    return { row: rowOrNull(row), next };
+  });
+}
+
+export function page(table: string, given: options.PageOptions): Call<Answer<Page>> {
+  const { prefix, after, before, reverse, limit } = given;
+  const params = { prefix, after, before, reverse, limit };
+  return reading(tablePath(table, "rows"), params, given, (body) => pageOf(table, body));
+}
+
+export function queryPage(table: string, index: string, given: options.QueryPageOptions) {
+  const { after, limit } = given;
+  return query(table, index, given, { after, limit }, (body) => pageOf(table, body));
+}
+
+export function count(table: string, index: string, given: options.Selection) {
+  return query(table, index, given, { count: true }, (body) => (body as { count: number }).count);
+}
+
+export function tables(given: options.ReadOptions): Call<Answer<string[]>> {
+  return reading("/v1/tables", {}, given, (body) => (body as { tables: string[] }).tables);
+}
+
+export function digest(given: options.ReadOptions): Call<Answer<Digest>> {
+  const call = reading("/v1/digest", {}, given, (body) => {
+    const { digest, rows } = body as Digest;
+    return { digest, rows };
+  });
+  return { ...call, isSlow: true };
+}
+
+export function status({ signal }: options.CallOptions): Call<Record<string, Json>> {
+  const decode = (body: unknown) => body as Record<string, Json>;
+  return { path: "/v1/status", params: {}, signal, decode, isSlow: false };
+}
+
+export function watch<S>(table: string, given: options.WatchOptions): Call<S> {
+  const { prefix, rows, bookmark, signal } = given;
+  const headers: Record<string, string> = { Accept: "text/event-stream" };
+  if (bookmark !== undefined) headers["Last-Event-ID"] = bookmark;
+  const [path, decode] = [tablePath(table, "watch"), (stream: unknown) => stream as S];
+  return { path, params: { prefix, rows }, headers, signal, decode, isSlow: true, isStream: true };
+}
+
+/** Reads the data of a watch's event. */
+export function event(type: "change" | "key" | "tooLarge", data: unknown): WatchEvent {
+  const body = data as { table: string; key: string; row: WireRow | null; version: WireVersion };
+  const named = { table: body.table, key: body.key, version: versionOf(body.version) };
+  return type === "change" ? { type, ...named, row: rowOrNull(body.row) } : { type, ...named };
+}
+
+function query<T>(
+  table: string,
+  index: string,
+  given: options.Selection,
+  more: object,
+  value: (body: unknown) => T,
+): Call<Answer<T>> {
+  const { equals, from, to, prefix } = given;
+  const body = stringifyJson({ table, index, equals, from, to, prefix, ...more });
+  return { ...reading("/v1/query", {}, given, value), body, index: `${table}.${index}` };
+}
+
+function reading<T>(
+  path: string,
+  params: Params,
+  { pull = "recent", signal }: options.ReadOptions,
+  value: (body: unknown) => T,
+): Call<Answer<T>> {
+  const decode = (body: unknown): Answer<T> => {
+    const read = body as { version: WireVersion; stale: boolean; age_ms: number };
+    const version = versionOf(read.version);
+    return { value: value(body), version, stale: read.stale, ageMs: read.age_ms };
+  };
+  return { path, params: { ...params, pull }, signal, decode, isSlow: pull === "strong" };
+}
+
+function names(rows: Iterable<RowId>): { table: string; key: string }[] {
+  return Array.from(rows, ({ table, key }) => ({ table, key }));
+}
+
+function pageOf(table: string, body: unknown): Page {
+  const { rows, next, too_large = [] } = body as WirePage;
+  return { rows: rows.map(rowOf), next, tooLarge: too_large.map((key) => new RowId(table, key)) };
+}
+
+function rowOf({ table, key, registers, counters, sets }: WireRow): Row {
+  const exact = Object.entries(counters).map(([name, count]) => [name, BigInt(count)] as const);
+  return new Row(table, key, registers, Object.fromEntries(exact), sets);
+}
+
+function rowOrNull(row: WireRow | null): Row | null {
+  return row === null ? null : rowOf(row);
+}
+
+function versionOf({ tide, next_log, logs }: WireVersion): Version {
+  return new Version(tide, next_log, logs);
+}
+
+function checkKey(key: string): void {
+  const bytes = new TextEncoder().encode(key);
+  const hasControl = bytes.some((byte) => byte < 0x20 || byte === 0x7f);
+  // Half of a surrogate pair is encoded as U+FFFD, so two such keys would be the same.
+  if (bytes.length === 0 || bytes.length > MAX_KEY_BYTES || hasControl || /\p{Cs}/u.test(key)) {
+    throw new TypeError("an idempotency key must be 1 to 255 bytes, with no control characters");
+  }
+}
+
+/** A valid table name needs no escaping, and an invalid one must not change the path. */
+function tablePath(table: string, call: string): string {
+  if (!/^[A-Za-z0-9_-]{1,64}$/.test(table)) {
+    throw new TypeError("a table name must be 1 to 64 letters, digits, `_` or `-`");
+  }
+  return `/v1/tables/${table}/${call}`;
+}

@@ -1,0 +1,190 @@
+/** The client's calls. */
+
+import * as calls from "./calls.js";
+import { RowTooLarge } from "./errors.js";
+import { Fleet } from "./fleet.js";
+import type { Json } from "./json.js";
+import { Row, type RowId } from "./model.js";
+import type { Answer, Digest, Fields, Op, Page, Saved } from "./model.js";
+import type * as options from "./options.js";
+import { Session } from "./session.js";
+import { fetchTransport } from "./transport.js";
+import { Watch } from "./watch.js";
+
+export const DEFAULT_REPLICA = "http://127.0.0.1:7400";
+const DEFAULT_PAGE_SIZE = 500;
+
+/**
+ * One session with a database, on whichever of its replicas answers.
+ *
+ * Calls may run side by side. Each sees all that was written or read by the calls that had ended
+ * before it began.
+ */
+export class Client {
+  readonly #fleet: Fleet;
+  readonly #ownsConnections: boolean;
+  #session = new Session(undefined);
+
+  /** Takes the replicas' URLs, nearest first. Sends nothing yet. */
+  constructor(
+    replicas: string | readonly string[] | Client = DEFAULT_REPLICA,
+    options: options.ClientOptions = {},
+    transport = fetchTransport,
+  ) {
+    this.#ownsConnections = !(replicas instanceof Client);
+    this.#fleet =
+      replicas instanceof Client
+        ? replicas.#fleet
+        : new Fleet([replicas].flat(), options, transport);
+  }
+
+  /** Stands for all that this session has seen. Any client's `session` can resume it. */
+  get sessionToken(): string | undefined {
+    return this.#session.token;
+  }
+
+  /** Another session on the same connections, going on from `token` or else from this one. */
+  session(token?: string | null): Client {
+    const other = new (this.constructor as typeof Client)(this);
+    other.#session = new Session(token || this.sessionToken);
+    return other;
+  }
+
+  /**
+   * Saves operations in the bucket, exactly once. They apply in order and show together.
+   *
+   * @throws WriteRefused if the write will never appear.
+   * @throws WriteUnknown if it may appear, once. Another call may have sent a key that is given, so
+   *   this is then thrown even if every attempt of this call was refused.
+   * @throws KeyExpired if it must not be sent again, and may have been saved.
+   */
+  async write(ops: Iterable<Op>, options: options.WriteOptions = {}): Promise<Saved> {
+    return this.#send(calls.write(ops, options));
+  }
+
+  /** One row, or `null` if it does not exist. */
+  async get(row: RowId, options: options.ReadOptions = {}): Promise<Answer<Row | null>> {
+    const answer = await this.read([row], options);
+    return { ...answer, value: answer.value[0] ?? null };
+  }
+
+  /** Up to 1,000 rows at one version, in the order asked for. */
+  async read(
+    rows: Iterable<RowId>,
+    options: options.ReadOptions = {},
+  ): Promise<Answer<(Row | null)[]>> {
+    return this.#send(calls.read(rows, options));
+  }
+
+  /** One page of a row of any size: up to `limit` registers, counters and set members. */
+  async fields(row: RowId, options: options.Paging = {}): Promise<Answer<Fields>> {
+    return this.#send(calls.fields(row, options));
+  }
+
+  /** Up to `limit` rows, in key order and at one version. */
+  async page(table: string, options: options.PageOptions = {}): Promise<Answer<Page>> {
+    return this.#send(calls.page(table, options));
+  }
+
+  /**
+   * Every row that `page` would find. A later page may be newer, but never older. The rows do not
+   * say whether they are stale: use `page` to know, or `pull: "strong"`.
+   */
+  scan(table: string, options: options.ScanOptions = {}): AsyncGenerator<Row, void> {
+    const [cursor, direction] = options.reverse ? ["before", -1] : ["after", 1];
+    const read = (paging: options.Paging, next?: string) =>
+      this.page(table, {
+        ...options,
+        ...paging,
+        ...(next === undefined ? {} : { [cursor]: next }),
+      });
+    return allRows(options, read, (a, b) => direction * compareKeys(a.key, b.key));
+  }
+
+  /** Up to `limit` rows of an index, in its order and at one version, from a replica that has it. */
+  async queryPage(
+    table: string,
+    index: string,
+    options: options.QueryPageOptions = {},
+  ): Promise<Answer<Page>> {
+    return this.#send(calls.queryPage(table, index, options));
+  }
+
+  /**
+   * Every row that `queryPage` would find, a page at a time. A row whose indexed values change
+   * between two pages may come twice, or not at all.
+   */
+  query(
+    table: string,
+    index: string,
+    options: options.QueryOptions = {},
+  ): AsyncGenerator<Row, void> {
+    const read = (paging: options.Paging, after = options.after) =>
+      this.queryPage(table, index, { ...options, ...paging, after });
+    return allRows(options, read, () => 0);
+  }
+
+  /** How many rows `query` would find, at one version. */
+  async count(
+    table: string,
+    index: string,
+    options: options.Selection = {},
+  ): Promise<Answer<number>> {
+    return this.#send(calls.count(table, index, options));
+  }
+
+  /** The names of the tables that have any row, in order. */
+  async tables(options: options.ReadOptions = {}): Promise<Answer<string[]>> {
+    return this.#send(calls.tables(options));
+  }
+
+  /** A hash of every row. It reads the whole database, and needs an `admin` token. */
+  async digest(options: options.ReadOptions = {}): Promise<Answer<Digest>> {
+    return this.#send(calls.digest(options));
+  }
+
+  /** The state of the replica that answers. */
+  async status(options: options.CallOptions = {}): Promise<Record<string, Json>> {
+    return this.#send(calls.status(options));
+  }
+
+  /** Changes to a table's rows, from when this resolves or from a bookmark. Close it when done. */
+  async watch(table: string, options: options.WatchOptions = {}): Promise<Watch> {
+    return Watch.open(this.#fleet, this.#session, table, options);
+  }
+
+  /** Closes the connections, unless this is a `session` that only borrows them. */
+  close(): void {
+    if (this.#ownsConnections) this.#fleet.close();
+  }
+
+  async #send<T>(call: calls.Call<T>): Promise<T> {
+    return (await this.#fleet.send(call, this.#session)).value;
+  }
+}
+
+/** The rows of every page. `compare` puts those that are too large among the others. */
+async function* allRows(
+  { pageSize: limit = DEFAULT_PAGE_SIZE, pull, onTooLarge }: options.AllPages & options.ReadOptions,
+  read: (paging: options.Paging, next?: string) => Promise<Answer<Page>>,
+  compare: (a: Row | RowId, b: Row | RowId) => number,
+): AsyncGenerator<Row, void> {
+  let { value: page } = await read({ limit, pull });
+  for (;;) {
+    const { rows, tooLarge, next } = page;
+    for (const row of tooLarge.length > 0 ? [...rows, ...tooLarge].sort(compare) : rows) {
+      if (row instanceof Row) yield row;
+      else if (onTooLarge) onTooLarge(row);
+      else throw new RowTooLarge(row);
+    }
+    if (next === null) return;
+    // The session carries whatever a strong first page saw to all the others.
+    ({ value: page } = await read({ limit, pull: pull === "strong" ? "recent" : pull }, next));
+  }
+}
+
+/** Keys sort by their UTF-8 bytes, and JavaScript's strings by UTF-16. */
+function compareKeys(a: string, b: string): number {
+  const bytes = (key: string) => String.fromCharCode(...new TextEncoder().encode(key));
+  return bytes(a) < bytes(b) ? -1 : 1;
+}

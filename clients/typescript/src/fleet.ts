@@ -1,0 +1,260 @@
+/** Failover and retries: which replica to ask, and whether to ask again. */
+
+import { Lane, Permit } from "./admission.js";
+import { Failure, Sender, type Success } from "./attempt.js";
+import { RetryBudget } from "./budget.js";
+import type { Call } from "./calls.js";
+import { PERMANENT, ReadFailed } from "./errors.js";
+import { Attempts, Keys } from "./keys.js";
+import type { ClientOptions } from "./options.js";
+import { type Health, type Replica, Replicas } from "./replicas.js";
+import { checkToken, type Session } from "./session.js";
+import { sleep } from "./timers.js";
+import type { Transport } from "./transport.js";
+
+const DEFAULT_TIMEOUT_MS = 5000;
+/** Longer than a replica takes to recover. */
+const DEFAULT_RETRY_FOR_MS = 15_000;
+const READY_CHECK_TIMEOUT_MS = 1000;
+/** Asking for the first key's home saves about this much time, so it may not take longer. */
+const HOME_CHECK_TIMEOUT_MS = 250;
+/** With less time, an attempt would probably time out, and so make a refused write unknown. */
+const MIN_RETRY_TIME_MS = 1000;
+/** Timers fire late, so a call's deadline is this much before the end of `retryForMs`. */
+const TIMER_SLACK_MS = 50;
+const MIN_PAUSE_MS = 50;
+const MAX_PAUSE_MS = 1000;
+
+const REPLICA_FAULTS: Partial<Record<string, Health>> = {
+  unreachable: "unresponsive",
+  unanswered: "unresponsive",
+  not_ready: "degraded",
+  bucket_unreachable: "degraded",
+};
+
+/** What all the attempts of one call share. */
+interface Sending<T> {
+  readonly call: Call<T>;
+  readonly session: Session;
+  /** The session's token when the call began. */
+  readonly sent: string | undefined;
+  readonly deadline: number;
+  readonly permit: Permit;
+}
+
+/** What all the sessions of one client share. */
+export class Fleet {
+  readonly replicas: Replicas;
+  readonly retryForMs: number;
+  readonly #sender: Sender;
+  readonly #failFast: boolean;
+  readonly #keys = new Keys();
+  readonly #budget = new RetryBudget();
+  // A write in Sydney takes a third of a second, and a warm read a millisecond.
+  readonly #lanes = { reads: new Lane(256), slow: new Lane(1024), resends: new Lane(1024) };
+  #askingForHome: Promise<boolean> | undefined;
+  #isClosed = false;
+
+  constructor(urls: readonly string[], options: ClientOptions, transport: Transport) {
+    const { token, timeoutMs = DEFAULT_TIMEOUT_MS, failFast = false } = options;
+    const { retryForMs = Math.max(DEFAULT_RETRY_FOR_MS, 3 * timeoutMs) } = options;
+    if (token !== undefined) checkToken("bearer token", token);
+    if (!(timeoutMs > 0 && retryForMs >= 0)) {
+      throw new RangeError("`timeoutMs` must be above 0, and `retryForMs` 0 or more");
+    }
+    this.replicas = new Replicas(urls);
+    this.retryForMs = retryForMs;
+    this.#sender = new Sender(transport, token, timeoutMs);
+    this.#failFast = failFast;
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#sender.transport.close();
+  }
+
+  /**
+   * Goes round the replicas until one answers, or another try would be useless. It starts with
+   * `order`, or else at the nearest one that works.
+   */
+  async send<T>(call: Call<T>, session: Session, order?: Replica[]): Promise<Success<T>> {
+    if (this.#isClosed) throw new Error("this client is closed");
+    const limit = this.retryForMs - Math.min(TIMER_SLACK_MS, this.retryForMs / 10);
+    const deadline = performance.now() + (limit || Infinity);
+    const sending = { call, session, sent: session.token, deadline, permit: new Permit() };
+    const host = call.index === undefined ? undefined : this.replicas.hostOf(call.index);
+    try {
+      let answer = await this.#retry(sending, host ? this.replicas.orderFrom(host) : order);
+      if (call.params.pull === "recent") answer = await this.#freshest(sending, answer);
+      if (call.index !== undefined) this.replicas.noteHost(call.index, answer.replica);
+      const received = answer.envelope.session;
+      if (received !== undefined) session.advance(sending.sent, received);
+      return answer;
+    } finally {
+      sending.permit.release();
+    }
+  }
+
+  /** While the `best` answer is stale, asks the replicas that may have a fresher one. */
+  async #freshest<T>(sending: Sending<T>, best: Success<T>): Promise<Success<T>> {
+    const asked = new Set([best.replica]);
+    while (best.envelope.stale && this.#spareMs(sending.deadline) > 0) {
+      const first = this.replicas.takeAlternative(asked);
+      if (!first) break;
+      const order = this.replicas.orderFrom(first);
+      let other;
+      try {
+        other = await this.#retry(sending, order);
+      } catch (error) {
+        // No other replica answers, and a stale answer is better than none.
+        if (error instanceof ReadFailed) break;
+        throw error;
+      }
+      // For a query, the replicas in between have just failed to answer.
+      const passed = sending.call.index === undefined ? 1 : order.indexOf(other.replica);
+      for (const replica of [...order.slice(0, passed), other.replica]) asked.add(replica);
+      const { stale, age_ms: ageMs = 0 } = other.envelope;
+      if (!stale || ageMs < (best.envelope.age_ms ?? 0)) best = other;
+    }
+    return best;
+  }
+
+  async #retry<T>(sending: Sending<T>, order: Replica[] | undefined): Promise<Success<T>> {
+    const { call, deadline, permit } = sending;
+    const { mayRepeat } = this.#sender.transport;
+    const attempts = call.write && new Attempts(this.#keys, call.write.key, mayRepeat);
+    const lane = call.isSlow || call.write ? this.#lanes.slow : this.#lanes.reads;
+    if (!(await permit.move(lane, this.#spareMs(deadline), call.signal))) {
+      const detail = "the client had too many calls in flight, and never sent this one";
+      throw new Failure({ code: "overloaded", detail, replica: "the client" }, true).toError(
+        attempts,
+      );
+    }
+    this.#probeNearerReplica();
+    order ??= this.replicas.order();
+    if (attempts && !attempts.mayBeStored && order[0]) {
+      // A write whose key has no home waits for the gatherer, which is slow when idle.
+      await (this.#askingForHome ??= this.#isReady(order[0], HOME_CHECK_TIMEOUT_MS, deadline));
+    }
+    let isInDoubt = false;
+    for (let round = 0; ; round++) {
+      let [failure, isMisdated] = [undefined as Failure | undefined, false];
+      for (const replica of order) {
+        const result = await this.#attempt(sending, replica, attempts, round);
+        if (!(result instanceof Failure)) return result;
+        failure = result;
+        const { code } = failure.reason;
+        const hasClock = failure.problem.clock !== undefined;
+        isMisdated = attempts?.failed(code, failure.isRefused, hasClock) ?? false;
+        isInDoubt ||= attempts !== undefined && !failure.isRefused;
+        if (PERMANENT.has(code) && !isMisdated) throw failure.toError(attempts);
+        await this.#avoidIfAtFault(replica, code, deadline);
+        if (attempts && round === 0 && replica === order[0]) {
+          await permit.move(this.#lanes.resends, this.#spareMs(deadline), call.signal);
+        }
+        if (this.#isOver(deadline)) throw failure.toError(attempts);
+        if (replica === order.at(-1)) this.#budget.noteFailedRound();
+        else if (code === "overloaded" && !this.#budget.takeRetry()) break;
+      }
+      if (!failure) throw new Error("a client has at least one replica");
+      const isLastRound = this.retryForMs === 0 || (this.#failFast && !isInDoubt && !isMisdated);
+      if (isLastRound || !(await this.#pause(sending, round, failure))) {
+        throw failure.toError(attempts);
+      }
+      this.#probeNearerReplica();
+      order = this.replicas.orderWithoutUnresponsive();
+    }
+  }
+
+  async #attempt<T>(
+    { call, session, sent, deadline }: Sending<T>,
+    replica: Replica,
+    attempts: Attempts | undefined,
+    round: number,
+  ): Promise<Success<T> | Failure> {
+    let timeoutMs = this.#sender.timeoutMs;
+    if (!call.isSlow && this.replicas.all.length > 1 && this.retryForMs > 0) {
+      timeoutMs = Math.min(timeoutMs, replica.shortTimeoutMs * 2 ** round);
+    }
+    const key = attempts?.keyFor(call.write?.isConditional ? undefined : replica.home);
+    const began = performance.now();
+    const result = await this.#sender.send(call, {
+      replica,
+      session: sent,
+      key,
+      timeoutMs,
+      deadline,
+    });
+    if (result instanceof Failure) {
+      this.#keys.learn(replica.home, result.problem);
+      // An error such as `no_such_row` shows data, as an answer does.
+      if (result.problem.session !== undefined) session.advance(sent, result.problem.session);
+      return result;
+    }
+    this.#budget.noteSuccess();
+    if (attempts) this.#keys.learn(replica.home, result.envelope);
+    if (!call.isSlow) replica.noteLatency(performance.now() - began);
+    if (result.envelope.session !== undefined) {
+      replica.setHealth(result.envelope.stale ? "degraded" : "working");
+    }
+    return result;
+  }
+
+  /** Waits after a failed `round` until the budget allows another. Says whether one may begin. */
+  async #pause({ call, deadline }: Sending<unknown>, round: number, failure: Failure) {
+    for (let pauses = round; ; pauses++) {
+      // Jitter, so that the clients of a failed replica do not all return together.
+      const pauseMs = Math.min(MIN_PAUSE_MS * 2 ** pauses, MAX_PAUSE_MS) * (1 - Math.random() / 2);
+      await sleep(
+        Math.min(Math.max(pauseMs, failure.retryAfterMs), this.#spareMs(deadline)),
+        call.signal,
+      );
+      call.signal?.throwIfAborted();
+      if (!this.#isClosed && this.#budget.takeRetry()) return true;
+      if (this.#isOver(deadline)) return false;
+    }
+  }
+
+  #isOver(deadline: number): boolean {
+    // A timer may fire a millisecond early.
+    return this.#isClosed || this.#spareMs(deadline) <= 1;
+  }
+
+  /** How long until it is too late to start another attempt. */
+  #spareMs(deadline: number): number {
+    return deadline - performance.now() - Math.min(MIN_RETRY_TIME_MS, this.retryForMs / 4);
+  }
+
+  /**
+   * Makes every session avoid `replica`, if the failure with `code` is its fault. One request can
+   * cause some failures by itself, for example with a forged session token. Those count only if the
+   * replica also says that it is not ready.
+   */
+  async #avoidIfAtFault(replica: Replica, code: string, deadline: number): Promise<void> {
+    const health = REPLICA_FAULTS[code];
+    if (health) {
+      replica.setHealth(health);
+    } else if (code !== "overloaded" && code !== "contended" && this.replicas.all.length > 1) {
+      const isReady = await this.#isReady(replica, READY_CHECK_TIMEOUT_MS, deadline);
+      if (!isReady) replica.setHealth("degraded");
+    }
+  }
+
+  /** Asks in the background whether an avoided replica is ready again. */
+  #probeNearerReplica(): void {
+    const replica = this.replicas.takeProbe();
+    if (!replica) return;
+    void this.#isReady(replica, READY_CHECK_TIMEOUT_MS, Infinity).then((isReady) => {
+      if (isReady) replica.setHealth("working");
+    });
+  }
+
+  /** Asks a replica whether it is ready. If so, it also tells its home and clock. */
+  async #isReady(replica: Replica, timeoutMs: number, deadline: number): Promise<boolean> {
+    const now = performance.now();
+    const end = now + Math.min(timeoutMs, (deadline - now) / 2);
+    const hints = await this.#sender.askReady(replica, end);
+    if (hints) this.#keys.learn(replica.home, hints);
+    return hints !== undefined;
+  }
+}

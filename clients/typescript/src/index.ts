@@ -1,0 +1,28 @@
+/**
+ * Tidemark from TypeScript. This is the entry for browsers, and `node.ts` is the one for Node.js.
+ *
+ * A client is one session: it reads its own writes and never goes back in time, on whichever replica
+ * answers. Every write has an idempotency key and is sent again until it has an answer, so it takes
+ * effect once.
+ *
+ * `calls` builds the requests. `fleet` picks the replica and says whether to try again, with the help
+ * of `replicas`, `keys`, `budget` and `admission`. `attempt` and `exchange` make one request through
+ * a transport. `session` keeps the token, and `watch` keeps a stream's place.
+ */
+
+export { Client } from "./client.js";
+export {
+  ConditionFailed,
+  KeyExpired,
+  NoSuchRow,
+  ReadFailed,
+  RowDeleted,
+  RowTooLarge,
+  TidemarkError,
+  WriteRefused,
+  WriteUnknown,
+} from "./errors.js";
+export * from "./json.js";
+export * from "./model.js";
+export type * from "./options.js";
+export type { Watch } from "./watch.js";

@@ -1,0 +1,110 @@
+/**
+ * Making idempotency keys, and deciding when a write must keep its key. No I/O.
+ *
+ * A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log of
+ * the replica that gets the first attempt. Both come from `/readyz` or from earlier writes. A key
+ * with no home, or with a wrong one, is just as safe, and its write takes longer.
+ */
+
+import { PERMANENT } from "./errors.js";
+
+/** The most answers in a row that must agree on a home before it is used. */
+const MAX_CONFIRMATIONS = 64;
+
+/** What a replica adds to its answer to a keyed write. */
+export interface Hints {
+  readonly clock?: number;
+  readonly home?: number;
+}
+
+/**
+ * What is known of the log behind one URL. Behind a load balancer it keeps changing, and naming a
+ * wrong home costs seconds. So each change makes the client wait for more answers that agree.
+ */
+export class Home {
+  #log: number | undefined;
+  #confirmations = 0;
+  #needed = 0;
+
+  observe(log: number): void {
+    if (this.#log !== undefined && this.#log !== log) {
+      this.#needed = Math.min(2 * this.#needed + 1, MAX_CONFIRMATIONS);
+    }
+    this.#confirmations = this.#log === log ? this.#confirmations + 1 : 0;
+    if (this.#confirmations > MAX_CONFIRMATIONS) this.#needed = 0;
+    this.#log = log;
+  }
+
+  /** Notes that the replica has failed, and will probably come back with another log. */
+  forget(): void {
+    this.#log = undefined;
+  }
+
+  suffix(): string {
+    return this.#log !== undefined && this.#confirmations >= this.#needed ? `@${this.#log}` : "";
+  }
+}
+
+/** Makes the keys of all the sessions of one client. */
+export class Keys {
+  readonly #nonce = Array.from(crypto.getRandomValues(new Uint8Array(6)), (byte) =>
+    byte.toString(16).padStart(2, "0"),
+  ).join("");
+  #counter = 0;
+  /** A replica's `clock` minus the monotonic one, in milliseconds. */
+  #offsetMs: number | undefined;
+
+  make(home: Home | undefined): string {
+    const nowMs = this.#offsetMs === undefined ? Date.now() : performance.now() + this.#offsetMs;
+    const name = this.#nonce + (++this.#counter).toString(16);
+    return `tidemark:${Math.max(Math.floor(nowMs / 1000), 0)}.${name}${home?.suffix() ?? ""}`;
+  }
+
+  /** Notes an answer from the replica with `home`. One that has no log may not know the time. */
+  learn(home: Home, hints: Hints): void {
+    if (hints.clock === undefined) return;
+    if (hints.home === undefined) {
+      home.forget();
+      return;
+    }
+    this.#offsetMs = 1000 * hints.clock - performance.now();
+    home.observe(hints.home);
+  }
+}
+
+/** What is known of the attempts at one write. */
+export class Attempts {
+  key: string;
+  /** If the caller chose the key, another call may have sent it. */
+  mayBeStored: boolean;
+  #wasRedated = false;
+
+  /** `mayRepeat` says that the transport may send a request twice, and show only the last answer. */
+  constructor(
+    private readonly keys: Keys,
+    key: string | undefined,
+    private readonly mayRepeat: boolean,
+  ) {
+    this.key = key ?? "";
+    this.mayBeStored = key !== undefined;
+  }
+
+  /** While no attempt may be stored, each gets a new key with its own replica as home. */
+  keyFor(home: Home | undefined): string {
+    // A key that must go on to another replica would wait there for its home.
+    if (!this.mayBeStored) this.key = this.keys.make(this.mayRepeat ? undefined : home);
+    return this.key;
+  }
+
+  /** Notes why the last attempt failed. Says whether a key with another time may do better. */
+  failed(code: string, isRefused: boolean, hasClock: boolean): boolean {
+    // Until the first answer, keys are dated by this machine's clock, which may be wrong.
+    if ((code === "key_expired" || code === "invalid") && hasClock && !this.mayBeStored) {
+      const isFirst = !this.#wasRedated;
+      this.#wasRedated = true;
+      return isFirst;
+    }
+    this.mayBeStored ||= !isRefused || (this.mayRepeat && !PERMANENT.has(code));
+    return false;
+  }
+}
