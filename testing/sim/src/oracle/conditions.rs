@@ -19,9 +19,9 @@ use super::{Oracle, Violation, WriteId, WriteSet, ensure};
 type Rows<'a> = BTreeMap<&'a RowKey, RowValue>;
 
 /// A conditional write, or a delete by the reaper, and what it was told.
-#[derive(Clone, Copy)]
 struct Call<'a> {
-    conditions: &'a [Condition],
+    sent: &'a Sent,
+    /// None, if a condition was false.
     ops: &'a [Op],
     false_condition: Option<usize>,
 }
@@ -71,20 +71,24 @@ impl Oracle {
             if !conditions.is_empty()
                 || purged_row(&it.write).is_some_and(|row| start.contains_key(row))
             {
-                calls.push(Call { conditions, ops, false_condition: it.false_condition() });
+                calls.push(Call {
+                    sent,
+                    ops: &it.write.ops,
+                    false_condition: it.false_condition(),
+                });
             } else {
                 // An unconditional proposal may follow in the same tide, and merges as usual.
                 named.retain(|&row| ops.iter().all(|op| op.row != *row));
             }
         }
-        let has_order = has_serial_order(&calls, &start, &self.rows_of(&named, &after));
+        let failed = calls.iter().filter(|call| call.false_condition.is_some()).count();
+        let has_order = has_serial_order(calls, start, &self.rows_of(&named, &after));
         ensure!(
             has_order,
             Conditions,
             "no order of the writes {conditional:?} explains tide {tide}"
         );
 
-        let failed = calls.iter().filter(|call| call.false_condition.is_some()).count();
         self.tally.false_conditions += failed as u64;
         self.tally.true_conditions += (conditional.len() - failed) as u64;
         Ok(())
@@ -131,19 +135,24 @@ impl Oracle {
 }
 
 /// Whether some order of `calls` gives their answers, and leads from `rows` to the rows in `end`.
-fn has_serial_order<'a>(calls: &[Call<'a>], rows: &Rows<'a>, end: &Rows<'a>) -> bool {
-    let gets_its_answer = |call: &Call| first_false(call.conditions, rows) == call.false_condition;
-    // A call that changes nothing can go first as soon as it fits, which keeps the search short.
-    let is_done = |call: &&Call| call.false_condition.is_some() && gets_its_answer(call);
-    let calls = Vec::from_iter(calls.iter().filter(|call| !is_done(call)).copied());
-    if calls.is_empty() {
-        return end.iter().all(|(key, row)| rows[key] == *row);
+///
+/// It tries only orders in which no call changes a row that a later one names. Those need no search,
+/// and the gatherer promises that there is one (rule K6 in `docs/protocol.md`).
+fn has_serial_order<'a>(mut calls: Vec<Call<'a>>, mut rows: Rows<'a>, end: &Rows<'a>) -> bool {
+    while !calls.is_empty() {
+        let can_go_first = |&at: &usize| {
+            let others = calls[..at].iter().chain(&calls[at + 1..]);
+            let mut named = others.flat_map(|it| it.sent.named_rows());
+            !named.any(|row| calls[at].ops.iter().any(|op| op.row == *row))
+        };
+        let Some(next) = (0..calls.len()).find(can_go_first) else { return false };
+        let Call { sent, ops, false_condition } = calls.remove(next);
+        if first_false(&sent.conditions, &rows) != false_condition {
+            return false;
+        }
+        ops.iter().for_each(|op| apply(op, &mut rows));
     }
-    (0..calls.len()).filter(|&next| gets_its_answer(&calls[next])).any(|next| {
-        let (mut rest, mut rows) = (calls.clone(), rows.clone());
-        rest.remove(next).ops.iter().for_each(|op| apply(op, &mut rows));
-        has_serial_order(&rest, &rows, end)
-    })
+    end.iter().all(|(key, row)| rows[key] == *row)
 }
 
 fn first_false(conditions: &[Condition], rows: &Rows) -> Option<usize> {

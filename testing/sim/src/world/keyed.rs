@@ -120,7 +120,8 @@ impl World {
             let is_conditional = !write.batch.precondition().conditions().is_empty();
             while !write.is_answered() {
                 let answer = self.client().send(&self.rng().pick(&self.replicas), write).await;
-                let turns = if is_conditional { self.tally().true_conditions - saved_before } else { 0 };
+                let turns =
+                    if is_conditional { self.tally().true_conditions - saved_before } else { 0 };
                 let deadline = deadline + TURN_TIMEOUT * turns as u32;
                 let (id, is_in_time) = (write.id, Instant::now() < deadline);
                 ensure!(is_in_time, Available, "write {id} is still told {answer:?}");
