@@ -28,9 +28,11 @@
 //! To do without HTTP altogether, embed `tidemark-replica` instead.
 
 mod answer;
+mod batches;
 mod budget;
 mod client;
 mod condition;
+mod envelope;
 mod error;
 mod events;
 mod fleet;
@@ -42,6 +44,7 @@ mod options;
 mod outdated;
 mod queries;
 mod session;
+mod vectors;
 mod watch;
 mod write;
 
