@@ -120,7 +120,7 @@ impl Standby {
             let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
             watch = Watch::default();
             if ending.goes_on {
-                next = Some(Takeover::without_waiting(self.moving_end().await));
+                next = Some(Takeover::without_waiting(End::at(self.progress.borrow().clone())));
             }
             if ending.has_failed {
                 self.stay_out.begin();

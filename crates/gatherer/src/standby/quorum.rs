@@ -71,10 +71,9 @@ impl Standby {
     }
 
     /// The end of a term whose gatherer is alive is found only by sealing.
-    pub(super) async fn moving_end(&self) -> End {
-        let votes = self.read_votes_early().await;
-        let after = self.progress.borrow().clone();
-        End { after, prepared: Prepared { unproven: Vec::new(), votes, is_gatherer_alive: true } }
+    pub(super) fn moving_end(&self) -> End {
+        let prepared = Prepared { is_gatherer_alive: true, ..Prepared::default() };
+        End { after: self.progress.borrow().clone(), prepared }
     }
 
     async fn read_votes_early(&self) -> Option<Votes> {
@@ -98,9 +97,19 @@ impl Standby {
             Role::Replica => 1,
         };
         let votes = end.prepared.votes.take();
-        // A promise holds only while no other swap is chosen, so it need not wait for the seals.
-        let (sealed, promised) =
-            futures::join!(seal(quorum, end), promise(quorum, votes, priority));
+        let promising = promise(quorum, votes, priority);
+        // A promise holds only while no other swap is chosen, so it need not follow the seals. But
+        // they stop a live gatherer, and then wait until any conflict over the promise is settled.
+        let (sealed, promised) = if end.prepared.is_gatherer_alive {
+            let promised = promising.await;
+            let now = self.progress.borrow().clone();
+            if now.term == old {
+                end.after = now;
+            }
+            (futures::join!(seal(quorum, end), self.bucket.manifest()).0, promised)
+        } else {
+            futures::join!(seal(quorum, end), promising)
+        };
         sealed?;
         invariants::check_header(&end.after.header)?;
         if end.after.header.tide > read_up_to {

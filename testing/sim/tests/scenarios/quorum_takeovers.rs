@@ -33,7 +33,6 @@ fn home(world: &World) -> Region {
 
 /// Writes at each replica for `time`, and checks the slowest save and the slowest way to all others.
 async fn keep_deadlines(world: &World, time: Duration, saved_ms: u64, shown_ms: u64) {
-    let began = Instant::now();
     let write = async |(turn, from): (u32, &Node)| {
         sleep(turn * millis(150)).await;
         let (sent, mut client, row) = (Instant::now(), world.client(), from.name());
@@ -50,7 +49,7 @@ async fn keep_deadlines(world: &World, time: Duration, saved_ms: u64, shown_ms: 
         join_all(turns.flat_map(|it| world.replicas.iter().map(move |from| (it, from))).map(write));
     let (saved, shown): (Vec<_>, Vec<_>) = times.await.into_iter().unzip();
     let (saved, shown) = (saved.into_iter().max().unwrap(), shown.into_iter().max().unwrap());
-    println!("saved {saved:?} shown {shown:?} in {:?}", began.elapsed());
+    println!("saved {saved:?} shown {shown:?}");
     assert!(saved <= millis(saved_ms), "a write takes {saved:?} to save");
     assert!(shown <= millis(shown_ms), "a write takes {shown:?} to show");
 }
