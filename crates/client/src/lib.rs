@@ -28,8 +28,10 @@
 //! To do without HTTP altogether, embed `tidemark-replica` instead.
 
 mod answer;
+mod batches;
 mod client;
 mod condition;
+mod envelope;
 mod error;
 mod events;
 mod fleet;
@@ -41,6 +43,7 @@ mod options;
 mod outdated;
 mod queries;
 mod session;
+mod vectors;
 mod watch;
 mod write;
 

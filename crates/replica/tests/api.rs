@@ -304,3 +304,55 @@ async fn a_write_does_not_wait_for_the_home_of_a_key_from_the_future() {
         assert!(failure.is_none_or(|it| it.error == Error::Timeout), "{ahead} {home}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cached_rows_are_those_of_an_ordinary_read_while_writes_and_tides_change_them() {
+    let (_, replicas) = two_replicas().await;
+    let (keys, options) =
+        (["a", "b", "never"].map(|it| RowKey::new("t", it).unwrap()), RequestOptions::default());
+    let cached = |replica: &Replica| {
+        let mut json = Vec::new();
+        let answer = replica.read_cached(&keys, &options, &mut json).unwrap();
+        (answer, format!("[{}]", String::from_utf8(json).unwrap()))
+    };
+    assert_eq!(cached(&replicas[0]).0.value, [0, 1, 2]);
+    let (mut different, mut writes) = (std::collections::BTreeSet::new(), Vec::new());
+    for step in 0..600 {
+        if step % 7 == 0 {
+            let (writer, key) = (replicas[step % 2].clone(), ["a", "b", "a"][step % 3]);
+            let op = if step % 11 == 0 { delete(key) } else { incr(key) };
+            let write = async move { save(&writer, json!([op]), &Default::default()).await };
+            writes.push(Env::system(0).spawn(write));
+        }
+        for replica in &replicas {
+            let read = replica.read(&keys, &options).await.unwrap();
+            let (answer, json) = cached(replica);
+            assert_eq!((answer.value.len(), answer.session), (0, read.session));
+            assert_eq!(json, serde_json::to_string(&read.value).unwrap());
+            different.insert(json);
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(different.len() > 20, "{different:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_cached_rows_never_goes_behind_its_session() {
+    let (_, [near, far]) = two_replicas().await;
+    count(&far, "a", &RequestOptions::default()).await;
+    let session = save(&near, json!([incr("a")]), &RequestOptions::default()).await;
+    let read = far.read_cached(&[RowKey::new("t", "a").unwrap()], &session, &mut Vec::new());
+    assert_eq!(read.unwrap_err(), Error::BehindSession);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_waiting_writes_are_pushed_before_the_gap_has_passed() {
+    let (_, [near, _]) = two_replicas().await;
+    let options = RequestOptions::default();
+    let writes = (0..6000).map(async |number| {
+        tokio::time::sleep(Duration::from_millis(number / 100)).await;
+        near.write(batch(json!([incr("a")])), false, &options).await.unwrap().position.seq
+    });
+    let segments = std::collections::BTreeSet::from_iter(futures::future::join_all(writes).await);
+    assert!(segments.len() >= 5, "{segments:?}");
+}
