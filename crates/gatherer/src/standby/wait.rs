@@ -38,7 +38,7 @@ enum ReadLogs {
 
 impl Takeover {
     /// A takeover from a gatherer that is alive.
-    fn without_waiting(end: End) -> Self {
+    pub(super) fn without_waiting(end: End) -> Self {
         let false_takeovers = FalseTakeovers::default();
         Self { end, readers: None, false_takeovers, follows_long_silence: false }
     }

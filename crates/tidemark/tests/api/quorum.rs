@@ -1,0 +1,71 @@
+//! `tidemark dev --quorum`, and the commands on a quorum.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tidemark_lab::cluster::Port;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+use crate::client::Client;
+use crate::{BINARY, eventually, set};
+
+/// Runs `line` with the variables of the cluster in `data`. Returns all that it prints, as an `Err`
+/// if it fails.
+async fn run(data: &Path, line: &str) -> Result<String, String> {
+    let script = std::fs::read_to_string(data.join("env")).unwrap();
+    let variables = script.lines().filter_map(|it| it.strip_prefix("export ")?.split_once('='));
+    let mut command = Command::new(BINARY);
+    command.args(line.split(' ')).envs(variables).env("NO_PROXY", "127.0.0.1");
+    let output = command.stdin(Stdio::null()).output().await.unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(text) } else { Err(text) }
+}
+
+#[tokio::test]
+async fn a_quorum_outlives_us_east_and_commands_work_or_refuse() {
+    let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
+    let mut command = Command::new(BINARY);
+    command.args(["dev", "--quorum", "--replicas=1", "--latency=none", "--data"]).arg(data.path());
+    command.env("TIDEMARK_PORT", port.address().port().to_string()).kill_on_drop(true);
+    let mut dev = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let (mut lines, mut in_us_east) = (BufReader::new(dev.stdout.take().unwrap()).lines(), vec![]);
+    loop {
+        let line = lines.next_line().await.unwrap().expect("`dev` to say what to try");
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["curl", ..] => break,
+            ["store" | "compactor-0", "us-east", _, "pid", pid] => in_us_east.push(pid.to_owned()),
+            _ => {}
+        }
+    }
+    let (replica, run) = (Client::at(port.address()), async |line| run(data.path(), line).await);
+    replica.write(&[set("before", 1)]).await.ok();
+    assert!(run("status").await.unwrap().ends_with("the loss of any one place.\n"));
+    for line in ["verify", "repair", "export", "places set a=s3://tidemark/dev"] {
+        assert!(run(line).await.unwrap_err().contains("does not support yet"), "{line}");
+    }
+    assert!(run("places promote london").await.unwrap_err().contains("no home to move"));
+
+    let places = "--place a=s3://tidemark/dev --place b=s3://tidemark/b";
+    let init = format!("init --bucket s3://tidemark/dev {places} --place c=s3://tidemark/c");
+    assert!(run(&init).await.unwrap_err().contains("add --experimental"));
+    let again = format!("{init} --experimental");
+    assert!(run(&again).await.unwrap_err().contains("already a database"));
+    let two = format!("init --bucket s3://tidemark/dev {places} --experimental");
+    assert!(run(&two).await.unwrap_err().contains("three places"));
+
+    assert_eq!(in_us_east.len(), 2);
+    for pid in in_us_east {
+        kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    }
+    eventually("a write is saved", async || replica.write(&[set("later", 1)]).await.status == 200)
+        .await;
+    eventually("a strong read shows both", async || {
+        let answer = replica.get("/v1/tables/t/rows?pull=strong").await;
+        answer.status == 200 && answer.ok_keys() == ["before", "later"]
+    })
+    .await;
+    assert!(run("status").await.unwrap().contains("NO PLACE CAN BE SPARED"));
+    assert!(run("configure --remember 2h").await.unwrap().contains("is now 2h"));
+}
