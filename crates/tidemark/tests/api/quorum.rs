@@ -61,11 +61,7 @@ async fn a_quorum_outlives_us_east_and_commands_work_or_refuse() {
     }
     eventually("a write is saved", async || replica.write(&[set("later", 1)]).await.status == 200)
         .await;
-    eventually("a strong read shows both", async || {
-        let answer = replica.get("/v1/tables/t/rows?pull=strong").await;
-        answer.status == 200 && answer.ok_keys() == ["before", "later"]
-    })
-    .await;
+    assert_eq!(replica.keys().await, ["before", "later"]);
     assert!(run("status").await.unwrap().contains("NO PLACE CAN BE SPARED"));
     assert!(run("configure --remember 2h").await.unwrap().contains("is now 2h"));
 }

@@ -65,7 +65,7 @@ pub(super) async fn move_home(
     let (head, tides) = seal_tides(home, &manifest).await?;
     let logs = head.vector.logs.keys().map(|&log| seal_log(home, &head, log));
     let segments = try_join_all(Vec::from_iter(logs)).await?.concat();
-    let files = named_files(home, &manifest).await?;
+    let (files, sources) = (named_files(home, &manifest).await?, [to, home]);
     for _ in 0..MAX_ATTEMPTS {
         // If the mirror is emptied during the copies, the swap fails.
         let Some(Versioned { revision, .. }) = target.read_mirror().await? else { return Ok(()) };
@@ -74,7 +74,7 @@ pub(super) async fn move_home(
             stream::iter(Vec::from_iter(slots))
                 .buffer_unordered(COPY_CONCURRENCY)
                 .try_collect::<()>(),
-            copy_missing(files.clone(), &[to, home], to, progress),
+            copy_missing(files.clone(), &sources, to, progress),
         )?;
         if target.publish(&manifest, &revision).await? {
             return Ok(());

@@ -47,14 +47,10 @@ fn cut_unencoded(log: &mut OwnLog, applied: TideNo) -> CutSegment {
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
 <<<<<<< HEAD
-    let (position, bytes) = cut_unencoded(log, applied).encode(0);
-=======
-<<<<<<< HEAD
     let (position, bytes) =
         log.cut(floors(applied), SendTiming::default(), 0, Instant::now()).encode(0);
 =======
-    let (position, bytes) = cut_unencoded(log, applied).encode();
->>>>>>> main
+    let (position, bytes) = cut_unencoded(log, applied).encode(0);
 >>>>>>> takeover
     (position.seq, Segment::decode(ObjectKey::Segment(position), bytes).unwrap())
 }
