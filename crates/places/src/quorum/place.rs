@@ -6,6 +6,7 @@
 //! only a few trial requests, and the first timely answer ends the silence.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -71,6 +72,8 @@ pub struct Place {
     index: usize,
     bucket: Bucket,
     shared: Arc<Shared>,
+    /// See [`Self::note_progress`]. Each request to the places has a flag of its own.
+    has_progress: Arc<AtomicBool>,
 }
 
 struct Shared {
@@ -103,7 +106,7 @@ struct Failure {
 impl Place {
     pub(super) fn new(index: usize, name: &str, bucket: Bucket) -> Self {
         let shared = Shared { name: name.into(), kinds: Mutex::default() };
-        Self { index, bucket, shared: Arc::new(shared) }
+        Self { index, bucket, shared: Arc::new(shared), has_progress: Arc::default() }
     }
 
     pub(super) fn with_client(&self, bucket: Bucket) -> Self {
@@ -175,6 +178,18 @@ impl Place {
             state.last_trial = Some(Instant::now());
         }
         is_due
+    }
+
+    /// Notes that the place has begun to answer the request that was given this value. It then gets
+    /// time for a download or for further round trips, before it counts as late.
+    pub fn note_progress(&self) {
+        self.has_progress.store(true, Ordering::Relaxed);
+    }
+
+    /// The value to give to one request, and the flag that [`Self::note_progress`] sets.
+    pub(super) fn for_one_request(&self) -> (Self, Arc<AtomicBool>) {
+        let has_progress = Arc::<AtomicBool>::default();
+        (Self { has_progress: has_progress.clone(), ..self.clone() }, has_progress)
     }
 
     /// Counts a request as in flight until the result is dropped.
