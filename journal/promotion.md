@@ -1,0 +1,31 @@
+# Promoting a mirror
+
+## The problem
+
+Mirrors had the snapshot and the tides, but nothing could make one the home. [The model](early-tides-and-promotion.md) showed which rules a promotion needs.
+The targets were that writes are saved again 15 s after the command, and that a forced promotion lacks at most the last second.
+
+## The choices
+
+Options without figures were rejected by reasoning, and were not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does the home move? | The command stops the database, seals the term and the logs, and copies what is left. The new home then looks like a bucket after a crash of every process. | The model's way, in which each term and log stays in its first home. Every reader, the sweeper and `repair` would need two homes, for an event that is rare and has an operator. The old home could also not go until the next snapshot. |
+| How do processes follow? | They exit, and their supervisor starts them again. | Changing the client inside a running process. The old one is in every task. |
+| What stops them? | A final manifest, which has the kind of a mirror's. No process can take it for the home's, and it leads a new process to the new home. | A manifest that names another home, which each reader of it would have to check |
+| Can two commands run at once? | The term's seal names a successor that is in the final manifest, so all copy the same bytes. | A random successor. A slow command would then overwrite the seal of a term that had begun at the new home. |
+| Which term follows the seal? | One that no gatherer has. | The first seal that is found. Its term may have sent early tides to the mirror that never counted. |
+| Twins | Stored before the database is stopped | Left to the sweeper, which would raise an alarm for each |
+
+**Rule M7 stays, and has a cost.** Mirrors follow a home that was rolled back, and so delete what may be the only newer copy. Refusing while a mirror is ahead is not enough, since the home's
+generation soon passes it. It would take a mark in the mirror that only `places set` removes, and that is not built. The manual says to promote before any compactor runs on a home that went back.
+
+## Results
+
+RESULTS
+
+## Not checked
+
+The model has the move in its own form, and not in this one. The simulator's oracle follows one home, so no random run promotes. The tests in `crates/admin` race and interrupt the command beside real replicas,
+but with no failed request. Nothing was run at full size, where a forced promotion must store every file again.
