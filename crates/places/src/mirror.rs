@@ -79,6 +79,7 @@ impl Mirror {
                 Err(self.leads_to("a bucket of another database"))
             }
             Root::Home(_) => Err(self.leads_to("the home, or to a copy of it")),
+            Root::Mirror(it) if it.value.is_former_home() => Err(self.leads_to("a former home")),
             root => Ok(root),
         }
     }

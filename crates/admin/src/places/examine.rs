@@ -49,7 +49,7 @@ pub(super) async fn examine(
     let candidates = try_join_all(opened).await?;
     let Some(home) = candidates.iter().find(|it| it.is_home) else {
         let known = old.places.home.as_ref().map_or_else(String::new, |it| format!(", {it}"));
-        let why = format!("the list must include the home{known}, which cannot be moved");
+        let why = format!("the list must include the home{known}; `places promote` moves it");
         return Err(Error::BadPlaces(why));
     };
     let distinct = check_distinct(places, home, &candidates, &kept).await;
@@ -63,7 +63,7 @@ pub(super) async fn examine(
     let mut mirrors = Vec::from_iter(wanted.iter().filter(|&it| it != home.place).cloned());
     mirrors.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Examined {
-        list: PlaceList { home: Some(home.place.clone()), mirrors, ..PlaceList::default() },
+        list: PlaceList { home: Some(home.place.clone()), mirrors, ..old.places.clone() },
         new_mirrors: new.iter().map(|it| (it.place.clone(), it.bucket.clone())).collect(),
     })
 }
@@ -175,6 +175,7 @@ impl<'a> Candidate<'a> {
                 None => foreign_object(&bucket, database).await.map_err(failed)?,
             },
             _ if root.database() != Some(database) => Some("it belongs to another database".into()),
+            Root::Mirror(it) if it.value.is_former_home() => Some("it is a former home".into()),
             Root::Home(_) | Root::Mirror(_) => None,
         };
         if let Some(why) = obstacle {

@@ -6,12 +6,14 @@
 //! 4. `fill` waits until every mirror has the snapshot.
 //!
 //! Each step finds what an earlier run has done, so the command can be interrupted and repeated.
-//! `check` reads the mirrors' files for `verify` and `repair`, and `create` makes a quorum.
+//! `check` reads the mirrors' files for `verify` and `repair`, `create` makes a quorum, and
+//! `promote` moves the home.
 
 mod check;
 mod create;
 mod examine;
 mod fill;
+mod promote;
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{MirrorManifest, PlaceInfo, PlaceList};
@@ -20,6 +22,7 @@ use tidemark_places::{Places, Root};
 pub use self::check::{MirrorReport, check_mirrors};
 pub use self::create::create_quorum;
 use self::examine::{Examined, examine, unfit};
+pub use self::promote::{Promoted, Salvage, find_place, promote};
 use crate::change::change_manifest;
 use crate::{Progress, Result};
 

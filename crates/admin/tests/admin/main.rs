@@ -14,6 +14,7 @@ mod lost;
 mod manifest_copy;
 mod overlap;
 mod overtaken;
+mod promote;
 mod repair;
 mod repaired_twice;
 mod restored;

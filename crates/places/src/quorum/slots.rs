@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Entry, Seal, Slot};
-use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Result, twice_if_corrupt};
+use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
 
 use super::{Answers, Kind, Place, Quorum, Subset};
 
@@ -90,9 +90,7 @@ impl Quorum {
 
     /// Reads the slot `key` in every place.
     pub async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Verdict<T>> {
-        let read = |place: Place| async move {
-            Held::read(place.bucket(), key, || place.bucket().get(key)).await
-        };
+        let read = |place: Place| async move { Held::read(&place, key).await };
         self.ask_until(Kind::read_of(key), read, has_entry).await.map(verdict)
     }
 
@@ -100,22 +98,31 @@ impl Quorum {
     /// the log up to this slot.
     pub async fn seal_slot<T: Entry>(&self, key: ObjectKey, seal: Seal) -> Result<Verdict<T>> {
         let put = |place: Place| async move {
-            let (bucket, bytes) = (place.bucket(), seal.encode(key));
-            Held::read(bucket, key, || async { bucket.create_or_get(key, &bytes).await.map(Some) })
-                .await
+            if place.bucket().create(key, seal.encode(key)).await? {
+                return Ok(Held::Seal);
+            }
+            place.note_progress();
+            match Held::read(&place, key).await? {
+                Held::Free => {
+                    Err(Error::Unreachable(format!("a conflict at {key} stored nothing")))
+                }
+                held => Ok(held),
+            }
         };
         self.ask_until(Kind::write_of(key), put, has_entry).await.map(verdict)
     }
 }
 
 impl<T: Entry> Held<T> {
-    /// Decodes what `fetch` brings from `bucket`. Bytes that fail their checksum are fetched again.
-    async fn read<F>(bucket: &Bucket, key: ObjectKey, fetch: impl Fn() -> F) -> Result<Self>
-    where
-        F: Future<Output = Result<Option<Bytes>>>,
-    {
+    /// Reads the slot `key` in `place`. Bytes that fail their checksum are fetched again.
+    async fn read(place: &Place, key: ObjectKey) -> Result<Self> {
+        let bucket = place.bucket();
+        let on_found = |_| {
+            place.note_progress();
+            true
+        };
         let attempt = || async {
-            let Some(bytes) = fetch().await? else { return Ok(Self::Free) };
+            let Some(bytes) = bucket.get_if(key, on_found).await? else { return Ok(Self::Free) };
             Ok(match Slot::decode(key, bytes.clone())? {
                 Slot::Filled(entry) => Self::Entry(entry, bytes),
                 Slot::Sealed(_) => Self::Seal,
