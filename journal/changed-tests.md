@@ -1081,3 +1081,10 @@ from 1.85 s to 3.45 s, its row was deleted between 2.39 s and 2.60 s, and none o
 Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_exists` may get it. The row that it names needs a delete that was not refused, that the session had not seen,
 that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
 A second reader found this change and the one before it sound.
+
+## Tides in a mirror
+
+`a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` empties a mirror, waits for the compactor to notice, denies all access, removes the mirror, and expects it to stay empty.
+With early tides, the gatherer may store a tide there in that wait, while the mirror is still listed. The test now empties the mirror again before it allows access, so it still fails at any object that is stored after the removal.
+
+The oracle refused any tide in a mirror. It now takes intact tides, refuses seals and copies, and fails if a tide that no snapshot covers is deleted there. The liveness phase fails if a covered one stays.

@@ -35,6 +35,14 @@ impl TideReader {
             self.next_probe_ahead = Some(now + MIN_PROBE_AHEAD_INTERVAL);
             self.cursor.tail.probe_ahead();
         }
+        // The probe that has found this tide showed no free slot, and the next may come too late.
+        // With one home, a probe of the copy fills that gap.
+        let round_trip = self.cursor.tail.pacing_place().min_rtt();
+        let is_late =
+            self.freshness.current_at().is_some_and(|at| oldest(at) + round_trip > max_age);
+        if may_probe && is_quiet && is_late && self.loss_watch.is_none() {
+            self.cursor.tail.find_end();
+        }
     }
 
     /// Makes sure of a 404 to verify, if there has been none. The last tide has come with

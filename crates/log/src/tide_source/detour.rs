@@ -35,6 +35,11 @@ impl Detour {
         self.failures.fetch_update(Relaxed, Relaxed, count).ok();
     }
 
+    /// Notes that the place has not answered a probe that two others have.
+    pub fn avoid(&self) {
+        self.failures.store(MAX_FAILURES, Relaxed);
+    }
+
     /// If `place` is avoided, finds out whether it has the tide `key` within `patience`.
     pub fn try_again(&self, place: &Bucket, key: ObjectKey, patience: Duration) {
         let mut trial = self.trial.lock();

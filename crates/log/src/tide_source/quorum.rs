@@ -107,21 +107,30 @@ impl QuorumTides {
         Ok(answers)
     }
 
-    async fn probe(&self, tide: TideNo) -> Result<Option<Tide>> {
-        let ([near, witness], id) = (self.pair(), self.id(tide));
+    /// Asks the `pair` about `tide`, and the third place if need be. The tide `counts` if it has a
+    /// proof already.
+    async fn ask_pair(
+        &self,
+        tide: TideNo,
+        pair @ [near, witness]: [&Place; 2],
+        counts: bool,
+    ) -> Result<Answers<Answer>> {
+        let id = self.id(tide);
         let before = self.sightings.lock().of(tide);
-        let counts = self.is_proven(tide);
         // Both of the pair may lack a tide that is stored, if one has forgotten it.
         let is_overdue = before.first_probed.is_some_and(|at| at.elapsed() > VERIFY_404_AFTER);
-        let (expected, nearest) = (*self.expected.lock(), near.index());
+        let (expected, indexes) = (*self.expected.lock(), pair.map(Place::index));
         let delay = match expected == Expected::Usual && !counts {
             true => witness.distance().saturating_sub(near.distance()),
             false => Duration::ZERO,
         };
         let request = move |place: Place| async move {
-            match place.index() == nearest && expected != Expected::Large {
-                true => get(place, id, delay).await,
-                false => head(place, id).await,
+            match place.index() {
+                index if index == indexes[1] || expected == Expected::Large => {
+                    head(place, id).await
+                }
+                index if index == indexes[0] => get(place, id, delay).await,
+                _ => get(place, id, Duration::ZERO).await,
             }
         };
         let suffice = move |answers: &Answers<Answer>| {
@@ -129,40 +138,52 @@ impl QuorumTides {
             counts && answers.count(|it| it.tide.is_some()) > 0
                 || all >= Quorum::MAJORITY && (tides > 0 || !counts && !is_overdue)
         };
-        let first = Subset::from_iter([nearest, witness.index()]);
-        let (answers, ()) = futures::join!(self.ask(tide, first, request, suffice), async {
+        let asked = self.ask(tide, Subset::from_iter(indexes), request, suffice);
+        let (answers, ()) = futures::join!(asked, async {
             if before.has_seal {
                 timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
             }
         });
-        let answers = answers?;
-        for place in [near, witness].into_iter().filter(|_| !counts) {
-            if answers.get(place.index()).is_none() {
-                self.detours[place.index()].record(false);
+        answers
+    }
+
+    async fn probe(&self, tide: TideNo) -> Result<Option<Tide>> {
+        let (pair @ [near, witness], id, counts) =
+            (self.pair(), self.id(tide), self.is_proven(tide));
+        let answers = self.ask_pair(tide, pair, counts).await?;
+        let [at_near, at_witness] = pair.map(|place| answers.get(place.index()).map(|it| it.held));
+        for place in pair.into_iter().filter(|it| !self.is_avoided(it)) {
+            match answers.get(place.index()) {
+                Some(answer) if answer.is_tide() => self.detours[place.index()].record(true),
+                None if !counts && answers.iter().count() >= Quorum::MAJORITY => {
+                    self.detours[place.index()].avoid();
+                }
+                _ => {}
             }
         }
-        if answers.count(Answer::is_tide) == 0 {
+        let first_held = self.sightings.lock().of(tide).first_held;
+        let Some(first_held) = first_held else {
             // An adopted tide may be left only as its copy.
             return if counts { download_anywhere(&self.quorum, id).await } else { Ok(None) };
-        }
-        let witness_lacks = answers.get(witness.index()).is_some_and(|it| it.held == Held::Nothing);
-        let is_young = before.first_held.is_none_or(|at| at.elapsed() < MAX_LAG);
-        if witness_lacks && is_young && !self.is_avoided(witness) && !self.is_proven(tide) {
+        };
+        let is_coming =
+            |place| !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(place);
+        if at_witness == Some(Held::Nothing) && is_coming(witness) && !self.is_proven(tide) {
             return Ok(None);
         }
-        let holders = answers.iter().filter(|(_, it)| it.is_tide());
-        holders
-            .filter(|it| !self.detours[it.0].is_avoided())
-            .for_each(|it| self.detours[it.0].record(true));
-        match answers.get(nearest).cloned() {
-            Some(Answer { tide: Some(tide), .. }) => Ok(Some(tide)),
-            Some(Answer { held: Held::Tide | Held::Nothing, .. }) => {
-                let is_coming = !counts && is_young && !self.is_avoided(near);
-                let patience =
-                    if is_coming { witness.distance().max(MIN_PATIENCE) } else { Duration::ZERO };
-                self.wait_for(near, id, patience).await
+        match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
+            (Some(tide), Some(Held::Nothing)) => {
+                self.detours[near.index()].record(false);
+                Ok(Some(tide))
             }
-            _ => download_anywhere(&self.quorum, id).await,
+            (Some(tide), _) => Ok(Some(tide)),
+            (None, Some(Held::Nothing)) if is_coming(near) => {
+                self.wait_for(near, id, witness.distance().max(MIN_PATIENCE)).await
+            }
+            (None, Some(Held::Tide | Held::Nothing)) => {
+                self.wait_for(near, id, Duration::ZERO).await
+            }
+            (None, _) => download_anywhere(&self.quorum, id).await,
         }
     }
 

@@ -121,6 +121,8 @@ fn a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_
         .await;
         world.bucket(Sydney).link().impair(NO_ACCESS);
         world.set_places(&[UsEast, London]).await.unwrap();
+        // An early tide may have come while the mirror was still listed.
+        world.bucket(Sydney).empty();
         world.bucket(Sydney).heal();
         // Its next swap of the manifest would end its epoch.
         old.link_to(UsEast)

@@ -39,6 +39,33 @@ fn has(world: &World, region: Region, key: ObjectKey) -> bool {
     world.bucket(region).objects().contains(&key)
 }
 
+/// Checks that nine tenths of what `region` receives during `work` come from its own place.
+async fn reads_nearby(world: &World, region: Region, work: impl Future<Output = ()>) {
+    let received = || Region::ALL.map(|it| world.bucket(it).traffic_from(region).bytes_down);
+    let before = received();
+    work.await;
+    let after = received();
+    let all = after.iter().sum::<u64>() - before.iter().sum::<u64>();
+    let near = after[region as usize] - before[region as usize];
+    assert!(near * 10 > all * 9, "{region:?} gets {near} of {all} bytes nearby");
+}
+
+#[test]
+fn an_idle_replica_stays_ready_when_its_link_to_the_home_is_lost_as_writes_begin() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        sleep(secs(10)).await;
+        world.link(Sydney, UsEast).cut_off(Cut::BLACK_HOLE);
+        let _writing = fill_tides(world, us_east);
+        for _ in 0..200 {
+            sleep(millis(50)).await;
+            assert!(sydney.is_ready());
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn each_region_downloads_tides_from_its_own_place_and_is_never_stale() {
     run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
@@ -55,15 +82,7 @@ fn each_region_downloads_tides_from_its_own_place_and_is_never_stale() {
         are_fresh().await;
         let writing = fill_tides(world, &world.replicas[0]);
         sleep(secs(3)).await;
-        let received = |to| Region::ALL.map(|it| world.bucket(it).traffic_from(to).bytes_down);
-        let before = [London, Sydney].map(received);
-        are_fresh().await;
-        for (region, before) in [London, Sydney].into_iter().zip(before) {
-            let after = received(region);
-            let all = after.iter().sum::<u64>() - before.iter().sum::<u64>();
-            let near = after[region as usize] - before[region as usize];
-            assert!(near * 10 > all * 9, "{region:?} gets {near} of {all} bytes nearby");
-        }
+        reads_nearby(world, London, reads_nearby(world, Sydney, are_fresh())).await;
         drop(writing);
         world.converge().await
     });
@@ -143,6 +162,7 @@ fn a_reader_goes_around_its_own_place_and_comes_back() {
             assert!(reader.is_ready());
             world.bucket(own).heal();
             sleep(secs(5)).await;
+            reads_nearby(world, own, sleep(secs(10))).await;
             let after = times_to_show(world, writer, reader, 20).await;
             assert!(after[10] < before[10] + millis(60), "{after:?} against {before:?}");
             Ok(())
