@@ -28,16 +28,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
 use tidemark_bucket::format::{Manifest, Role, Seal, Term, Tide, TideId, invariants};
-use tidemark_bucket::{Backoff, Error, Nonce, Result, Task};
+use tidemark_bucket::{Backoff, Error, Nonce, ObjectKey, Result, Task};
 use tidemark_log::Progress;
 use tidemark_places::{Kind, Place, Promise, Quorum, Verdict, Votes};
 
 use super::{End, Standby, Takeover};
 
-/// Once a slot has a tide, this many more are sealed at once, since the gatherer may be alive.
-const SEALS_AT_ONCE: u64 = 4;
+/// The most slots that are read or sealed at once. A live gatherer is about this far ahead of a reader
+/// by the time that it meets a seal.
+const MAX_SLOTS_AT_ONCE: usize = 12;
 /// The seals have stopped the old gatherer, so a swap that is outbid is repeated.
 const MAX_SWAP_ATTEMPTS: usize = 4;
 const PUBLISH_BACKOFF: Backoff = Backoff::from_millis(200);
@@ -48,23 +51,19 @@ pub(super) struct Prepared {
     /// The tides that some place has, and that this process has no proof of.
     unproven: Vec<(TideId, Bytes)>,
     votes: Option<Votes>,
+    is_gatherer_alive: bool,
 }
 
 impl Standby {
     /// Finds the last tide that any place has, or `None` if the gatherer is alive.
     pub(super) async fn find_end_in_quorum(&self, quorum: &Quorum, at: Progress) -> Option<End> {
         let find = async {
-            let (silent_after, mut end) = (at.header.tide, End::at(at));
-            while let Verdict::Entry(_, tide, bytes) =
-                quorum.read_slot(end.next(0).key()).await.ok()?
-            {
-                end.pass(tide, bytes).ok()?;
-                // This process's reader is only late.
-                if end.after.header.acknowledged > silent_after {
-                    return None;
-                }
-            }
-            Some(end)
+            let (silent_after, mut end, mut unproven) = (at.header.tide, End::at(at), Vec::new());
+            let read = |key| quorum.read_slot(key);
+            walk(&mut end.after, 1, read, |id, bytes| unproven.push((id, bytes))).await.ok()?;
+            end.prepared.unproven = unproven;
+            // Otherwise this process's reader is only late.
+            (end.after.header.acknowledged <= silent_after).then_some(end)
         };
         let (mut end, votes) = futures::join!(find, self.read_votes_early());
         end.as_mut()?.prepared.votes = votes;
@@ -75,7 +74,7 @@ impl Standby {
     pub(super) async fn moving_end(&self) -> End {
         let votes = self.read_votes_early().await;
         let after = self.progress.borrow().clone();
-        End { after, prepared: Prepared { unproven: Vec::new(), votes } }
+        End { after, prepared: Prepared { unproven: Vec::new(), votes, is_gatherer_alive: true } }
     }
 
     async fn read_votes_early(&self) -> Option<Votes> {
@@ -118,48 +117,47 @@ impl Standby {
     }
 }
 
-impl End {
-    /// The slot that lies `ahead` of the one after this end.
-    fn next(&self, ahead: u64) -> TideId {
-        TideId { term: self.after.term, tide: self.after.header.tide + 1 + ahead }
-    }
-
-    /// Moves over `tide`, which some place has in the next slot.
-    fn pass(&mut self, tide: Tide, bytes: Bytes) -> Result<()> {
-        invariants::check_monotonic(&self.after.header, &tide.header)?;
-        self.prepared.unproven.push((self.next(0), bytes));
-        self.after = Progress::after(tide.header, tide.announcements.send_timing);
-        Ok(())
+/// Moves `after` over each tide that a `request` finds in any place, and gives that `to_adopt`. At
+/// first it asks for `width` slots at once, and for one more with each tide.
+async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
+    after: &mut Progress,
+    mut width: usize,
+    request: impl Fn(ObjectKey) -> F,
+    mut to_adopt: impl FnMut(TideId, Bytes),
+) -> Result<()> {
+    let mut requests = FuturesOrdered::new();
+    loop {
+        let next = TideId { term: after.term, tide: after.header.tide + 1 };
+        while requests.len() < width {
+            requests.push_back(request(
+                TideId { tide: next.tide + requests.len() as u64, ..next }.key(),
+            ));
+        }
+        match requests.next().await.expect("a slot has been asked for")? {
+            Verdict::Entry(_, tide, bytes) => {
+                invariants::check_monotonic(&after.header, &tide.header)?;
+                *after = Progress::after(tide.header, tide.announcements.send_timing);
+                to_adopt(next, bytes);
+            }
+            Verdict::Damaged(error) => return Err(error),
+            Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => return Ok(()),
+        }
+        width = MAX_SLOTS_AT_ONCE.min(width + 1);
     }
 }
 
 /// Seals the first slot from `end` on in which no place has a tide, and adopts the tides before it.
-async fn seal(quorum: &Quorum, end: &mut End) -> Result<()> {
-    let (mut slots, mut is_sealed) = (1, false);
-    while !is_sealed || !end.prepared.unproven.is_empty() {
-        let copies = std::mem::take(&mut end.prepared.unproven).into_iter();
-        let copies = try_join_all(copies.map(|(id, bytes)| adopt(quorum, id, bytes)));
-        let seal = |ahead| quorum.seal_slot::<Tide>(end.next(ahead).key(), Seal::FINAL);
-        let (verdicts, copied) = futures::join!(join_all((0..slots).map(seal)), copies);
-        copied?;
-        for verdict in verdicts {
-            match verdict? {
-                Verdict::Entry(_, tide, bytes) => end.pass(tide, bytes)?,
-                Verdict::Damaged(error) => return Err(error),
-                Verdict::Sealed => {
-                    is_sealed = true;
-                    break;
-                }
-                Verdict::Free | Verdict::PartlySealed => unreachable!("a seal fills each slot"),
-            }
-        }
-        slots = if is_sealed { 0 } else { SEALS_AT_ONCE };
-    }
-    Ok(())
+async fn seal(quorum: &Quorum, End { after, prepared }: &mut End) -> Result<()> {
+    let copy = |id, bytes| quorum.env().spawn(adopt(quorum.clone(), id, bytes));
+    let mut copies = Vec::from_iter(prepared.unproven.drain(..).map(|(id, bytes)| copy(id, bytes)));
+    let width = if prepared.is_gatherer_alive { MAX_SLOTS_AT_ONCE } else { 1 };
+    let seal = |key| quorum.seal_slot(key, Seal::FINAL);
+    walk(after, width, seal, |id, bytes| copies.push(copy(id, bytes))).await?;
+    try_join_all(copies).await.map(drop)
 }
 
 /// Seals may have won the tide's slot in the other places. Nothing competes for its copy's key.
-async fn adopt(quorum: &Quorum, id: TideId, bytes: Bytes) -> Result<()> {
+async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
     let put = |place: Place| {
         let bytes = bytes.clone();
         async move { place.bucket().put(id.copy_key(), bytes).await }

@@ -17,6 +17,9 @@ use super::{Kind, Place, Quorum, Subset};
 /// The last place is late this long after the others have answered, besides its own round trip and
 /// the time that they took.
 const LATE_MARGIN: Duration = Duration::from_millis(300);
+/// A promise gets this much longer. Each conflict costs it two more round trips, and a vote is large.
+/// A place that is wrongly left out may be the only one that has not forgotten the last manifest.
+const PROMISE_MARGIN: Duration = Duration::from_millis(2500);
 /// The most that the others' time adds. More is probably a pause of this process.
 const MAX_COUNTED_TIME: Duration = Duration::from_secs(2);
 /// A place that was not asked at first is asked once the others have taken this much longer than a
@@ -250,7 +253,8 @@ impl<T: Send + 'static> Round<T> {
         match self.states[index] {
             State::Failed => last.note_failure(self.kind, self.began),
             State::Waiting => {
-                let half = (LATE_MARGIN + last.distance() + took) / 2;
+                let margin = if self.kind == Kind::Promise { PROMISE_MARGIN } else { LATE_MARGIN };
+                let half = (margin + last.distance() + took) / 2;
                 // A pause of this process can use up only one of the two halves.
                 let late = sleep(half).then(move |()| sleep(half)).map(move |()| index);
                 self.lateness = Some(late.boxed());
