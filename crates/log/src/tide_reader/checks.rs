@@ -30,8 +30,9 @@ pub(super) enum Finding {
     OnlyCopy(TideId, Instant),
     /// No tide counted in this slot at this time. The slot may be ahead of the reader.
     Absent(TideId, Instant),
-    /// At this time the reader had every tide that it could prove, and its term had not ended.
-    Undecided(Instant),
+    /// At this time the reader had every tide that it could prove, and its term had not ended. It may
+    /// also be known that no tide counted in some slot, as with `Absent`.
+    Pulled(Instant, Option<TideId>),
     /// The next slot has been filled, and the snapshot already covers this many tides from it on.
     /// That leaves the 404 unverified, since the slot may have been filled at any time.
     Overtaken(u64),

@@ -17,6 +17,9 @@ use crate::{Found, Log, PrefetchBudget, Tail};
 /// The range of the limit on the tides that are fetched at once. Each needs a connection of its
 /// own.
 pub(super) const WINDOW_LIMITS: RangeInclusive<u64> = 24..=96;
+/// A new reader is nearly always behind. A far one begins with this window, since each doubling costs
+/// it a long round trip.
+const FAR_FIRST_WINDOW: u64 = 8;
 
 /// What a [`Cursor`] has come to.
 pub(super) enum Reached {
@@ -56,7 +59,8 @@ impl Cursor {
     /// Starts at the slot `head`, and prefetches within `memory` bytes.
     pub fn new(sources: TideSources, head: TideId, memory: usize) -> Self {
         let (source, budget) = (sources.of_term(head.term), PrefetchBudget::new(memory));
-        let tail = tail(&source, head, &budget);
+        let window = if source.pacing_place().is_far() { FAR_FIRST_WINDOW } else { 1 };
+        let tail = tail(&source, head, &budget).with_window(window);
         let (unproven, proof) = Default::default();
         Self { sources, term: head.term, source, tail, budget, unproven, proof }
     }

@@ -336,8 +336,11 @@ impl TideReader {
             Finding::Absent(slot, free_at) => {
                 return self.freshness.on_absent(slot, free_at, head).then_some(Step::Current);
             }
-            Finding::Undecided(sent_at) => {
+            Finding::Pulled(sent_at, absent) => {
                 self.freshness.on_pull(sent_at);
+                if let Some(slot) = absent {
+                    self.freshness.on_absent(slot, sent_at, head);
+                }
                 return Some(Step::Current);
             }
             // If snapshots are published about once in a round trip, every check can be overtaken.

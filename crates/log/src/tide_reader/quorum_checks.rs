@@ -27,12 +27,11 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     if !is_last_term(&manifest, head) {
         return Ok(Finding::Inconclusive);
     }
-    // If only one place has the tide, another may have had it, and have forgotten.
-    let is_in_doubt = held.iter().filter(|&&it| it == Held::Tide).count() == 1;
-    Ok(match miss.is_absent && !is_in_doubt && manifest.header.tide < miss.slot.tide {
-        true => Finding::Absent(miss.slot, miss.sent_at),
-        false => Finding::Undecided(miss.sent_at),
-    })
+    // The miss may have left out the one place that has the tide, and another may have forgotten it.
+    let holders = held.iter().filter(|&&it| it == Held::Tide).count();
+    let is_in_doubt = held.len() == quorum.places().len() && holders == 1;
+    let is_absent = miss.is_absent && !is_in_doubt && manifest.header.tide < miss.slot.tide;
+    Ok(Finding::Pulled(miss.sent_at, is_absent.then_some(miss.slot)))
 }
 
 /// Probes `slot`, which is ahead of the reader, and verifies its absence.

@@ -259,3 +259,38 @@ fn a_reader_whose_tides_were_swept_resyncs_although_its_own_place_has_an_old_man
         Ok(())
     });
 }
+
+/// Found on real processes. London misses one place and the gatherer another, so London sees each
+/// tide only once, and never gets a proof of the last.
+#[test]
+fn a_reader_that_cannot_prove_the_last_tides_knows_its_age_and_takes_writes_without_a_gatherer() {
+    let mut plan = Plan { compactors: 1, ..quorum() };
+    plan.settings.keep = secs(2);
+    run_scenario(plan, async |world| {
+        settle(world).await?;
+        let [us_east, london, _] = regions(world);
+        let _writing = fill_tides(world, us_east);
+        world.compactors[0].link_to(London).cut_off(Cut::BLACK_HOLE);
+        london.link_to(Sydney).cut_off(Cut::BLACK_HOLE);
+        london.pause();
+        sleep(secs(3)).await;
+        london.resume();
+        sleep(secs(6)).await;
+        let read = world.client().read(london, Vec::new(), Pull::None).await.unwrap();
+        assert!(read.age < millis(1500), "{:?}", read.age);
+
+        // Nobody can take over, since no seal is stored.
+        world.compactors[0].kill();
+        for (replica, place) in world.replicas.iter().flat_map(|it| Region::ALL.map(|to| (it, to)))
+        {
+            if (replica.region(), place) != (London, Sydney) {
+                replica.link_to(place).impair(no_tides());
+            }
+        }
+        for _ in 0..160 {
+            sleep(millis(50)).await;
+            assert!(london.is_ready());
+        }
+        Ok(())
+    });
+}
