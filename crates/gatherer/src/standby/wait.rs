@@ -104,7 +104,7 @@ impl Standby {
                 && self.can_read_some_logs(&at).await
                 && can_write(&self.bucket).await
             {
-                return Some(Takeover::without_waiting(self.moving_end().await));
+                return Some(Takeover::without_waiting(self.moving_end()));
             }
         }
     }
