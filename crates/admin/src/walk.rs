@@ -184,7 +184,8 @@ impl Walk {
         Ok(false)
     }
 
-    async fn read_to_end(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
+    /// As [`Self::resume`], in a bucket in which nothing is swept.
+    pub async fn read_to_end(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
         let first = TideId { term: self.term(), tide: self.head.tide + 1 };
         let mut reading = pin!(slots_from(bucket, first, self.terms.clone()));
         while let Some(slot) = reading.next().await {

@@ -30,7 +30,7 @@ pub enum Error {
     /// The URL or the credentials are wrong. Tell the operator.
     #[error("{0}")]
     Misconfigured(String),
-    /// The stored format is older or newer than this program can read. Stop.
+    /// The stored format is older or newer than this program can read, or the home has moved. Stop.
     #[error("{0}")]
     Incompatible(String),
     /// The bucket no longer holds the history that this process knows. The process must exit.

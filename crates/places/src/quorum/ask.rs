@@ -4,6 +4,8 @@
 //! A request that is unanswered when the call returns goes on in the background. A PUT so reaches
 //! the third place, and any request still shows whether its place is silent.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
@@ -20,6 +22,9 @@ const LATE_MARGIN: Duration = Duration::from_millis(300);
 /// A promise gets this much longer. Each conflict costs it two more round trips, and a vote is large.
 /// A place that is wrongly left out may be the only one that has not forgotten the last manifest.
 const PROMISE_MARGIN: Duration = Duration::from_millis(2500);
+/// A place that has [begun to answer](Place::note_progress) gets this much more. It is slower than the
+/// others because it has the object, and it may be the only one that has.
+const PROGRESS_MARGIN: Duration = Duration::from_millis(2500);
 /// The most that the others' time adds. More is probably a pause of this process.
 const MAX_COUNTED_TIME: Duration = Duration::from_secs(2);
 /// A place that was not asked at first is asked once the others have taken this much longer than a
@@ -182,6 +187,8 @@ struct Round<T> {
     kind: Kind,
     began: Instant,
     states: Vec<State>,
+    /// Whether each place that was asked has begun to answer.
+    progress: Vec<(usize, Arc<AtomicBool>)>,
     requests: FuturesUnordered<BoxFuture<'static, (usize, Result<T>)>>,
     /// Ends when the last place is late, and gives its index.
     lateness: Option<BoxFuture<'static, usize>>,
@@ -190,7 +197,8 @@ struct Round<T> {
 impl<T: Send + 'static> Round<T> {
     fn new(quorum: Quorum, kind: Kind) -> Self {
         let (began, states) = (Instant::now(), vec![State::HeldBack; quorum.places().len()]);
-        Self { quorum, kind, began, states, requests: FuturesUnordered::new(), lateness: None }
+        let (progress, requests) = Default::default();
+        Self { quorum, kind, began, states, progress, requests, lateness: None }
     }
 
     fn send<F>(&mut self, place: &Place, request: impl Fn(Place) -> F)
@@ -199,7 +207,9 @@ impl<T: Send + 'static> Round<T> {
     {
         let (index, in_flight) = (place.index(), place.count_in_flight(self.kind));
         self.states[index] = State::Waiting;
-        let answer = request(place.clone()).map(move |result| {
+        let (place, has_progress) = place.for_one_request();
+        self.progress.push((index, has_progress));
+        let answer = request(place).map(move |result| {
             drop(in_flight);
             (index, result)
         });
@@ -255,8 +265,15 @@ impl<T: Send + 'static> Round<T> {
             State::Waiting => {
                 let margin = if self.kind == Kind::Promise { PROMISE_MARGIN } else { LATE_MARGIN };
                 let half = (margin + last.distance() + took) / 2;
+                let has_progress = self.progress.iter().find(|it| it.0 == index).cloned();
                 // A pause of this process can use up only one of the two halves.
-                let late = sleep(half).then(move |()| sleep(half)).map(move |()| index);
+                let late = sleep(half).then(move |()| async move {
+                    sleep(half).await;
+                    if has_progress.is_some_and(|it| it.1.load(Ordering::Relaxed)) {
+                        sleep(PROGRESS_MARGIN).await;
+                    }
+                    index
+                });
                 self.lateness = Some(late.boxed());
             }
             State::HeldBack | State::Answered => {}

@@ -1,0 +1,61 @@
+//! Giving the new home each object twice: a file with its twin, and a tide with its copy.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{File, TideId};
+use tidemark_bucket::{Bucket, Error, Listed, ObjectKey, Prefix, Result};
+
+use crate::Progress;
+
+const CONCURRENCY: usize = 16;
+
+/// The size of each file and twin in `bucket`.
+pub(super) async fn sizes_in(bucket: &Bucket) -> Result<BTreeMap<ObjectKey, u64>> {
+    let listed = bucket.list(Prefix::Snapshots, usize::MAX).await?;
+    Ok(listed.into_iter().map(|Listed { key, size }| (key, size)).collect())
+}
+
+/// Stores each of `files` in `to`, with its twin, unless both are there. It comes from the first of
+/// `sources` that has it intact. Returns how many were stored.
+pub(super) async fn copy_missing(
+    files: Vec<File>,
+    sources: &[&Bucket],
+    to: &Bucket,
+    progress: &dyn Progress,
+) -> Result<usize> {
+    let sizes = sizes_in(to).await?;
+    let is_missing =
+        |it: &File| it.name.keys().iter().any(|key| sizes.get(key) != Some(&it.size()));
+    let missing = Vec::from_iter(files.into_iter().filter(is_missing));
+    progress.begin("copying", Some(missing.iter().map(File::size).sum()));
+    let copies = Vec::from_iter(missing.iter().map(|file| copy(file, sources, to, progress)));
+    stream::iter(copies).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+    Ok(missing.len())
+}
+
+async fn copy(
+    file: &File,
+    sources: &[&Bucket],
+    to: &Bucket,
+    progress: &dyn Progress,
+) -> Result<()> {
+    for source in sources {
+        for key in file.name.keys() {
+            if let Some(found) = source.get_file(file, key).await?.filter(|it| it.checked.is_ok()) {
+                to.put_file(file, found.bytes).await?;
+                progress.advance(file.size());
+                return Ok(());
+            }
+        }
+    }
+    Err(Error::lost(file.key()))
+}
+
+/// Stores `bytes` in the slot `key`, and in its copy if it has one.
+pub(super) async fn put_slot(to: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
+    let ObjectKey::Tide(term, tide) = key else { return to.put(key, bytes).await };
+    let copy = to.put(TideId { term, tide }.copy_key(), bytes.clone());
+    futures::try_join!(copy, to.put(key, bytes)).map(drop)
+}
