@@ -5,11 +5,11 @@ use std::time::Duration;
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Failure, Node, Partition, RequestKind, World, large_write};
+use tidemark_sim::{Failure, Node, Partition, RequestKind, World};
 use tokio::time::{Instant, sleep};
 
 use crate::mirrors::{converges, mirrored, three_places};
-use crate::{expect, key, millis, run_scenario, secs, set};
+use crate::{expect, millis, run_scenario, secs, set};
 
 /// Puts a few kilobytes into most tides, until it is dropped.
 pub fn fill_tides(world: &World, replica: &Node) -> [Task<()>; 4] {
@@ -17,7 +17,9 @@ pub fn fill_tides(world: &World, replica: &Node) -> [Task<()>; 4] {
         let (mut client, replica, shared) = (world.client(), replica.clone(), world.clone());
         world.spawn(async move {
             loop {
-                client.write(&replica, large_write(&key("a"), 6000, shared.rng())).await.ok();
+                let value =
+                    String::from_iter((0..200).map(|_| format!("{:x}", shared.rng().bits())));
+                client.write(&replica, set("a", &value)).await.ok();
                 sleep(millis(5)).await;
             }
         })
