@@ -89,7 +89,7 @@ def measure(fleet: Fleet, is_forced: bool) -> None:
     time.sleep(2)
     fleet.start("compactor", "london", COMPACTOR_PORT + 1, "--region=london")
     for at, region in enumerate(REGIONS[1:]):
-        fleet.start("replica", region, REPLICA_PORT + at, f"--region={region}")
+        fleet.start("replica", region, REPLICA_PORT + at, f"--region={region}", f"--name={region}")
         for writer in range(WRITERS_PER_REPLICA):
             arguments = (REPLICA_PORT + at, writer)
             threading.Thread(target=fleet.write, args=arguments, daemon=True).start()

@@ -54,6 +54,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 |---|---|---|
 | [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
 | [mirrors](mirrors.md) | Decision | A copy of the snapshot in each region, and what a reader does when it fails. |
+| [promotion](promotion.md) | Decision | Making a mirror the home, with and without the old one. |
+| [quorum](quorum.md) | Decision | How three places fit beneath the logs, and when one counts as silent. |
 | [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
 | [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |
 | [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |
