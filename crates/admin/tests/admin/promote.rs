@@ -137,7 +137,7 @@ async fn a_move_loses_no_write_and_no_session_although_commands_race_and_are_int
         let (_compactor, new) = stores.serve(2).await;
         assert!(saved.len() > 20);
         for saved in &saved {
-            let session = Some(saved.session.clone());
+            let session = Some(saved.session);
             assert!(shows(&new, saved, &RequestOptions { session, ..Default::default() }).await);
         }
         assert!(write_rows(&new, "b", 8).await.len() > 20);
@@ -188,7 +188,7 @@ async fn a_forced_promotion_lacks_under_a_second_and_keeps_the_old_fleet_out() {
         assert!(is_shown || saved.at + Duration::from_secs(1) > began, "{} is lost", saved.key);
         assert!(!is_shown || saved.at < ended, "{} is of the old history", saved.key);
     }
-    let session = Some(saved[0].session.clone());
+    let session = Some(saved[0].session);
     assert!(new.read(&[], &RequestOptions { session, ..Default::default() }).await.is_err());
     assert!(write_rows(&new, "b", 8).await.len() > 20);
     cut_off.assert_intact(1).await;
