@@ -26,6 +26,12 @@ pub(super) struct Copies {
     seals: BTreeMap<ObjectKey, BTreeSet<Region>>,
     /// The places that have accepted each ballot.
     accepted: BTreeMap<Ballot, BTreeSet<Region>>,
+    /// The rank of the manifest that each ballot has chosen.
+    chosen: BTreeMap<Ballot, (u64, u64)>,
+    /// The newest manifest that each place has had.
+    published: BTreeMap<Region, Arc<Manifest>>,
+    /// Whether any place has lost or damaged anything.
+    has_forgotten: bool,
 }
 
 impl Copies {
@@ -49,6 +55,11 @@ impl Copies {
 impl Oracle {
     pub fn is_quorum(&self) -> bool {
         self.manifest.as_ref().is_some_and(|manifest| manifest.places.is_quorum())
+    }
+
+    /// Notes that a place has lost or damaged something, and so may get an older manifest.
+    pub fn place_has_forgotten(&mut self) {
+        self.copies.has_forgotten = true;
     }
 
     /// Records that `sender` has stored `bytes` in the place in `region`.
@@ -84,6 +95,16 @@ impl Oracle {
                 let new = Manifest::decode(bytes).map_err(undecodable)?;
                 let is_chosen = self.manifest.as_ref().is_none_or(|it| new.rank() <= it.rank());
                 ensure!(is_chosen, Manifest, "{:?} is published before it is chosen", new.rank());
+                let newest = self.copies.published.entry(region).or_insert(new.clone().into());
+                let is_forward = new.rank() >= newest.rank();
+                ensure!(
+                    is_forward || self.copies.has_forgotten,
+                    Manifest,
+                    "it goes back in {region:?}"
+                );
+                if is_forward {
+                    *newest = new.clone().into();
+                }
                 self.chosen_in_quorum(new)
             }
             ObjectKey::Vote(_) => {
@@ -93,6 +114,9 @@ impl Oracle {
                 if !places.insert(region) || places.len() != 2 {
                     return Ok(());
                 }
+                self.copies.chosen.insert(ballot, manifest.rank());
+                let is_one_history = self.copies.chosen.values().is_sorted();
+                ensure!(is_one_history, Manifest, "{ballot:?} has chosen a manifest out of order");
                 self.chosen_in_quorum(Manifest::clone(&manifest))
             }
             _ => Ok(()),
@@ -171,10 +195,17 @@ impl Oracle {
         Ok(())
     }
 
-    /// Records that `key` was deleted from one place, where it `was_seal` or not.
-    pub fn deleted_in_quorum(&mut self, key: ObjectKey, was_seal: bool) -> Result<(), Violation> {
+    /// Records that `key` was deleted from the place in `region`, where it `was_seal` or not.
+    pub fn deleted_in_quorum(
+        &mut self,
+        region: Region,
+        key: ObjectKey,
+        was_seal: bool,
+    ) -> Result<(), Violation> {
         let is_repeated = !self.swept.insert(key);
         let manifest = self.manifest();
+        // A reader trusts a place's 404 by that place's manifest.
+        let covered_here = self.copies.published.get(&region).map_or(0, |it| it.header.tide);
         let is_needed = match key {
             ObjectKey::Segment(at) if was_seal => !self.newest_tide().vector.includes(at),
             // A DELETE of a seal can land again, after a late PUT of a segment.
@@ -186,11 +217,10 @@ impl Oracle {
                 counts && !manifest.header.vector.includes(at)
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) if !was_seal => {
-                tide > manifest.header.tide
-                    && self.tide(tide).is_some_and(|it| it.header.term == term)
+                tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => manifest.names(key),
-            _ => key == ObjectKey::Manifest,
+            _ => matches!(key, ObjectKey::Manifest | ObjectKey::Vote(_)),
         };
         ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");
         Ok(())

@@ -123,6 +123,7 @@ impl SimBucket {
         } else if self.oracle.lock().is_quorum() {
             self.oracle.lock().damage_done = true;
         }
+        self.oracle.lock().place_has_forgotten();
         self.network.damage(key, damage);
     }
 
@@ -164,6 +165,7 @@ impl SimBucket {
 
     /// Removes an object from a mirror. Here and below, a place of a quorum will do too.
     pub fn lose(&self, key: ObjectKey) {
+        self.oracle.lock().place_has_forgotten();
         self.mirror().lose(key);
     }
 
@@ -175,12 +177,14 @@ impl SimBucket {
     /// Makes a mirror hold what it held at `backup`.
     pub fn roll_back(&self, backup: &BucketBackup) {
         tracing::info!("FAULT: the bucket{} is rolled back", self.network.suffix());
+        self.oracle.lock().place_has_forgotten();
         *self.mirror().objects.lock() = backup.0.clone();
     }
 
     /// Deletes everything in a mirror.
     pub fn empty(&self) {
         tracing::info!("FAULT: the bucket{} is emptied", self.network.suffix());
+        self.oracle.lock().place_has_forgotten();
         *self.mirror().objects.lock() = Objects::default();
     }
 

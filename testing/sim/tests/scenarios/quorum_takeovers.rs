@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
-use tidemark_replica::Pull;
+use tidemark_replica::{Hold, Pull};
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Cut, Latency, Node, Plan, Region, Request, Violation, Workload, World};
+use tidemark_sim::{
+    Cut, Latency, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{all_ready, expect, gatherer, key, millis, run_scenario, secs, set, short_timers};
@@ -155,6 +157,10 @@ fn the_only_compactor_moves_its_home_while_its_own_bucket_is_down() {
     });
 }
 
+fn is_vote(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Vote(_), .. })
+}
+
 fn is_tide_put(request: &Request) -> bool {
     matches!(request, Request::Put { key: ObjectKey::Tide(..), .. })
 }
@@ -213,9 +219,6 @@ fn a_standby_that_was_paused_before_its_seal_begins_no_second_history() {
 
 #[test]
 fn a_standby_that_dies_at_any_step_of_its_swap_is_replaced() {
-    fn is_vote(request: &Request) -> bool {
-        matches!(request, Request::Put { key: ObjectKey::Vote(_), .. })
-    }
     for delay_ms in [0, 150, 300, 450, 600, 750] {
         run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
             settle(world).await?;
@@ -229,4 +232,59 @@ fn a_standby_that_dies_at_any_step_of_its_swap_is_replaced() {
             world.quiesce().await
         });
     }
+}
+
+#[test]
+fn a_promise_waits_for_the_far_place_which_alone_remembers_the_last_manifest() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let [old, standby] = world.compactors.first_chunk().unwrap();
+        let before = world.bucket(UsEast).back_up();
+        // The standby has read the votes. They then change everywhere but in London.
+        old.pause();
+        standby.pause_at(false, Request::is_seal).await;
+        old.link_to(London).cut_off(Cut { reads: false, writes: true, silent: false });
+        old.resume();
+        let generation = world.manifest().generation;
+        let has_published = || world.manifest().generation > generation;
+        expect(world, secs(40), "a manifest is chosen", has_published).await?;
+        old.kill();
+        world.bucket(UsEast).roll_back(&before);
+        standby.resume();
+        world.flows_within(secs(15)).await?;
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn of_two_standbys_that_reach_different_places_one_takes_over_in_time() {
+    run_scenario(Plan { compactors: 3, ..cloud() }, async |world| {
+        settle(world).await?;
+        let clients = Workload::default().start(world);
+        let old = gatherer(world);
+        let standbys = world.compactors.iter().filter(|it| it.name() != old.name());
+        for (standby, missed) in standbys.zip([Sydney, London]) {
+            standby.link_to(missed).cut_off(Cut::BLACK_HOLE);
+        }
+        sleep(secs(8)).await;
+        let terms = world.tally().terms;
+        old.kill();
+        keep_deadlines(world, secs(8), 3_000, 6_000).await;
+        assert_eq!(world.tally().terms, terms + 1);
+        drop(clients);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_large_fleet_without_a_compactor_agrees_on_one_successor_in_time() {
+    let replicas = Region::ALL.repeat(12).into_iter().map(|it| ReplicaPlan::roomy(it, Hold::Hot));
+    run_scenario(Plan { replicas: replicas.collect(), compactors: 1, ..cloud() }, async |world| {
+        settle(world).await?;
+        let (terms, left) = (world.tally().terms, world.destroy_region(UsEast));
+        left.flows_within(secs(10)).await?;
+        sleep(secs(5)).await;
+        assert_eq!(world.tally().terms, terms + 1);
+        Ok(())
+    });
 }

@@ -31,8 +31,12 @@ impl Database {
 
     /// A new process, whose requests to the place `down` hang.
     async fn connect(&self, down: &str) -> Quorum {
+        self.connect_with(|name| if name == down { 1 << 30 } else { 50 }).await
+    }
+
+    async fn connect_with(&self, round_trip_ms: impl Fn(&str) -> u64) -> Quorum {
         let connect = |place: &PlaceInfo| {
-            let wait = Duration::from_millis(if place.name == down { 1 << 30 } else { 50 });
+            let wait = Duration::from_millis(round_trip_ms(&place.name));
             let config = ThrottleConfig {
                 wait_get_per_call: wait,
                 wait_put_per_call: wait,
@@ -124,4 +128,15 @@ async fn a_process_halts_if_the_votes_of_all_places_have_gone_back() {
         assert_eq!(quorum.check_votes().await.is_err(), index == 2);
     }
     assert!(quorum.own().bucket().check_not_halted().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promise_that_needs_several_round_trips_does_not_make_its_place_silent() {
+    let database = Database::new().await;
+    let late = database.connect_with(|name| if name == "c" { 400 } else { 50 }).await;
+    let stale = late.read_votes().await.unwrap();
+    append(&database.connect("b").await, 'x').await;
+    late.own().bucket().delete(&[VOTE]).await.unwrap();
+    let promise = late.promise(stale, 1).await.unwrap().unwrap();
+    assert_eq!(promise.found.compactor, "x");
 }
