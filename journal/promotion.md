@@ -23,7 +23,6 @@ generation soon passes it. It would take a mark in the mirror that only `places 
 
 ## Results
 
-RESULTS
 
 ## Not checked
 
