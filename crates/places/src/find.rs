@@ -1,5 +1,6 @@
 //! Finding a database's home, or its quorum, from the addresses of any of its places.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::root::Root;
 
 /// Once one bucket has shown a database, another gets this long to show that it has a different one.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A bucket leads to the home through at most this many former homes.
+const MAX_MOVES: usize = 16;
 const BACKOFF: Backoff = Backoff::from_millis(500);
 
 /// What the buckets at some addresses lead to.
@@ -67,7 +70,13 @@ pub async fn find_database(
     let first = clients.first().ok_or_else(|| Error::Misconfigured("name a bucket".into()))?;
     let found = read_roots(addresses, &clients).await?;
     let at_home = found.iter().find(|(_, root)| matches!(root, Root::Home(_)));
-    let Some((at, root)) = at_home.or(found.first()) else { return first.clone().map(home_is) };
+    let version = |(_, root): &&(usize, Root)| match root {
+        Root::Mirror(mirror) => Reverse(mirror.value.places.version),
+        _ => Reverse(0),
+    };
+    let Some((at, root)) = at_home.or(found.iter().min_by_key(version)) else {
+        return first.clone().map(home_is);
+    };
     let (address, client) = (&addresses[*at], clients[*at].clone()?);
     if let Some((other, _)) = found.iter().find(|(_, other)| other.database() != root.database()) {
         return Err(different_databases(address, &addresses[*other]));
@@ -91,14 +100,39 @@ pub async fn find_database(
         listed.check().map_err(Error::Misconfigured)?;
         Address::from(listed)
     };
-    if home.is_same_as(address) {
+    if home.is_same_as(address) && at_home.is_some() {
         return Ok(home_is(client));
     }
-    let client = connect(&home)?;
-    match Root::read(&client).await?.database() {
-        Some(id) if Some(id) != root.database() => Err(different_databases(address, &home)),
-        _ => Ok(home_is(client)),
+    follow_moves(address, root, home, connect).await.map(home_is)
+}
+
+/// A client of `home`, which the `root` at `address` names, or of the place to which that has moved.
+async fn follow_moves(
+    address: &Address,
+    root: &Root,
+    mut home: Address,
+    connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<Bucket> {
+    for moves in 0..MAX_MOVES {
+        let client = connect(&home)?;
+        match Root::read(&client).await? {
+            found if found.database().is_some_and(|id| Some(id) != root.database()) => {
+                return Err(different_databases(address, &home));
+            }
+            Root::Mirror(found) if found.value.is_former_home() => {
+                let Some(next) = &found.value.places.home else { break };
+                next.check().map_err(Error::Misconfigured)?;
+                home = next.into();
+            }
+            Root::Mirror(_) if moves > 0 => break,
+            Root::Mirror(_) if matches!(root, Root::Mirror(it) if it.value.is_former_home()) => {
+                break;
+            }
+            _ => return Ok(client),
+        }
     }
+    let why = format!("the home is moving to {home}; let `tidemark places promote` finish");
+    Err(Error::Unreachable(why))
 }
 
 /// The roots that name a database, each with the index of its address. Fails if there is none, and

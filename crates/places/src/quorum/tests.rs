@@ -55,6 +55,19 @@ async fn a_place_that_answers_no_get_is_silent_for_all_kinds_but_is_used_if_anot
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_place_that_has_begun_to_answer_is_not_late_because_it_has_more_to_send() {
+    let (quorum, _) = new_quorum();
+    let request = |place: Place| async move {
+        if place.index() == 2 {
+            place.note_progress();
+            sleep(Duration::from_secs(2)).await;
+        }
+        Ok(())
+    };
+    assert!(quorum.ask_all(Kind::SegmentRead, request).await.unwrap().is_complete());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
     let (quorum, segment) = new_quorum();
     quorum.places()[2].bucket().put(KEY, segment.clone()).await.unwrap();
