@@ -23,6 +23,15 @@ generation soon passes it. It would take a mark in the mirror that only `places 
 
 ## Results
 
+`experiments/promotion.py` has three stores with S3's latencies, a replica in London and one in Sydney, and about 50 writes a second. The command runs in London.
+These are three runs of each kind, in a debug build, on a machine with a load of over 100.
+
+| | The command | London saves again | Sydney saves again | Saved writes that are lost |
+|---|---|---|---|---|
+| The home answers | 7.3 to 8.6 s | 9.7 to 11.5 s | 11.8 to 13.4 s | None of 6,498 |
+| US-East's store is killed | 3.1 to 3.3 s | 4.7 to 4.8 s | 7.1 to 8.5 s | None in two runs. In the third, 7 from the last 0.15 s. |
+
+The times count from the start of the command. Both targets are met at this size.
 
 ## Not checked
 

@@ -5,6 +5,7 @@
 
 mod backup;
 mod configure;
+mod create_quorum;
 mod export;
 mod import;
 mod keyed;

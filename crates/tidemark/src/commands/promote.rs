@@ -72,7 +72,7 @@ fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
         }
         Promoted::WouldLose(salvage) => {
             bail!(
-                "{}. Nothing was changed; add --accept-loss to go on without them",
+                "{}. Nothing has been given up; add --accept-loss to go on without them",
                 describe(salvage)
             )
         }
