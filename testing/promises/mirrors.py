@@ -99,15 +99,21 @@ def any_fault(c, dice, region):
     return dice.choice([throttled, down, emptied, rolled_back, cut_from_home])(c, region)
 
 
-async def files(store, root):
+def in_use(c):
+    """The store of each place, the database's prefix there, and the bucket."""
+    parts = {region: url.split("/")[2:] for region, url in c.urls().items()}
+    return [(c.stores()[it], prefix, f"/{bucket}/") for it, (bucket, prefix) in parts.items()]
+
+
+async def files(store, prefix, bucket):
+    root = f"{bucket}{prefix}/"
     listed = await objects.listed(store, "snapshots", root)
     return {(path.removeprefix(root), size) for path, size in listed.items() if "-twin" not in path}
 
 
 async def until_filled(c):
     """With a short `keep`, a file that stays for 8 s is in use, or else was never swept."""
-    places = [(c.store, objects.ROOT)]
-    places += [(c.mirrors[region], f"/{region}/{it}/") for region, it in c.prefixes.items()]
+    places = in_use(c)
     began, after = c.record.now(), [await files(*place) for place in places]
     while True:
         await asyncio.sleep(8)

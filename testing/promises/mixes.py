@@ -810,6 +810,32 @@ async def bad_mirrors(run, c, dice):
     await in_turn(30, trouble("london"), trouble("sydney"), node)
 
 
+@mix(places=3, sessions=60, keyed=0.8, deletes=0.2, active_groups=15)
+async def early_tides(run, c, dice):
+    """The gatherer reaches the mirrors but not the home, so that they get tides which never count.
+    Meanwhile they fail too, and go back to holding such tides."""
+
+    async def gatherer():
+        await sleep(dice.uniform(3, 6))
+        node = await c.gatherer()
+        faults = [c.cut(node, "writes", how) for how in ("drop", "reset")]
+        faults += [c.late(node, 1.0, 4), c.frozen(node)]
+        await hold(dice.choice(faults), dice.choice([0.7, 3, 5]))
+
+    async def mirror():
+        await sleep(dice.uniform(1, 6))
+        late = dict(land_late=0.7, late_ms=4000, only="writes")
+        region = dice.choice(list(c.mirrors))
+        faults = [mirrors.rolled_back(c, region), mirrors.faulty(c, region, **late)]
+        await hold(dice.choice([*faults, mirrors.emptied(c, region)]), dice.choice([1, 5]))
+
+    async def replica():
+        await sleep(dice.uniform(2, 6))
+        await hold(stopped(c, dice, dice.choice(c.replicas)), dice.choice([1, 4]))
+
+    await in_turn(30, gatherer, mirror, replica)
+
+
 @mix(places=3, queries=True, sizes=COLD_READERS, sessions=60, settings=(SHORT,))
 async def places_set(run, c, dice):
     """Mirrors are added, replaced and removed, by commands that are killed and run again. There is

@@ -233,9 +233,7 @@ class Run:
             await asyncio.sleep(1)
         began = self.record.now()
         while self.settings["keep"] <= 5 and not self.mix.history:
-            stats = [await store.call("GET", "/_store/stats") for store in c.deciding()]
-            objects = max(it.json()["objects"] for it in stats)
-            objects -= len(await listed(c.store, "restored", "/b/"))
+            objects = max([len(await listed(*place)) for place in mirrors.in_use(c)])
             self.record.add("bucket", t=self.record.now(), objects=objects)
             if objects <= most_objects(self.settings) or self.record.now() - began > 45:
                 break
