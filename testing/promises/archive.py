@@ -3,6 +3,8 @@ records. What it reads out is a dump, whose `t0` and `t1` bound the moment that 
 
 import asyncio
 import datetime
+import json
+import tempfile
 
 from history import DEADLINE
 
@@ -55,6 +57,22 @@ class Archivist:
         self.points[at := rfc_3339(self.record, t)] = dict(t0=t - DEADLINE, t1=t + CLOCK)
         await self.read_out(at)
 
+    async def tide(self):
+        """A tide that some replica has just reported."""
+        _, version = self.dice.choice(list(self.run.load.last_version.values()))
+        at = f"tide:{version['tide']}"
+        self.points[at] = dict(t0=0, t1=self.record.now(), tide=version["tide"])
+        await self.read_out(at)
+
+    async def changes(self):
+        """Between two snapshots, in a table whose rows are only marked."""
+        first, last = sorted(self.dice.sample(self.names(), 2), key=self.names().index)
+        with tempfile.TemporaryFile("w+") as file:
+            flags = [f"--from={first}", f"--to={last}", "--table=mirror"]
+            if (await self.command("changes", *flags, stdout=file))[0] == 0:
+                file.seek(0)
+                self.record.add("changes", first=first, last=last, lines=[*map(json.loads, file)])
+
     async def drop(self, name):
         del self.points[name]
         await self.command("snapshot", "drop", name)
@@ -68,7 +86,9 @@ class Archivist:
             await asyncio.sleep(self.dice.uniform(2, 5))
             await self.snapshot()
             if self.run.mix.history:
-                await self.moment()
+                await self.dice.choice([self.moment, self.tide])()
+            if self.run.mix.history and len(self.names()) > 1:
+                await self.changes()
             if len(self.names()) > 3:
                 await self.drop(self.dice.choice(self.names()[1:]))
 

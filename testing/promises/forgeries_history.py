@@ -52,3 +52,15 @@ def two_shards_have_one_key(h, lines):
 @forges("W1", "past")
 def a_shard_is_empty(h, lines):
     lines[:] = [it for it in lines if (it.get("type"), it.get("shard")) != ("change", "2/3")]
+
+
+@forges("H2", "past")
+def a_tide_is_exported_as_another(h, lines):
+    for dump in h.dumps:
+        if dump.tide:
+            line_of(lines, dump)["tide"] -= 20
+
+
+@forges("H4", "past")
+def a_change_is_not_listed(h, lines):
+    next(run for run in h.all["changes"] if run.lines).lines.pop()

@@ -101,28 +101,15 @@ def staleness(j, h):
 
 
 def short_vectors(j, h):
-    """A tide's vector is known from the full ones of replicas that do not own the write's log."""
-    owners = {
-        c.answer["saved"]["log"]: c.node
-        for c in h.copies
-        if c.answer.get("saved") and not c.write.key
-    }
-    at_tide = collections.defaultdict(dict)
-    for r in h.reads:
-        at_tide[r.version["tide"]][r.node] = r.front
     for r in h.all["glance"]:
         if r.status != 200:
             continue
         tide, plus = r.answer["version"]["tide"], r.answer["version"].get("plus", {})
         for w in h.groups.get(r.group, []):
-            if w.fate != "saved" or (w.log and w.log not in owners):
-                continue
-            fronts = [front for node, front in at_tide[tide].items() if node != owners.get(w.log)]
-            is_own = plus.get(str(w.log), 0) >= w.seq
-            if not (fronts or is_own):
+            is_own = w.fate == "saved" and plus.get(str(w.log), 0) >= w.seq
+            if (times := is_own or h.tide_has(tide, w)) is None:
                 continue
             j.judged["D4"] += 1
-            times = int(is_own or h.has(fronts[0], w))
             for row in r.answer.get("rows") or [r.answer["row"]]:
                 if marks(row).get(w.id, 0) != times:
                     j.broke(
