@@ -13,6 +13,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+from apps_typescript import TypeScript
 from cluster import die_with_parent
 
 sys.path.insert(
@@ -126,7 +127,9 @@ class Apps:
             self.cluster.replicas[:REPLICAS], 3
         )
         urls = [f"http://127.0.0.1:{node.port}" for node in nodes]
-        client = (Verbs if kind == "verbs" else Python)(self, kind, urls, retry_for)
+        client = {"verbs": Verbs, "typescript": TypeScript}.get(kind, Python)(
+            self, kind, urls, retry_for
+        )
         client.about = dict(
             session=name, client=kind, nodes=[node.name for node in nodes], retry_for=retry_for
         )
@@ -134,14 +137,16 @@ class Apps:
 
     def start(self):
         self.resenders = [self.client(f"again-{kind}", kind, 4) for kind in ("threads", "asyncio")]
-        for kind in ("threads", "asyncio", "verbs"):
+        for kind in ["threads", "asyncio", "verbs"] + ["typescript"] * self.load.mix.crowds:
             for n, retry_for in enumerate([15, 15, 2, 0]):
                 client = self.client(f"{kind}{n}", kind, retry_for)
                 for task in range(1 if kind == "verbs" else 2):
                     self.load.spawn(
                         self.user(client, random.Random(f"{self.load.seed}/{kind}{n}/{task}"))
                     )
-                if kind == "asyncio" and self.load.mix.crowds:
+                if kind == "typescript" and n < 3:
+                    self.load.spawn(client.watch(random.Random(f"{self.load.seed}/t{n}")))
+                if kind in ("asyncio", "typescript") and self.load.mix.crowds:
                     self.load.spawn(self.crowd(client, random.Random(f"{self.load.seed}/c{n}")))
                 if kind == "asyncio" and n < 3:
                     self.load.spawn(

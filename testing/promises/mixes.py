@@ -39,7 +39,7 @@ class Mix:
     expire: bool = False
     clocks: bool = False  # every process runs with libfaketime
     apps: bool = False  # the real clients run too
-    crowds: bool = False  # they also read in bursts, and send their writes to other replicas
+    crowds: bool = False  # they also read in bursts, and TypeScript's is among them
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
     places: int = 1  # with 3, London and Sydney have mirrors
@@ -722,7 +722,7 @@ async def clients(run, c, dice):
 
 @mix(apps=True, crowds=True, sessions=20, settings=(DEFAULT, SHORT | {"remember": 3600}))
 async def crowds(run, c, dice):
-    """As `clients`, but the clients read in bursts, and have their own replicas for writing."""
+    """As `clients`, with the TypeScript client too, and with reads in bursts."""
     await clients(run, c, dice)
 
 
