@@ -5,7 +5,7 @@ import process from "node:process";
 import { createInterface } from "node:readline";
 
 const [entry, retryForMs, ...urls] = process.argv.slice(2);
-const { Client, RowId, TidemarkError } = await import(entry);
+const { Client, RowId, TidemarkError, stringifyJson } = await import(entry);
 const db = new Client(urls, { retryForMs: Number(retryForMs) });
 const OUTCOMES = { WriteRefused: "refused", WriteUnknown: "unknown", KeyExpired: "expired" };
 let watch;
@@ -39,7 +39,7 @@ async function run({ number, call, ...given }) {
     if (!(error instanceof TidemarkError)) throw error;
     return { outcome: OUTCOMES[error.name], said: error.message, key: error.idempotencyKey };
   });
-  process.stdout.write(`${JSON.stringify([number, result])}\n`);
+  process.stdout.write(`${stringifyJson([number, result])}\n`);
 }
 
 for await (const line of createInterface({ input: process.stdin })) run(JSON.parse(line));
