@@ -10,6 +10,7 @@ import sys
 
 import forgeries_conditions  # noqa: F401
 import forgeries_history  # noqa: F401
+import forgeries_quorum  # noqa: F401
 import history
 import judge
 import rows

@@ -1,32 +1,33 @@
-"""Measures what the loss of a bucket or a region costs the other regions. The promises themselves
-are judged by the other checks, for which such a loss is no excuse."""
+"""The deadlines after the loss of a bucket, a link or a region. The other promises are judged by
+the other checks, for which such a loss is no excuse."""
 
 import itertools
 
 from history import INF
 
+SAVED, SHOWN = 3, 6  # seconds
+
 
 def cost_of_a_loss(j, h):
+    """Only the first 15 s count, and only if no process of another region fails too."""
     for f in h.all["place-fault"]:
-        j.judged["Q1"] += 1
-        what = f"{f.what}{' (the home)' * f.is_home}"
+        what = f"{f.what} in {f.region}{', the home' * f.is_home}"
         end = min([f.t0 + 15, f.t1, *(w.t1 for w in h.all["writing"] if w.t1 > f.t0)])
-        for node in h.replicas:
-            if h.faults_on(node, f.t0 - 10, end):
-                continue
+        troubled = {it.target for it in h.faults_on(None, f.t0 - 5, end, ("mirror", "twice"))}
+        if end < f.t0 or not troubled <= set(f.fleet):
+            continue
+        for node in set(h.replicas) - troubled:
             saves = [
                 c.t1
                 for c in h.copies
                 if c.node == node and c.write.probe and c.status == 200 and f.t0 < c.t1 < end
             ]
-            gaps = [b - a for a, b in itertools.pairwise([f.t0, *sorted(saves), end])]
-            j.measured(f"{what}: saving", max(gaps))
-            lags = [
-                r.t0 - (r.missing.acked if r.missing else INF)
-                for r in h.reads
-                if r.node == node and r.probe and f.t0 < r.t0 < end
-            ]
-            j.measured(f"{what}: showing", max([0, *lags]))
+            for t0, t1 in itertools.pairwise([f.t0, *sorted(saves), end]):
+                j.timed("Q2", t0, t1, SAVED, lambda: f"{node} saved nothing: {what}")
+            for r in h.reads:
+                if r.node == node and r.probe and f.t0 < r.t0 < end:
+                    saved = min(r.t0, r.missing.acked if r.missing else INF)
+                    j.timed("Q3", saved, r.t0, SHOWN, lambda: f"{node} lacks a write: {what}")
 
 
 CHECKS = [cost_of_a_loss]

@@ -77,6 +77,17 @@ async def bad_places(run, c, dice):
     await in_turn(45, trouble)
 
 
+@mix(**QUORUM)
+async def two_places_down(run, c, dice):
+    """Two buckets are down, so nobody may write. Then the third fails, just as they return."""
+    await sleep(16)
+    for third in in_some_order(run)[:2]:
+        await hold(quorum.two_down(c, *set(REGIONS) - {third}), dice.choice([1, 9]))
+        await sleep(dice.choice([0, 0.3, 1]))
+        await hold(quorum.noted(c, third, "bucket down", mirrors.down(c, third)), 14)
+        await sleep(4)
+
+
 @mix(**QUORUM, settings=(SHORT, DEFAULT, SHORT | {"keep": 0}))
 async def forgetful_place(run, c, dice):
     """One bucket is emptied or rolled back again and again, while replicas and gatherers are paused

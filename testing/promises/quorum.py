@@ -30,7 +30,8 @@ async def noted(c, region, what, fault):
         yield
         after = await c.gatherer(1)
     is_home = any(not node or node.region == region for node in (before, after))
-    c.record.add("place-fault", region=region, what=what, t0=t0, t1=c.record.now(), is_home=is_home)
+    about = dict(region=region, fleet=[node.name for node in fleet_of(c, region)], is_home=is_home)
+    c.record.add("place-fault", what=what, t0=t0, t1=c.record.now(), **about)
 
 
 def wiped(c, region):
@@ -62,6 +63,19 @@ def isolated(c, region):
     faults = [c.link("cut", node, stores=others, cut="drop") for node in fleet_of(c, region)]
     faults += [unreachable(c, f"region:{it}", region) for it in REGIONS if it != region]
     return noted(c, region, "site isolated", together(faults))
+
+
+def two_down(c, a, b):
+    """That is an outage of the bucket as a whole."""
+    stores = c.stores()[a], c.stores()[b]
+
+    async def begin():
+        await asyncio.gather(*map(c.stop, stores))
+
+    async def end():
+        await asyncio.gather(*map(c.restart_store, stores))
+
+    return c.fault("store-down", "all", stores, "link_fault", begin, end)
 
 
 def unreachable(c, clients, region, how="drop"):
