@@ -5,7 +5,8 @@ import process from "node:process";
 import { createInterface } from "node:readline";
 
 const [entry, retryForMs, ...urls] = process.argv.slice(2);
-const { Client, RowId, TidemarkError, stringifyJson } = await import(entry);
+const tidemark = await import(entry);
+const { Client, RowId, TidemarkError, stringifyJson } = tidemark;
 const db = new Client(urls, { retryForMs: Number(retryForMs) });
 const OUTCOMES = { WriteRefused: "refused", WriteUnknown: "unknown", KeyExpired: "expired" };
 let watch;
@@ -37,7 +38,8 @@ const calls = {
 async function run({ number, call, ...given }) {
   const result = await calls[call](given).catch((error) => {
     if (!(error instanceof TidemarkError)) throw error;
-    return { outcome: OUTCOMES[error.name], said: error.message, key: error.idempotencyKey };
+    const kind = Object.keys(OUTCOMES).find((name) => error instanceof tidemark[name]);
+    return { outcome: OUTCOMES[kind], said: error.message, key: error.idempotencyKey };
   });
   process.stdout.write(`${stringifyJson([number, result])}\n`);
 }

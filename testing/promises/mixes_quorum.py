@@ -60,6 +60,14 @@ async def site_returns(run, c, dice):
         await sleep(12)
 
 
+@mix(quorum=True, sessions=25, settings=(DEFAULT,))
+async def site_ten_minutes(run, c, dice):
+    """A region is cut off for longer than `keep`, and returns under load. `all` leaves this out."""
+    await sleep(16)
+    await hold(quorum.isolated(c, in_some_order(run)[0]), 600)
+    await sleep(20)
+
+
 @mix(**QUORUM, sizes=COLD_READERS)
 async def bad_places(run, c, dice):
     """One bucket at a time is down, slow, throttled or half working, or one link is cut."""

@@ -337,7 +337,8 @@ def one(args):
 
 def every(args):
     worst = 0
-    for name in [n for n in MIXES if n not in ("ten-minutes", "sampler", "upgrade")] + ["contract"]:
+    apart = ("ten-minutes", "site-ten-minutes", "sampler", "upgrade")
+    for name in [n for n in MIXES if n not in apart] + ["contract"]:
         out = ["--out", f"{args.out}/{name}-{args.seed}"] if args.out else []
         worst = max(
             worst,
