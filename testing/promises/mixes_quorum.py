@@ -127,10 +127,12 @@ async def split_views(run, c, dice):
         await hold(stopped(c, dice, await c.gatherer()), dice.choice([2, 6]))
 
     await sleep(6)
-    async with together(
+    cuts = together(
         quorum.unreachable(c, node.name, dice.choice(REGIONS), dice.choice(["drop", "reset"]))
         for node in c.compactors + c.replicas
-    ):
-        await sleep(8)
+    )
+    home = (await c.gatherer() or c.compactors[0]).region
+    async with quorum.noted(c, home, "links cut", cuts):
+        await sleep(11)
         await in_turn(18, gatherer)
     await sleep(5)

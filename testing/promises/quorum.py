@@ -30,7 +30,8 @@ async def noted(c, region, what, fault):
         yield
         after = await c.gatherer(1)
     is_home = any(not node or node.region == region for node in (before, after))
-    about = dict(region=region, fleet=[node.name for node in fleet_of(c, region)], is_home=is_home)
+    lost = [node.name for node in fleet_of(c, region) if what.startswith("site")]
+    about = dict(region=region, fleet=lost, is_home=is_home)
     c.record.add("place-fault", what=what, t0=t0, t1=c.record.now(), **about)
 
 
