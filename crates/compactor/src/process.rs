@@ -38,13 +38,14 @@ pub struct Config {
 
 /// Gathers, folds and sweeps, or stands by to do so. Dropping it stops all of that at once.
 pub struct Compactor {
-    bucket: Bucket,
+    bucket: Box<Bucket>,
     status: StatusTracker,
     gathering: Gatherer,
     stop: watch::Sender<bool>,
     folding: Task<()>,
     _reading_tides: Task<()>,
     _restoring_files: Task<()>,
+    _reporting: Vec<Option<Task<()>>>,
     _listing_copies: Task<()>,
 }
 
@@ -72,11 +73,11 @@ impl Compactor {
         let env = gather_bucket.env().clone();
 
         let tide_reader =
-            TideReader::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
+            TideReader::catching_up(gather_places.clone(), manifest.header.clone(), CATCH_UP);
         let gatherer = GathererInfo::new(Role::Compactor, &name);
         let config = tidemark_gatherer::Config { gatherer, settings: manifest.settings, tide_gap };
         let progress = tide_reader.progress();
-        let gathering = Gatherer::start(gather_bucket.clone(), progress.clone(), config);
+        let gathering = Gatherer::start(gather_places.clone(), progress.clone(), config);
         let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
         let restoring_files = env.spawn_background(places.clone().restore_reported_files());
@@ -86,8 +87,10 @@ impl Compactor {
             bucket.require_listed_copies().await.ok();
             bucket.make_requested_listings().await;
         });
+        let reporting = vec![gather_places.report_silence(), gather_places.report_spare_places()];
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
+            main_places: gather_places,
             bucket: gather_bucket.clone(),
             places,
             name,
@@ -98,13 +101,14 @@ impl Compactor {
         };
         let folding = env.spawn(standby.run(stopping));
         Ok(Self {
-            bucket: gather_bucket,
+            bucket: gather_bucket.into(),
             status,
             gathering,
             stop,
             folding,
             _reading_tides: reading_tides,
             _restoring_files: restoring_files,
+            _reporting: reporting,
             _listing_copies: listing_copies,
         })
     }

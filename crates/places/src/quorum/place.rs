@@ -6,6 +6,7 @@
 //! only a few trial requests, and the first timely answer ends the silence.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ pub enum Kind {
     FileWrite,
     /// A PUT of any other object.
     Write,
+    /// The requests that raise a vote's promise, which may be several.
+    Promise,
     List,
     Delete,
 }
@@ -69,6 +72,8 @@ pub struct Place {
     index: usize,
     bucket: Bucket,
     shared: Arc<Shared>,
+    /// See [`Self::note_progress`]. Each request to the places has a flag of its own.
+    has_progress: Arc<AtomicBool>,
 }
 
 struct Shared {
@@ -85,6 +90,13 @@ struct KindState {
     in_flight: Arc<()>,
 }
 
+impl KindState {
+    fn is_trial_due(&self) -> bool {
+        self.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
+            && Arc::strong_count(&self.in_flight) <= MAX_TRIALS_IN_FLIGHT
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Failure {
     sent: Instant,
@@ -94,7 +106,7 @@ struct Failure {
 impl Place {
     pub(super) fn new(index: usize, name: &str, bucket: Bucket) -> Self {
         let shared = Shared { name: name.into(), kinds: Mutex::default() };
-        Self { index, bucket, shared: Arc::new(shared) }
+        Self { index, bucket, shared: Arc::new(shared), has_progress: Arc::default() }
     }
 
     pub(super) fn with_client(&self, bucket: Bucket) -> Self {
@@ -132,6 +144,12 @@ impl Place {
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer < Some(it.sent))
     }
 
+    /// Whether the place is silent for any kind of request.
+    pub fn is_silent_for_any(&self) -> bool {
+        let kinds = self.shared.kinds.lock();
+        kinds.iter().filter_map(|it| it.failure).any(|it| it.noted.elapsed() < SILENCE_TTL)
+    }
+
     /// Notes a timely answer, even one that says "no such object".
     pub fn note_answer(&self, kind: Kind) {
         if self.shared.kinds.lock()[kind as usize].failure.take().is_some() {
@@ -147,15 +165,31 @@ impl Place {
         }
     }
 
-    /// Whether a request should find out now if the silent place answers again.
+    /// Whether the place is silent, and a request should find out now if it answers again.
+    pub fn wants_trial(&self, kind: Kind) -> bool {
+        self.is_silent(kind) && self.shared.kinds.lock()[kind as usize].is_trial_due()
+    }
+
+    /// As [`Self::wants_trial`], for a silent place and a caller that will send that request.
     pub fn take_trial(&self, kind: Kind) -> bool {
         let state = &mut self.shared.kinds.lock()[kind as usize];
-        let is_due = state.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
-            && Arc::strong_count(&state.in_flight) <= MAX_TRIALS_IN_FLIGHT;
+        let is_due = state.is_trial_due();
         if is_due {
             state.last_trial = Some(Instant::now());
         }
         is_due
+    }
+
+    /// Notes that the place has begun to answer the request that was given this value. It then gets
+    /// time for a download or for further round trips, before it counts as late.
+    pub fn note_progress(&self) {
+        self.has_progress.store(true, Ordering::Relaxed);
+    }
+
+    /// The value to give to one request, and the flag that [`Self::note_progress`] sets.
+    pub(super) fn for_one_request(&self) -> (Self, Arc<AtomicBool>) {
+        let has_progress = Arc::<AtomicBool>::default();
+        (Self { has_progress: has_progress.clone(), ..self.clone() }, has_progress)
     }
 
     /// Counts a request as in flight until the result is dropped.

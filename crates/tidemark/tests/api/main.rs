@@ -23,6 +23,7 @@ mod load;
 mod memory;
 mod pauses;
 mod queries;
+mod quorum;
 mod reload;
 mod rows;
 mod security;

@@ -135,3 +135,9 @@ fn a_seed_replays_exactly_however_much_is_traced() {
         first
     });
 }
+
+#[test]
+fn a_quorum_survives_each_fault_that_it_promises_to() {
+    let total @ Tally { saved, terms, retired_logs, .. } = tally_of(Kind::Quorum, 60);
+    assert!(saved > 3_000 && terms > 80 && retired_logs > 40, "{total:?}");
+}

@@ -1,0 +1,348 @@
+//! The gatherer's side of the detector: whether it should go on, offer its place, or stop.
+//!
+//! A gatherer whose reads fail cannot tell whether the fault is its own or the store's, and in the
+//! second case a successor would do no better. So it does not simply stop. A tide names the logs
+//! that it cannot read, and it leaves the next slot free for a second. A standby that can read those
+//! logs seals that slot. If there is none, the term goes on.
+
+use std::time::Duration;
+
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, RETURN_DELAY, SLOW_READ};
+use tidemark_crdt::LogId;
+use tidemark_log::Trouble;
+use tokio::time::Instant;
+
+use super::FalseTakeovers;
+
+/// An offer names at most this many logs.
+pub(crate) const MAX_OFFERED_LOGS: usize = 8;
+/// A replica that gathers finishes its backlog before it hands over, because the compactor would
+/// have to read it all again. The replica may be too slow ever to finish, so it has only this long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gatherer offers its place if none of its reads was answered for this long.
+const READ_SILENCE: Duration = Duration::from_secs(2);
+/// After this long it stops, since it could not even learn that it has been replaced. That is
+/// longer than the timeout of a request, so that slow answers never end a term.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// A gatherer stops once its home has been silent for this long.
+const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(1);
+/// A tide that is not stored after this long is overdue.
+const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
+/// A refused tide is held up after this long, which is time for two more rounds of attempts.
+const HELD_UP_AFTER: Duration = Duration::from_millis(800);
+/// One failure or slow answer gives a reader at least this long to reach the end of its log.
+const RECOVERY_TIME: Duration = Duration::from_secs(1);
+/// Trouble counts for this long after its latest sign, which is more than a request's timeout. A
+/// reader that is behind for longer than that only has a backlog.
+const TROUBLE_TTL: Duration = Duration::from_secs(5);
+/// Offers delay the logs that can be read. So once no standby has accepted one for this long,
+/// ordinary tides are cut for [`OFFER_PAUSE`] between two offers.
+const URGENT_OFFER_TIME: Duration = Duration::from_secs(6);
+const OFFER_PAUSE: Duration = Duration::from_secs(3);
+/// A term's loop that is this late was paused, or busy.
+const STALL: Duration = Duration::from_millis(400);
+/// An offer or a report of throttling explains a takeover for this long.
+const EXPLAINS_FOR: Duration = Duration::from_secs(10);
+/// If the store throttles the replicas too, their segments say so within this time.
+const REPORT_DELAY: Duration = Duration::from_secs(4);
+
+/// What a gatherer has measured at one moment.
+pub(crate) struct Measurements {
+    /// When a tide was last stored, or else when the term began.
+    pub last_stored: Instant,
+    /// The oldest tide in flight.
+    pub oldest_put: Option<Put>,
+    /// Whether the tides in flight are large enough to fill the link.
+    pub is_link_full: bool,
+    /// When any part of an answer to a read last came, and when a write was last answered.
+    pub last_read: Option<Instant>,
+    pub last_write: Option<Instant>,
+    pub are_writes_throttled: bool,
+    pub are_reads_limited: bool,
+    /// Whether segments are coming in, and whether most of them report throttling.
+    pub has_reports: bool,
+    pub is_fleet_throttled: bool,
+    /// Each live log, with whatever keeps its reader from its end.
+    pub logs: Vec<(LogId, Option<Trouble>)>,
+    pub trouble_with_joins: Option<Trouble>,
+    /// Whether a term that began now would have another home, and whether this one's is its own place.
+    pub has_better_home: bool,
+    pub is_displaced: bool,
+    pub is_asked_to_stop: bool,
+    /// Whether a stored tide shows that this term has read the backlog that it took over.
+    pub has_caught_up: bool,
+    pub false_takeovers: FalseTakeovers,
+}
+
+/// The PUT of a tide.
+#[derive(Clone, Copy)]
+pub(crate) struct Put {
+    pub began: Instant,
+    /// Whether it has failed, and is being repeated.
+    pub has_failed: bool,
+    /// Whether it has used up the time for which it may send heartbeats.
+    pub has_given_up: bool,
+}
+
+/// What a gatherer should do at a tick.
+pub(crate) enum Verdict {
+    GoOn,
+    /// It should cut no tide now.
+    Wait,
+    /// The next tide should be an offer that names these logs.
+    Offer(Vec<LogId>),
+    Stop(Ending),
+}
+
+/// Why a term has ended.
+pub(crate) struct Ending {
+    pub why: &'static str,
+    /// Whether the gatherer was replaced although it was alive, and had not offered its place.
+    pub is_false_takeover: bool,
+    /// Whether it could not read, or could not store a tide.
+    pub has_failed: bool,
+    /// Whether it should begin the next term itself, at once.
+    pub goes_on: bool,
+}
+
+impl Ending {
+    /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
+    fn voluntary(why: &'static str, has_failed: bool) -> Verdict {
+        Verdict::Stop(Self { why, is_false_takeover: false, has_failed, goes_on: false })
+    }
+}
+
+/// What a gatherer remembers of its own work in one term.
+pub(crate) struct Fitness {
+    began: Instant,
+    /// When the term's loop last ran. This is the time of all measurements.
+    now: Instant,
+    /// When the term began, or the latest stall ended.
+    running_since: Instant,
+    /// When most replicas last reported that the store throttles them.
+    throttled_at: Option<Instant>,
+    /// Present while this process's writes are throttled.
+    own_throttling: Option<OwnThrottling>,
+    /// The time before this does not count against the gatherer's reads.
+    excused_until: Instant,
+    /// When the first and the latest of a series of refusals of tides were noted.
+    refused: Option<(Instant, Instant)>,
+    /// When a write was first answered during that series.
+    partly_refused_since: Option<Instant>,
+    /// When the first and the latest of a series of offers were cut.
+    offered: Option<(Instant, Instant)>,
+    /// Whether the last tide that was cut is an offer.
+    is_offering: bool,
+    /// Since when another place would be a better home.
+    misplaced_since: Option<Instant>,
+}
+
+/// A time in which the store has kept answering some of a gatherer's writes with 503.
+struct OwnThrottling {
+    noted_at: Instant,
+    /// For how much of that time segments have been coming in. A quiet fleet leaves gaps.
+    others_served_for: Duration,
+    has_held_up_tide: bool,
+}
+
+impl Fitness {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            began: now,
+            now,
+            running_since: now,
+            throttled_at: None,
+            own_throttling: None,
+            excused_until: now,
+            refused: None,
+            partly_refused_since: None,
+            offered: None,
+            is_offering: false,
+            misplaced_since: None,
+        }
+    }
+
+    /// Notes that the term's loop runs `now`, which it should have done by `due`.
+    pub fn on_run(&mut self, now: Instant, due: Instant) {
+        if now - due.max(std::mem::replace(&mut self.now, now)) > STALL {
+            (self.running_since, self.excused_until) = (now, now);
+        }
+    }
+
+    /// Notes that a tide is cut.
+    pub fn on_cut(&mut self, is_offer: bool) {
+        self.is_offering = is_offer;
+        if is_offer {
+            let series = self.offered.filter(|_| self.has_offered());
+            self.offered = Some((series.map_or(self.now, |(first, _)| first), self.now));
+        }
+    }
+
+    pub fn judge(&mut self, seen: &Measurements) -> Verdict {
+        self.note_throttling(seen);
+        self.note_refusals(seen);
+        // The whole store may be out of reach, or large tides may be filling the link.
+        let is_outage = has_failed(seen.oldest_put) && self.read_silence(seen) > SLOW_READ;
+        if is_outage || self.is_overdue(seen) || seen.is_link_full || seen.is_fleet_throttled {
+            self.excused_until = self.now;
+        }
+        let may_hand_over = seen.has_caught_up
+            || self.now - self.began > seen.false_takeovers.allow(HANDOVER_TIMEOUT);
+        let is_refused = self.is_refused(seen.oldest_put);
+        let was_held_up = self.own_throttling.as_ref().is_some_and(|own| own.has_held_up_tide);
+        let awaits_successor = self.is_offering
+            && (seen.oldest_put.is_some() || self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL);
+        self.misplaced_since =
+            seen.has_better_home.then(|| self.misplaced_since.unwrap_or(self.now));
+        let misplaced_for = self.misplaced_since.map(|it| self.now - it.max(self.running_since));
+        if misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
+        {
+            // If its own place is silent, a compactor beside another should go first.
+            let (why, goes_on) = ("another place is a better home", seen.is_displaced);
+            Verdict::Stop(Ending { why, is_false_takeover: false, has_failed: false, goes_on })
+        } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
+            Ending::voluntary("a compactor asked for a handover", false)
+        } else if self.read_silence(seen) > READ_TIMEOUT {
+            Ending::voluntary("the bucket cannot be read", false)
+        } else if is_refused && (self.is_held_up(seen) || was_held_up) && !self.may_be_shared() {
+            // Each tide that got through by luck would make the standbys wait anew.
+            Ending::voluntary("most PUTs of tides fail", true)
+        } else if awaits_successor || is_refused || self.is_overdue(seen) && !seen.is_link_full {
+            // A standby would adopt each further tide, and never reach the end.
+            Verdict::Wait
+        } else {
+            self.offer(seen).map_or(Verdict::GoOn, Verdict::Offer)
+        }
+    }
+
+    /// The ending of a gatherer that was replaced although it is alive.
+    pub fn replaced(&self, seen: &Measurements, why: &'static str) -> Ending {
+        // A PUT also times out, or uses up its allowance, while its process is paused.
+        let has_given_up =
+            seen.oldest_put.is_some_and(|put| put.has_given_up && self.running_since <= put.began);
+        let is_stuck = self.is_overdue(seen)
+            || has_failed(seen.oldest_put) && self.running_since <= seen.last_stored;
+        let has_failed = (self.has_offered() || has_given_up || is_stuck) && !self.may_be_shared();
+        Ending { why, is_false_takeover: !self.has_offered(), has_failed, goes_on: false }
+    }
+
+    /// Whether the last tide that was cut is an offer.
+    pub fn is_offering(&self) -> bool {
+        self.is_offering
+    }
+
+    /// Whether the `oldest` tide in flight is refused, and not just slow. It then gets no heartbeats.
+    pub fn is_refused(&self, oldest: Option<Put>) -> bool {
+        has_failed(oldest) && !self.is_fleet_throttled()
+    }
+
+    /// Whether most replicas have lately reported throttling. Then every gatherer would have trouble.
+    pub fn is_fleet_throttled(&self) -> bool {
+        self.is_recent(self.throttled_at)
+    }
+
+    fn note_throttling(&mut self, seen: &Measurements) {
+        if seen.is_fleet_throttled {
+            (self.throttled_at, self.own_throttling) = (Some(self.now), None);
+        }
+        if !seen.are_writes_throttled {
+            return self.own_throttling = None;
+        }
+        let own = self.own_throttling.get_or_insert(OwnThrottling {
+            noted_at: self.now,
+            others_served_for: Duration::ZERO,
+            has_held_up_tide: false,
+        });
+        let since = std::mem::replace(&mut own.noted_at, self.now).max(self.running_since);
+        // A store that takes tides and serves reads would also pass segments on, if there were any.
+        let is_quiet =
+            self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL && !seen.are_reads_limited;
+        if seen.has_reports || is_quiet {
+            own.others_served_for += self.now - since;
+        }
+    }
+
+    fn note_refusals(&mut self, seen: &Measurements) {
+        let now = self.now;
+        self.refused.take_if(|(_, latest)| now - *latest > RECOVERY_TIME);
+        if self.is_refused(seen.oldest_put) {
+            self.refused.get_or_insert((now, now)).1 = now;
+        }
+        let answers = [self.partly_refused_since, seen.last_write];
+        self.partly_refused_since = self
+            .refused
+            .and_then(|(first, _)| answers.into_iter().flatten().find(|&at| at > first));
+        let is_held_up = self.is_held_up(seen);
+        self.own_throttling.iter_mut().for_each(|own| own.has_held_up_tide |= is_held_up);
+    }
+
+    /// Whether the readers have long been waiting for a refused tide, although there is no outage.
+    fn is_held_up(&self, seen: &Measurements) -> bool {
+        let Some((since, put)) = self.partly_refused_since.zip(seen.oldest_put) else {
+            return false;
+        };
+        let since = since.max(seen.last_stored).max(self.running_since).max(put.began);
+        self.is_refused(Some(put)) && self.now - since > HELD_UP_AFTER
+    }
+
+    /// Whether the oldest tide in flight has taken far too long, although this process runs.
+    fn is_overdue(&self, seen: &Measurements) -> bool {
+        let age = |put: Put| self.now - put.began.max(self.running_since);
+        seen.oldest_put.is_some_and(|put| age(put) > TIDE_OVERDUE_AFTER)
+    }
+
+    /// For how long this process has run without receiving any part of an answer to a read.
+    fn read_silence(&self, seen: &Measurements) -> Duration {
+        self.now - seen.last_read.map_or(self.running_since, |at| at.max(self.running_since))
+    }
+
+    /// Whether this process's trouble may be a shortage that the whole fleet shares. A 503 counts
+    /// against it only once the replicas have had time to report the same, and have not.
+    fn may_be_shared(&self) -> bool {
+        self.is_fleet_throttled()
+            || self.own_throttling.as_ref().is_some_and(|own| own.others_served_for < REPORT_DELAY)
+    }
+
+    /// The logs to name in an offer, if the next tide should be one.
+    fn offer(&self, seen: &Measurements) -> Option<Vec<LogId>> {
+        // If no tide is stored either, the whole store may be silent.
+        let is_blind = self.read_silence(seen) > READ_SILENCE
+            && self.now - seen.last_stored < READ_SILENCE * 3 / 4;
+        let unread = seen.logs.iter().filter(|(_, trouble)| is_blind || self.is_serious(*trouble));
+        let logs: Vec<_> = unread.map(|&(log, _)| log).take(MAX_OFFERED_LOGS).collect();
+        let has_trouble = is_blind || !logs.is_empty() || self.is_serious(seen.trouble_with_joins);
+        let may_offer = self.offered.is_none_or(|(first, latest)| {
+            latest - first < URGENT_OFFER_TIME
+                || self.now - latest >= HEARTBEAT_TIDE_INTERVAL + OFFER_PAUSE
+        });
+        (has_trouble && may_offer).then_some(logs)
+    }
+
+    /// Whether `trouble` has lasted so long that another process should gather, if it can.
+    fn is_serious(&self, trouble: Option<Trouble>) -> bool {
+        let Some(trouble) = trouble else { return false };
+        let age = |at: Instant| self.now - at.max(self.excused_until);
+        // A far standby needs several offers in a row, so a lucky read must not interrupt them.
+        age(trouble.since) >= OFFER_AFTER
+            && (age(trouble.first_seen) >= RECOVERY_TIME || self.has_offered())
+            && trouble.last_seen > self.excused_until
+            && self.now - trouble.last_seen < TROUBLE_TTL
+    }
+
+    /// Whether an offer explains a takeover. After a stall, the stall does.
+    fn has_offered(&self) -> bool {
+        let latest = self.offered.map(|(_, latest)| latest);
+        self.is_recent(latest.filter(|&at| at >= self.running_since))
+    }
+
+    fn is_recent(&self, at: Option<Instant>) -> bool {
+        at.is_some_and(|at| self.now - at < EXPLAINS_FOR)
+    }
+}
+
+fn has_failed(put: Option<Put>) -> bool {
+    put.is_some_and(|put| put.has_failed)
+}
+
+#[cfg(test)]
+mod tests;

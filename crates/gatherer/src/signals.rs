@@ -1,0 +1,200 @@
+//! The two signals of the [failure detector](crate::detector): storing them, and reading them.
+//!
+//! A gatherer shows that it is working by overwriting a *heartbeat* object:
+//!
+//! - while the bytes of a tide are moving, for as long as the upload should need;
+//! - from another thread while it is stalled in its own computation, after a false takeover.
+//!
+//! In a quorum both go to every place, and a standby reads them in the nearest.
+//!
+//! The key of the count of false takeovers contains the header's `caught_up`. So the count is reset
+//! exactly when a term has read every log to its end or to its damage.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_bucket::format::{Signal, TideId};
+use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, UploadWatch};
+use tidemark_crdt::TideNo;
+use tidemark_places::Places;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::detector::{FalseTakeovers, Liveness, Silence};
+
+/// The time between two heartbeats, and between a compactor's reads of them.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The bytes a second that a gatherer is expected to store, at the least.
+const MIN_UPLOAD_RATE: f64 = 500_000.0;
+
+/// An upload may show no progress for twice as long as the last large one did, within these limits.
+const QUIET_TIME: RangeInclusive<Duration> = Duration::from_millis(600)..=Duration::from_secs(2);
+/// The store gets further time to take in an upload, at this many bytes a second.
+const STORE_RATE: f64 = 20_000_000.0;
+
+/// The time that a gatherer may claim for storing its tides.
+pub(crate) struct UploadAllowance {
+    pub in_all: Duration,
+    /// The longest time in which no byte moves.
+    quiet: Duration,
+}
+
+impl UploadAllowance {
+    /// The allowance for tides of `size` bytes, after these `false_takeovers`.
+    pub fn new(bucket: &Bucket, size: usize, false_takeovers: FalseTakeovers) -> Self {
+        let time_at = |rate| Duration::from_secs_f64(size as f64 / rate);
+        let quiet = (2 * bucket.upload_quiet_time()).clamp(*QUIET_TIME.start(), *QUIET_TIME.end());
+        Self {
+            in_all: false_takeovers.allow(time_at(MIN_UPLOAD_RATE)),
+            quiet: false_takeovers.allow(quiet + time_at(STORE_RATE)),
+        }
+    }
+}
+
+/// Stores heartbeats to show that the gatherer is still storing `tide`. Returns when the `upload`
+/// has used up its `allowance`.
+pub(crate) async fn send_upload_heartbeats(
+    places: Places,
+    tide: TideId,
+    silent_since: Instant,
+    upload: UploadWatch,
+    allowance: UploadAllowance,
+) {
+    let deadline = Instant::now() + allowance.in_all;
+    let mut next = Instant::now() + HEARTBEAT_INTERVAL;
+    while next < deadline {
+        sleep_until(next).await;
+        if upload.moved_at().is_some_and(|at| at.elapsed() > allowance.quiet) {
+            return;
+        }
+        next = Instant::now() + HEARTBEAT_INTERVAL;
+        send_heartbeat(&places, tide, silent_since).await;
+    }
+}
+
+/// What a term's loop last said about itself.
+#[derive(Clone)]
+pub(crate) struct LoopStatus {
+    /// When the loop should run again.
+    pub due: Instant,
+    pub last_stored: Instant,
+    /// The slots of which one is the first free one.
+    pub slots: RangeInclusive<TideNo>,
+}
+
+/// Stores heartbeats whenever the loop of `term` is late, for a time that grows with the
+/// `false_takeovers`. This must run on other threads than that loop.
+pub(crate) async fn send_stall_heartbeats(
+    places: Places,
+    term: Nonce,
+    status: watch::Receiver<LoopStatus>,
+    false_takeovers: FalseTakeovers,
+) {
+    let (places, allowance) = (
+        places.map_clients(Bucket::with_own_connections),
+        false_takeovers.allow(MAX_DOUBLED_TIMEOUT),
+    );
+    loop {
+        sleep(HEARTBEAT_INTERVAL).await;
+        let LoopStatus { due, last_stored, slots } = status.borrow().clone();
+        if due.elapsed() > HEARTBEAT_INTERVAL && last_stored.elapsed() < allowance {
+            let send = |tide| send_heartbeat(&places, TideId { term, tide }, last_stored);
+            join_all(slots.map(send)).await;
+        }
+    }
+}
+
+/// A heartbeat holds the time since `silent_since`, when the previous tide was stored.
+async fn send_heartbeat(places: &Places, tide: TideId, silent_since: Instant) {
+    let key = ObjectKey::Heartbeat(tide.tide, tide.term);
+    let silent_ms = silent_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+    places.put_signal(key, Signal(silent_ms).encode(key)).await.ok();
+}
+
+/// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
+pub(crate) async fn count_false_takeover(places: Places, caught_up: TideNo) -> Result<()> {
+    let key = ObjectKey::FalseTakeovers(caught_up);
+    let count = read(places.home(), key).await?.unwrap_or(0);
+    places.put_signal(key, Signal(count.saturating_add(1)).encode(key)).await
+}
+
+/// A damaged signal counts as absent.
+async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Option<u32>> {
+    Ok(bucket.get(key).await?.and_then(|bytes| Some(Signal::decode(key, &bytes).ok()?.0)))
+}
+
+/// Reads the signals during one silence.
+pub(crate) struct SignalReader<'a> {
+    bucket: &'a Bucket,
+    /// The keys of the heartbeat for the free slot, and of the count of false takeovers.
+    keys: [ObjectKey; 2],
+    poll_interval: Duration,
+    pub liveness: Liveness<'a>,
+}
+
+impl<'a> SignalReader<'a> {
+    pub fn new(bucket: &'a Bucket, silence: &'a Silence, poll_interval: Duration) -> Self {
+        let keys = [
+            ObjectKey::Heartbeat(silence.at.header.tide + 1, silence.at.term),
+            ObjectKey::FalseTakeovers(silence.at.header.caught_up),
+        ];
+        Self { bucket, keys, poll_interval, liveness: Liveness::new(silence) }
+    }
+
+    /// When to take over, according to the signals that have been read so far.
+    pub fn deadline(&self) -> Instant {
+        self.liveness.deadline()
+    }
+
+    /// Reads the signals until a request from `slack` before `limit` has been answered. That takes
+    /// longer if this process's own link is busy. Returns `None` as soon as the signals move the
+    /// deadline beyond `limit`.
+    pub async fn watch_until(&mut self, limit: Instant, slack: Duration) -> Option<()> {
+        loop {
+            let (now, min_rtt) = (Instant::now(), self.bucket.min_rtt());
+            // A read that is still unanswered when the last one is due would delay that one.
+            if now + slack + min_rtt < limit && now + 2 * min_rtt > limit {
+                sleep_until(limit - min_rtt).await;
+            }
+            let sent = Instant::now();
+            self.poll().await;
+            if self.deadline() > limit {
+                return None;
+            }
+            if sent + slack + min_rtt >= limit {
+                return Some(());
+            }
+            sleep_until((Instant::now() + self.poll_interval).min(limit - min_rtt)).await;
+        }
+    }
+
+    /// Reads the signals until the deadline is so near that it is time to prepare.
+    pub async fn wait_to_prepare(&mut self) {
+        self.poll().await;
+        while Instant::now() + self.poll_interval + self.bucket.round_trip() < self.deadline() {
+            sleep(self.poll_interval).await;
+            self.poll().await;
+        }
+    }
+
+    /// Goes on reading the signals, and returns if they move the deadline beyond `limit`.
+    pub async fn wait_for_deadline_after(&mut self, limit: Instant) {
+        while self.deadline() <= limit {
+            sleep(self.poll_interval).await;
+            self.poll().await;
+        }
+    }
+
+    async fn poll(&mut self) {
+        let [heartbeat, count] = self.keys.map(|key| read(self.bucket, key));
+        let (heartbeat, count) = futures::join!(heartbeat, count);
+        if let Ok(Some(count)) = count {
+            self.liveness.false_takeovers = FalseTakeovers(count);
+        }
+        if let Ok(Some(silent_ms)) = heartbeat {
+            self.liveness.on_heartbeat(silent_ms, Instant::now());
+        }
+    }
+}
