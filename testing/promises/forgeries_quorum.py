@@ -17,7 +17,7 @@ def a_survivor_saves_nothing_for_four_seconds(h, lines):
 
 @forges("Q3", "site-stays-away")
 def a_survivor_shows_nothing_new_for_eight_seconds(h, lines):
-    first, *later = after_the_loss(h, h.reads, 8)
+    first, *later = after_the_loss(h, [r for r in h.reads if r.probe], 8)
     for r in later:
         r.answer["version"] = first.version
 

@@ -1,6 +1,8 @@
 """The checks of mirrors, on what `mirrors.py` has recorded. That a mirror causes no wrong answer,
 needless error or missed deadline is shown by the other checks."""
 
+from history import INF
+
 
 def changes_of_places(j, h):
     for run in h.all["places"]:
@@ -20,4 +22,18 @@ def filling(j, h):
             j.broke("B11", f"{when}, only a mirror has {last.left}", how="a mirror")
 
 
-CHECKS = [changes_of_places, filling]
+def promotions(j, h):
+    for run in h.all["promotion"]:
+        j.judged["M4"] += 1
+        if (run.status == 0) != run.should_succeed or run.status is None:
+            j.broke("M4", f"places promote at {run.t0:.1f} ended with {run.status}: {run.said}")
+    for call in h.all["heir"]:
+        j.judged["M5"] += 1
+        if call.status != call.expected:
+            j.broke("M5", f"the promoted database gave {call.status} {call.answer}")
+    for run in h.all["promotion"][-1:]:
+        saves = [c.t1 for c in h.all["heir"] or h.copies if c.status == 200 and c.t0 > run.t1]
+        j.measured("from promote to a saved write", min(saves, default=INF) - run.t0)
+
+
+CHECKS = [changes_of_places, filling, promotions]

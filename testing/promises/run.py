@@ -26,6 +26,7 @@ import judge
 import mirrors
 import mixes_conditions  # noqa: F401
 import mixes_history  # noqa: F401
+import mixes_promotion  # noqa: F401
 import mixes_quorum  # noqa: F401
 import quorum
 import rows
@@ -174,9 +175,9 @@ class Run:
             await asyncio.sleep(self.dice.uniform(4, 10))
             await self.verify()
 
-    async def verify(self):
+    async def verify(self, *flags):
         t0 = self.record.now()
-        status, said = await self.cluster.cli("verify", who="us-east.admin")
+        status, said = await self.cluster.cli("verify", *flags, who="us-east.admin")
         self.record.add("verify", t0=t0, t1=self.record.now(), status=status, said=said[-3000:])
         return status == 0
 
