@@ -1,0 +1,3 @@
+# Checking the quorum from outside
+
+## By hand
