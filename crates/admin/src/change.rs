@@ -8,7 +8,9 @@ use tidemark_bucket::format::Manifest;
 use crate::{Error, Result};
 
 /// Each attempt can lose the swap to the compactor's next manifest.
-const MAX_ATTEMPTS: usize = 20;
+pub(crate) const MAX_ATTEMPTS: usize = 20;
+pub(crate) const TOO_SLOW: Error =
+    Error::TooSlow("the manifest changes faster than it can be swapped; run this near the bucket");
 
 /// Publishes the manifest as `change` leaves it, unless that is as it was. Returns the result.
 pub(crate) async fn change_manifest(
@@ -32,7 +34,5 @@ pub(crate) async fn change_manifest(
             return Ok(published.value);
         }
     }
-    Err(Error::TooSlow(
-        "the manifest changes faster than it can be swapped; run this near the bucket",
-    ))
+    Err(TOO_SLOW)
 }

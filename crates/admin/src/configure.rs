@@ -57,3 +57,10 @@ pub async fn set_remember(bucket: &Bucket, remember: Duration) -> Result<Configu
     }
     Ok(Configured { before, is_in_use: walk.head.keys.remember == remember })
 }
+
+/// Gives the compactor the budget for a full compaction, which it otherwise saves up over time.
+pub async fn request_full_compaction(bucket: &Bucket) -> Result<()> {
+    /// At the usual rate, that pays for a snapshot of 400 TB.
+    const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+    change_manifest(bucket, |manifest| manifest.ages.bottom = CENTURY).await.map(drop)
+}

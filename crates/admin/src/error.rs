@@ -66,6 +66,12 @@ pub enum Error {
         /// What is known of the cause.
         why: String,
     },
+    /// The command cannot do what was asked, and has changed nothing.
+    #[error("{0}")]
+    Refused(String),
+    /// A version or a tide is older than what the database keeps.
+    #[error("{0}. `tidemark status` shows what is kept, and `configure --history` keeps more")]
+    NotKept(String),
     /// The database changes faster than it can be read from here.
     #[error("{0}")]
     TooSlow(&'static str),
@@ -83,4 +89,11 @@ pub enum Error {
         /// The underlying error.
         why: io::Error,
     },
+}
+
+impl Error {
+    /// The error for an earlier version of which a file turned out to be gone.
+    pub(crate) fn version_was_swept() -> Self {
+        Self::NotKept("that version has left the history while it was being read".into())
+    }
 }

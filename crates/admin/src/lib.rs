@@ -2,6 +2,7 @@
 //!
 //! - [`import`] loads rows in bulk into a new database, and [`export`] writes them out again.
 //!   `backup` is the file format by which an import knows that it has all of an export.
+//! - [`history`] makes named snapshots, and restores or lists what the database has kept of its past.
 //! - [`verify`] looks for damage, and [`repair`] lets a stalled database continue.
 //! - [`status`] says who is doing what, [`configure`] changes a setting, and [`upgrade`] switches
 //!   new format features on. [`places`] adds and removes mirrors.
@@ -18,6 +19,7 @@ pub mod configure;
 mod error;
 pub mod export;
 mod files;
+pub mod history;
 pub mod import;
 mod mirrors;
 pub mod places;
@@ -25,6 +27,7 @@ mod progress;
 pub mod repair;
 mod salvage;
 mod scratch;
+mod selection;
 pub mod status;
 pub mod upgrade;
 pub mod verify;
@@ -33,6 +36,7 @@ mod walk;
 pub use error::{Error, Result};
 pub use progress::Progress;
 pub use salvage::LostRange;
+pub use selection::Selection;
 
 /// Runs `work`, which blocks or computes for long, on a thread of its own.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

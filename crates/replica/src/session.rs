@@ -50,6 +50,11 @@ impl Session {
         Self { database, tide, own_segment, tag }
     }
 
+    /// The id of the database that gave out this token.
+    pub fn database(&self) -> Nonce {
+        self.database
+    }
+
     /// Whether the log with the nonce `owner` gave out this token. Only then is its tide known to
     /// include all that its segment has seen of other logs.
     pub(crate) fn is_from(&self, owner: Nonce) -> bool {

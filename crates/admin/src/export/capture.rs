@@ -12,12 +12,14 @@ use super::Options;
 use super::captured_sst::{CapturedLayer, CapturedSst};
 use super::fold::TideFolder;
 use super::later::LaterObjects;
+use super::print::Format;
 use super::ungathered::{Listing, Ungathered};
 use crate::files::{Download, FileProgress, download};
+use crate::history::{At, Moment};
 use crate::salvage::{lost_within, salvage};
 use crate::scratch::Scratch;
-use crate::walk::Walk;
-use crate::{LostRange, Progress, Result};
+use crate::walk::{Visitor, Walk};
+use crate::{Error, LostRange, Progress, Result};
 
 /// Each download holds a whole file in memory.
 const DOWNLOAD_CONCURRENCY: usize = 12;
@@ -51,12 +53,17 @@ impl From<CapturedSst> for Fetched {
     }
 }
 
+/// Copies as much of the version as `format` needs of the selected rows.
 pub(super) async fn capture(
     bucket: &Bucket,
     options: &Options,
+    format: Format,
     progress: &dyn Progress,
 ) -> Result<Version> {
     let scratch = Arc::new(Scratch::new(&options.temp)?);
+    if let Some(at) = &options.at {
+        return Box::pin(capture_earlier(bucket, at, options, format, &scratch, progress)).await;
+    }
     let fetch =
         |file, missing| fetch(bucket.clone(), file, missing, scratch.clone(), options.clone());
     let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
@@ -72,12 +79,8 @@ pub(super) async fn capture(
         let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
         // Once the snapshot has passed that version, it is enough on its own.
         if sufficient.as_ref().is_none_or(|it| tide < it.0 || !rest.vector.descends_from(&it.1)) {
-            let mut walk =
-                Walk::through_copies(bucket, later.copied_slots.clone(), &mut tides).await?;
-            rest = listing.read_ungathered(bucket, &mut later, &mut walk, &mut tides).await?;
-            if let Some(problem) = later.check(&walk.manifest) {
-                rest.damage.insert(0, problem);
-            }
+            let walk;
+            (walk, rest) = read_listed(bucket, &listing, &mut later, &mut tides).await?;
             (manifest, tide) = (walk.manifest, walk.head.tide);
             match rest.damage.first() {
                 None => sufficient = sufficient.or_else(|| Some((tide, rest.vector.clone()))),
@@ -85,6 +88,7 @@ pub(super) async fn capture(
                 Some(problem) => return Err(BucketError::from(problem).into()),
             }
         }
+        let manifest = needed_part(&manifest, options, format);
         if files.round(bucket, &manifest, progress, fetch).await? {
             let Ungathered { writes, vector, clock_ms, keys, damage } = rest;
             let (mut layers, lost) = runs(&manifest, &files);
@@ -104,6 +108,78 @@ pub(super) async fn capture(
             });
         }
     }
+}
+
+/// Passes the tides after the snapshot to `visitor`, and returns the saved writes that they lack.
+pub(crate) async fn read_saved(
+    bucket: &Bucket,
+    visitor: &mut impl Visitor,
+) -> Result<(Walk, Ungathered)> {
+    let (listing, mut later) =
+        futures::try_join!(Listing::take(bucket), LaterObjects::list(bucket))?;
+    let (walk, rest) = read_listed(bucket, &listing, &mut later, visitor).await?;
+    match rest.damage.first() {
+        Some(problem) => Err(BucketError::from(problem).into()),
+        None => Ok((walk, rest)),
+    }
+}
+
+async fn read_listed(
+    bucket: &Bucket,
+    listing: &Listing,
+    later: &mut LaterObjects,
+    visitor: &mut impl Visitor,
+) -> Result<(Walk, Ungathered)> {
+    let mut walk = Walk::through_copies(bucket, later.copied_slots.clone(), visitor).await?;
+    let mut rest = listing.read_ungathered(bucket, later, &mut walk, visitor).await?;
+    if let Some(problem) = later.check(&walk.manifest) {
+        rest.damage.insert(0, problem);
+    }
+    Ok((walk, rest))
+}
+
+async fn capture_earlier(
+    bucket: &Bucket,
+    at: &At,
+    options: &Options,
+    format: Format,
+    scratch: &Arc<Scratch>,
+    progress: &dyn Progress,
+) -> Result<Version> {
+    let places = bucket.clone().into();
+    let moment = Moment::find(&places, at).await?;
+    let base = needed_part(&moment.base, options, format);
+    let fetch =
+        |file, missing| fetch(bucket.clone(), file, missing, scratch.clone(), options.clone());
+    let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
+    while !files.round(bucket, &base, progress, fetch).await? {
+        let newest = bucket.manifest().await?.value;
+        let is_left = |file: &&File| !files.done.contains_key(&file.name);
+        if base.files().filter(is_left).any(|it| bucket.named_file(&newest, it.key()).is_none()) {
+            return Err(Error::version_was_swept());
+        }
+    }
+    let (mut folder, mut last) = (TideFolder::new(bucket.env(), scratch), base.header.clone());
+    let mut tides = moment.tides(&places, last.tide);
+    while let Some(tide) = tides.next().await? {
+        folder.visit(&last, &tide).await?;
+        last = tide.header;
+    }
+    let (mut layers, lost) = runs(&base, &files);
+    layers.extend(folder.finish(Span { after: base.header.tide, upto: last.tide }, vec![]).await?);
+    let Ungathered { vector, clock_ms, keys, .. } = Ungathered::none(&last);
+    let (database, tide, stopped_at) = (base.database, moment.tide, Vec::new());
+    Ok(Version { database, keys, tide, clock_ms, vector, layers, lost, stopped_at })
+}
+
+/// `manifest`, without the files that have nothing to export.
+fn needed_part(manifest: &Manifest, options: &Options, format: Format) -> Manifest {
+    let is_needed = |File { meta, .. }: &File| {
+        options.rows.overlaps(meta) || format == Format::Backup && meta.receipts > 0
+    };
+    let mut part = manifest.clone();
+    part.runs.iter_mut().for_each(|run| run.files.retain(is_needed));
+    part
 }
 
 fn runs(

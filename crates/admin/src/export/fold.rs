@@ -114,7 +114,7 @@ impl Visitor for TideFolder {
 
     async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
         self.begin_after(before.tide);
-        self.pending.push(tide);
+        self.pending.push_after_empty(tide);
         if self.pending.layers().len() >= MAX_PENDING_TIDES
             || self.pending.size() >= MAX_PENDING_BYTES
         {

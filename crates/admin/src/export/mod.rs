@@ -8,7 +8,7 @@
 //!   SST of that version, and `fold` makes a few SSTs out of many tides. `ungathered` adds the
 //!   saved writes that are in no tide yet, and `later` looks for signs of a loss.
 //! - `print` merges the SSTs by key range on every core, and writes the ranges out in order. `line`
-//!   prints a large row without holding it whole.
+//!   prints a large row without holding it whole. `rows` yields the rows one by one instead.
 
 mod capture;
 mod captured_sst;
@@ -16,6 +16,7 @@ mod fold;
 mod later;
 mod line;
 mod print;
+mod rows;
 mod ungathered;
 
 use std::io::Write;
@@ -26,14 +27,21 @@ use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
 use tidemark_crdt::{TideNo, VersionVector};
 
 use self::capture::Version;
+pub(crate) use self::capture::read_saved;
 use self::print::Format;
+pub use self::rows::Rows;
 pub use crate::backup::incomplete_path;
 use crate::backup::{BackupWriter, Origin};
-use crate::{Error, LostRange, Progress, Result};
+use crate::history::At;
+use crate::{Error, LostRange, Progress, Result, Selection};
 
 /// How to export.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// An earlier version to export, in place of the present one.
+    pub at: Option<At>,
+    /// The rows to export.
+    pub rows: Selection,
     /// Where to keep the local snapshot, which is as large as the one in the bucket.
     pub temp: PathBuf,
     /// Whether to print straight from the bucket, with no local snapshot. The export then fails if
@@ -55,7 +63,8 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (temp, threads) = (std::env::temp_dir(), crate::cores());
-        Self { temp, direct: false, skip_corrupt: false, threads }
+        let (at, rows) = Default::default();
+        Self { at, rows, temp, direct: false, skip_corrupt: false, threads }
     }
 }
 
@@ -83,7 +92,7 @@ pub async fn export(
     options: &Options,
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
-    let version = capture::capture(bucket, options, &*progress).await?;
+    let version = capture::capture(bucket, options, Format::JsonLines, &*progress).await?;
     write_rows(bucket, version, Format::JsonLines, out, options, &*progress).await
 }
 
@@ -98,7 +107,7 @@ pub async fn export_to_file(
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
     let mut backup = BackupWriter::create(path).map_err(Error::Output)?;
-    let mut version = capture::capture(bucket, options, &*progress).await?;
+    let mut version = capture::capture(bucket, options, Format::Backup, &*progress).await?;
     // Nearly all receipts of dated keys are left out, so the horizon passes those keys.
     version.keys.horizon = version.keys.horizon.max(version.clock_ms.div_ceil(1000));
     let is_complete = version.lost.is_empty() && version.stopped_at.is_empty();

@@ -14,7 +14,7 @@ use super::captured_sst::CapturedLayer;
 use super::line::LineWriter;
 use crate::backup::receipt;
 use crate::salvage::overlap;
-use crate::{Error, Progress, Result};
+use crate::{Error, Progress, Result, Selection};
 
 /// The key space is cut into ranges of about this many blocks. A printed range waits in memory, as
 /// about 3 MB of text, until the ranges before it are written.
@@ -50,14 +50,14 @@ pub(super) async fn print(
     progress.begin("writing", Some(ranges.iter().map(|(_, size)| size).sum()));
     let layers: Vec<_> = version.layers.iter().map(CapturedLayer::readable).collect();
     let wanted = match format {
-        Format::JsonLines => KeyRange::without_receipts(),
+        Format::JsonLines => options.rows.range(),
         Format::Backup => KeyRange::ALL,
     };
     let start = |(keys, size): (KeyRange, u64)| {
         let keys = keys.intersect(&wanted);
         let lost = version.lost.iter().filter_map(|lost| overlap(&lost.0, &keys)).collect();
         let (sender, texts) = mpsc::channel(1);
-        let rows = render(env.clone(), layers.clone(), keys, lost, version.keys, sender);
+        let rows = render(env.clone(), layers.clone(), keys, options.rows.clone(), lost, version.keys, sender);
         (env.spawn(rows), texts, size)
     };
     let mut waiting = ranges.into_iter().map(start);
@@ -110,12 +110,13 @@ fn divide(layers: &[CapturedLayer]) -> Vec<(KeyRange, u64)> {
     ranges
 }
 
-/// Sends the lines of the rows within `keys` that are not `lost`, and of the receipts there that
+/// Sends the lines of the selected rows within `keys` that are not `lost`, and of the receipts there that
 /// have not expired in `window`. Says how many rows they are.
 async fn render(
     env: Env,
     layers: Vec<Layer>,
     keys: KeyRange,
+    selection: Selection,
     lost: Vec<KeyRange>,
     window: KeyWindow,
     texts: mpsc::Sender<Vec<u8>>,
@@ -132,6 +133,9 @@ async fn render(
     while let Some(versions) = merge.next().await? {
         // What the other layers hold of such a row may be outdated, or even deleted.
         if lost.iter().any(|lost| lost.contains(versions.key())) {
+            continue;
+        }
+        if !selection.contains(versions.key()) && !RowKey::is_receipt(versions.key()) {
             continue;
         }
         let (key, mut joined, mut line) =

@@ -39,7 +39,7 @@ pub(super) struct Listing {
 const MAX_READING_AGE_S: u64 = 30;
 
 /// What a gatherer would put in the tide after the last one.
-pub(super) struct Ungathered {
+pub(crate) struct Ungathered {
     /// Each log's writes are in order.
     pub writes: Vec<(LogId, Arc<Write>)>,
     /// The vector of the last tide, extended by the segments of those writes.

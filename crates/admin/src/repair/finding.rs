@@ -125,6 +125,8 @@ pub enum Remedy {
     Salvage(Vec<LostRange>),
     /// Nothing can safely be done, for this reason.
     Unrepairable(&'static str),
+    /// No copy is intact of a file that only the history or a named snapshot needs.
+    HistoryIsLost,
 }
 
 /// What retiring a log early costs.
@@ -183,7 +185,7 @@ impl Finding {
         self.is_open()
             && !matches!(
                 self.remedy,
-                Remedy::Later | Remedy::AtRisk(_) | Remedy::Salvage(_) | Remedy::Unrepairable(_)
+                Remedy::Later | Remedy::AtRisk(_) | Remedy::Salvage(_) | Remedy::Unrepairable(_) | Remedy::HistoryIsLost
             )
     }
 }
@@ -341,6 +343,12 @@ impl Finding {
                      as the runbook describes. Failing that, restore a backup, or {EXPORT_ADVICE}."
                 )
             }
+            Remedy::HistoryIsLost => write!(
+                f,
+                "  No copy of it is intact. The live rows do not need it, but some earlier versions \
+                 do. To give those up, drop the snapshots that cannot be exported, or set `history` \
+                 to 0 and back."
+            ),
             Remedy::Unrepairable(why) if self.problem.key == ObjectKey::Manifest => write!(
                 f,
                 "  It cannot be repaired: {why}. Put the same version back, if the bucket keeps a \

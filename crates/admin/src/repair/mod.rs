@@ -60,7 +60,7 @@ use tokio::sync::OnceCell;
 pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
 use self::rows::Written;
-use crate::verify::{Damage, History, Problem, Snapshot, check_manifest};
+use crate::verify::{Damage, History, Kept, Problem, Snapshot, check_manifest};
 use crate::walk::Walk;
 use crate::{Progress, Result};
 
@@ -141,6 +141,16 @@ pub async fn repair(
             (ObjectKey::File(_), Some(lost)) => Remedy::Salvage(lost),
             _ => Remedy::Unrepairable("it was written that way"),
         };
+        if applied {
+            places.restore_at_home(problem.key).await?;
+        }
+        findings.push(Finding { problem, remedy, applied });
+    }
+    let kept = Kept::check(bucket, &*progress).await?;
+    for (problem, has_no_twin) in kept.damage.iter().cloned() {
+        let is_lost = has_no_twin && !places.can_restore_from_mirror(problem.key).await?;
+        let remedy = if is_lost { Remedy::HistoryIsLost } else { Remedy::RestoreFile };
+        let applied = accept_loss && !is_lost;
         if applied {
             places.restore_at_home(problem.key).await?;
         }

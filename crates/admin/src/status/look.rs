@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Manifest, Settings, may_be_seal};
+use tidemark_bucket::format::{Manifest, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 
 use super::{
     CompactorStatus, GathererStatus, LogStatus, SettingsStatus, Size, Sizes, SnapshotStatus, Status,
 };
 use crate::Result;
+use crate::history::HistoryStatus;
 use crate::walk::Walk;
 
 /// An idle gatherer writes a tide every second.
@@ -43,6 +44,7 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
         compactor,
         logs: live_logs(&walk, &logs),
         snapshot: snapshot(manifest),
+        history: HistoryStatus::read(&bucket.clone().into(), manifest).await?,
         sizes: Sizes {
             snapshots: size(&snapshots),
             tides: size(&tides),
@@ -51,14 +53,14 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
             copies: size(&copies),
         },
         places: super::places::look(&bucket.clone().into(), manifest, head).await,
-        settings: settings(manifest.settings),
+        settings: settings(manifest),
     })
 }
 
 async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>> {
     let head = &walk.head;
-    // A new database begins at tide 1, which nobody gathered.
-    if head.tide == 1 {
+    // A new or restored database begins at a tide which nobody gathered.
+    if head.lineage.is_empty() && head.gatherer.name.is_empty() {
         return Ok(None);
     }
     Ok(Some(GathererStatus {
@@ -119,11 +121,12 @@ fn size(folder: &[Listed]) -> Size {
     Size { objects: folder.len(), bytes: folder.iter().map(|object| object.size).sum() }
 }
 
-fn settings(settings: Settings) -> SettingsStatus {
+fn settings(Manifest { settings, history, .. }: &Manifest) -> SettingsStatus {
     SettingsStatus {
         retire_after_ms: settings.retire_after.as_millis() as u64,
         snapshot_every_ms: settings.snapshot_every.as_millis() as u64,
         keep_ms: settings.keep.as_millis() as u64,
         remember_ms: settings.remember.as_millis() as u64,
+        history_ms: history.window.as_millis() as u64,
     }
 }

@@ -14,6 +14,7 @@ use tidemark_crdt::{LogId, Seq, TideNo};
 pub(crate) use self::look::is_gathering;
 pub use self::look::status;
 pub use self::places::PlaceStatus;
+use crate::history::HistoryStatus;
 
 /// A summary of a database.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +35,8 @@ pub struct Status {
     pub logs: Vec<LogStatus>,
     /// What the manifest names.
     pub snapshot: SnapshotStatus,
+    /// What is kept of the past.
+    pub history: HistoryStatus,
     /// What the bucket holds.
     pub sizes: Sizes,
     /// The home and the mirrors, if they have been named.
@@ -134,4 +137,5 @@ pub struct SettingsStatus {
     pub snapshot_every_ms: u64,
     pub keep_ms: u64,
     pub remember_ms: u64,
+    pub history_ms: u64,
 }

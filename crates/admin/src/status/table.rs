@@ -33,8 +33,9 @@ impl fmt::Display for Status {
         writeln!(
             f,
             "           runs {runs}, files {files}, rows {rows}, \
-             tombstones {tombstones}, receipts {receipts}\n"
+             tombstones {tombstones}, receipts {receipts}"
         )?;
+        writeln!(f, "{}", self.history)?;
 
         let sizes = &self.sizes;
         let folders = [

@@ -5,12 +5,14 @@
 //!   continuous with the snapshot. `evidence` says which other objects they show to have been
 //!   stored.
 //! - `manifest_copy` checks that the manifest could be put back, and `tide_copies` that each tide could.
-//! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names.
+//! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names. `kept`
+//!   reads those of the history.
 //! - `problem` describes what these checks find.
 
 mod contents;
 mod evidence;
 mod history;
+mod kept;
 mod manifest_copy;
 mod problem;
 mod rules;
@@ -26,6 +28,7 @@ use tidemark_crdt::TideNo;
 pub(crate) use self::contents::{Content, read_all, read_marks};
 pub(crate) use self::evidence::TidesEnd;
 pub(crate) use self::history::{History, MAX_MISSING};
+pub(crate) use self::kept::Kept;
 pub(crate) use self::manifest_copy::{check_manifest_copy, has_all_files};
 pub use self::problem::{Damage, Problem};
 pub(crate) use self::snapshot::Snapshot;
@@ -44,6 +47,8 @@ pub struct Report {
     pub receipts: u64,
     /// The total size of the files.
     pub bytes: u64,
+    /// The further files that the history and the named snapshots need, and their total size.
+    pub history: (usize, u64),
     /// Slots of the tide log checked.
     pub tides: usize,
     /// Slots of replicas' logs checked.
@@ -91,6 +96,9 @@ pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Repo
         Snapshot::check(bucket, &*progress).await?;
     is_harmless &= damage.is_empty();
     problems.extend(damage.into_iter().map(|(problem, _)| problem));
+    let kept = Kept::check(bucket, &*progress).await?;
+    is_harmless &= kept.damage.is_empty();
+    problems.extend(kept.damage.into_iter().map(|(problem, _)| problem));
     let database = walk.manifest.database;
     problems.iter_mut().for_each(|problem| problem.database = Some(database));
     let other_databases = other_databases(bucket, database).await?;
@@ -101,6 +109,7 @@ pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Repo
         rows,
         receipts,
         bytes,
+        history: (kept.files, kept.bytes),
         tides,
         segments,
         problems,

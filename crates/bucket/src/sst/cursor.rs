@@ -245,8 +245,7 @@ impl Cursor {
             // No row starts in a continuation.
             if source.sst().meta.continuation.is_none() {
                 let index = source.index().await?;
-                let end = keys.until.as_ref().map_or(index.blocks(), |until| index.find(until) + 1);
-                let blocks = index.find(&keys.from)..end;
+                let blocks = index.blocks_of(keys);
                 self.open = Some((self.next_source, index, blocks));
             }
             self.next_source += 1;

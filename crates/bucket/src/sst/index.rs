@@ -3,7 +3,9 @@
 //! A stored index is itself a block. Each key is the shortest separator between a block and the
 //! previous one, and each value is that block's size.
 
-use super::SstMeta;
+use std::ops::Range;
+
+use super::{KeyRange, SstMeta};
 use super::block::{Block, partition_point, shared_length};
 
 /// Says which block may hold a key. A replica keeps millions of entries, at about 12 bytes each.
@@ -48,6 +50,12 @@ impl Index {
             return if *key < *self.prefix { 0 } else { self.blocks() - 1 };
         };
         partition_point(self.blocks(), |block| self.rest(block) <= rest).saturating_sub(1)
+    }
+
+    /// The blocks that can hold any of `keys`.
+    pub fn blocks_of(&self, keys: &KeyRange) -> Range<usize> {
+        let end = keys.until.as_ref().map_or(self.blocks(), |until| self.find(until) + 1);
+        self.find(&keys.from)..end
     }
 
     /// A key that is above all keys of earlier blocks, and not above any key of `block`.

@@ -49,6 +49,12 @@ impl TideInterval {
         }
     }
 
+    /// Adds a later tide. Those in between must have no rows.
+    pub fn push_after_empty(&mut self, tide: &Tide) {
+        self.push_empty(Span { after: self.span.upto, upto: tide.header.tide - 1 });
+        self.push(tide);
+    }
+
     /// Adds the rows of the next tide. The tide's number is taken from the SST's key, which the
     /// SST's checksums cover.
     pub fn push_rows(&mut self, rows: Arc<dyn Source>) {

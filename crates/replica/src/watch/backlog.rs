@@ -11,10 +11,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidemark_bucket::Task;
 use tidemark_bucket::sst::{KeyRange, Layer, Merge, Readahead, Source};
-use tidemark_crdt::{Position, RowKey, TideNo};
+use tidemark_crdt::{Position, RowKey, Span, TideNo};
 use tokio::time::Instant;
 
-use super::{Content, RETRY, STALL_TIMEOUT};
+use super::catch_up::CatchUp;
+use super::{Content, RETRY, STALL_TIMEOUT, Shard};
 use crate::admission::memory::{MemoryEstimate, Priority};
 use crate::cache::{CachedSst, Metered};
 use crate::read::batch_estimate;
@@ -36,7 +37,7 @@ const READAHEAD: Readahead = Readahead { first: 1, max: 8, depth: 1 };
 
 /// Why no keys were listed.
 pub(super) enum NotListed {
-    /// The tides that the watch needs are no longer known, or are gone from the bucket.
+    /// The tides that the watch needs are gone from the bucket.
     TidesLost,
     /// A request has failed, or there was no memory.
     TryAgain,
@@ -63,11 +64,14 @@ pub(super) struct Batch {
 pub(super) struct Backlog {
     shared: Arc<Shared>,
     keys: KeyRange,
+    pub shard: Shard,
     content: Content,
     /// Every change up to this tide is in a batch, or has been delivered.
     listed: TideNo,
     /// The last tide of a round that is partly listed, and the key at which it continues.
     unfinished: Option<(TideNo, Vec<u8>)>,
+    /// Present while the next tides are older than those that the replica has.
+    catch_up: Option<Box<CatchUp>>,
     /// The last of this replica's own segments whose keys were listed.
     own: Option<Position>,
     batches: VecDeque<Batch>,
@@ -88,9 +92,11 @@ impl Backlog {
         Self {
             shared,
             keys,
+            shard: Shard::ALL,
             content,
             listed,
             unfinished: None,
+            catch_up: None,
             own,
             batches: VecDeque::new(),
             memory,
@@ -117,7 +123,7 @@ impl Backlog {
 
     /// Drops all batches, and continues after `tide`.
     pub fn restart(&mut self, tide: TideNo) {
-        (self.listed, self.unfinished) = (tide, None);
+        (self.listed, self.unfinished, self.catch_up) = (tide, None, None);
         self.batches.clear();
     }
 
@@ -126,7 +132,9 @@ impl Backlog {
         let keys = || self.batches.iter().flat_map(|batch| &batch.keys);
         let key_memory = keys().map(|key| size_of::<RowKey>() + key.as_bytes().len()).sum();
         let max_rows = self.shared.budget.rows / ROW_CACHE_DIVISOR / row_memory;
-        let fits = self.batches.len() < MAX_BATCHES && keys().count() < max_rows;
+        // Without rows, there is nothing to prefetch.
+        let max_batches = if self.content == Content::Rows { MAX_BATCHES } else { 1 };
+        let fits = self.batches.len() < max_batches && keys().count() < max_rows;
         self.memory.resize(key_memory) && fits || self.batches.is_empty()
     }
 
@@ -153,8 +161,9 @@ impl Backlog {
             return;
         };
         let after = self.own.filter(|at| at.log == own.id()).map_or(0, |at| at.seq);
-        let rows = own.shown_rows(&self.keys, after);
+        let mut rows = own.shown_rows(&self.keys, after);
         drop(state);
+        rows.retain(|(key, _)| self.shard.contains(key.as_bytes()));
         for (key, _) in &rows {
             early.remove(key);
         }
@@ -164,6 +173,32 @@ impl Backlog {
 
     /// Adds up to `max_keys` of the keys that the next tides have changed. Safe to cancel.
     pub async fn list_tides(
+        &mut self,
+        max_keys: usize,
+        early: &mut DeliveredEarly,
+    ) -> Result<(), NotListed> {
+        if self.catch_up.is_none() {
+            match self.list_known_tides(max_keys, early).await {
+                Err(NotListed::TidesLost) => {}
+                listed => return listed,
+            }
+            // The replica may know the next tide, but have left it to a bucket that has swept it.
+            let upto = self.shared.lock().layers().known_after().max(self.listed + 1);
+            let (span, keys) = (Span { after: self.listed, upto }, self.keys.clone());
+            self.catch_up = Some(CatchUp::new(&self.shared, span, keys, self.shard).into());
+            self.unfinished = None;
+        }
+        let catch_up = self.catch_up.as_mut().expect("it has just been started");
+        let (keys, completes) = catch_up.next(max_keys).await?;
+        self.catch_up.take_if(|it| it.is_over());
+        // A round does not say how often a row has changed.
+        keys.iter().for_each(|key| _ = early.remove(key));
+        self.listed = completes.unwrap_or(self.listed);
+        self.push(keys, false, completes);
+        Ok(())
+    }
+
+    async fn list_known_tides(
         &mut self,
         max_keys: usize,
         early: &mut DeliveredEarly,
@@ -186,7 +221,7 @@ impl Backlog {
             }
             (tides.into_iter().map(|(_, rows)| rows.clone()).collect::<Vec<_>>(), last)
         };
-        let keys = keys_in(&self.shared, &tides, &range, max_keys + 1).await?;
+        let keys = keys_in(&self.shared, &tides, &range, self.shard, max_keys + 1).await?;
         for (key, _) in keys.iter().filter(|&&(_, tides)| tides > 1) {
             early.remove(key);
         }
@@ -216,11 +251,12 @@ impl Backlog {
     }
 }
 
-/// The first `max_keys` keys that `tides` have within `range`, and how many tides have each.
+/// The first `max_keys` keys of `shard` that `tides` have within `range`, and how many tides have each.
 async fn keys_in(
     shared: &Shared,
     tides: &[Arc<CachedSst>],
     range: &KeyRange,
+    shard: Shard,
     max_keys: usize,
 ) -> Result<Vec<(RowKey, usize)>, NotListed> {
     let list = || async {
@@ -231,7 +267,9 @@ async fn keys_in(
         while keys.len() < max_keys
             && let Some(versions) = merge.next().await?
         {
-            keys.push((versions.row_key()?, versions.layer_count()));
+            if shard.contains(versions.key()) {
+                keys.push((versions.row_key()?, versions.layer_count()));
+            }
         }
         Ok(keys)
     };

@@ -1,18 +1,22 @@
 //! Watches: a resumable change feed for a key prefix.
 //!
 //! A watch is a reader with a position in the tides. It is pull-based: it works only when it is
-//! polled, and the replica keeps no queue of events for it, so a slow client delays nobody else. At
-//! worst the tides that it has not read are evicted, and it gets a reset.
+//! polled, and the replica keeps no queue of events for it, so a slow client delays nobody else.
+//! Tides that the replica does not have are read from the bucket (`catch_up` and `old_keys`). Only if
+//! they are gone from there too does the client get a reset.
 //!
 //! `backlog` finds the changed keys and prefetches their rows. This module reads those rows, a few
 //! at a time, and makes events of them. A watch of keys alone reads no rows.
 //!
 //! A watch that cannot stay current ends, so that its client resumes on another replica. That
-//! happens when the replica has stopped pulling, when no row can be read, or when the watch is far
-//! behind.
+//! happens when the replica has stopped pulling, when no row can be read, or when the watch keeps
+//! falling behind.
 
 mod backlog;
+mod catch_up;
 mod event;
+mod old_keys;
+mod shard;
 
 use std::collections::VecDeque;
 use std::future::pending;
@@ -29,6 +33,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::backlog::{Backlog, DeliveredEarly, NotListed};
 pub use self::event::{Bookmark, Event};
+pub(crate) use self::old_keys::OldKeys;
+pub use self::shard::Shard;
 use crate::admission::cpu::Background;
 use crate::admission::memory::Priority;
 use crate::read::{
@@ -43,12 +49,14 @@ const RETRY: Backoff = Backoff::from_millis(250);
 const MAX_PULL_AGE: Duration = Duration::from_secs(5);
 /// A watch ends when it has been unable to list the next keys, or to read any row, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// A watch ends when it has not finished with a tide that the replica applied this long ago.
+/// A watch ends when it has not finished with a tide that the replica applied this long ago,
+/// unless it has come closer meanwhile.
 const MAX_LAG: Duration = Duration::from_secs(15);
 /// Listing goes first, so that many rows are prefetched at once. But it delays rows that are ready
 /// by only this long, and one more round.
 const MAX_LISTING_AHEAD: Duration = Duration::from_millis(100);
 const MAX_ROWS_PER_READ: usize = 64;
+const MAX_KEYS_PER_BATCH: usize = 256;
 /// The memory that the rows of one read should take. A read of twice as much is split.
 const READ_MEMORY: usize = 256 << 10;
 /// A row that needs more memory than [`MAX_SLOW_ROW_MEMORY`], and has not been read after this
@@ -92,6 +100,8 @@ pub struct Watch {
     listing_since: Option<Instant>,
     /// A tide that is still to be delivered, and when the watch first saw it.
     pending_tide: Option<(TideNo, Instant)>,
+    /// How many tides the watch was behind at that time.
+    lag_then: u64,
     ended: bool,
 }
 
@@ -161,6 +171,7 @@ impl Replica {
             slow_row_at: None,
             listing_since: None,
             pending_tide: None,
+            lag_then: 0,
             ended: false,
         })
     }
@@ -175,6 +186,13 @@ fn must_end(state: &State) -> bool {
 }
 
 impl Watch {
+    /// Limits a new watch to the keys of `shard`. Resume it with the same one.
+    #[must_use]
+    pub fn in_shard(mut self, shard: Shard) -> Self {
+        self.backlog.shard = shard;
+        self
+    }
+
     /// The next event. Safe to cancel.
     ///
     /// `None` means that the watch cannot stay current here, or that the replica is shutting down.
@@ -243,6 +261,7 @@ impl Watch {
             let state = shared.lock();
             if self.pending_tide.is_none() && state.header().tide > self.delivered.tide {
                 self.pending_tide = Some((state.header().tide, Instant::now()));
+                self.lag_then = state.header().tide - self.delivered.tide;
             }
             has_room && has_changes(&state)
         };
@@ -286,7 +305,10 @@ impl Watch {
     async fn list(&mut self) {
         self.listing_since.get_or_insert_with(Instant::now);
         self.replica.shared.cpu.background_turn(Background::Watch).await;
-        let max_keys = self.rows_per_read();
+        let max_keys = match self.content {
+            Content::Rows => self.rows_per_read(),
+            Content::Keys => MAX_KEYS_PER_BATCH,
+        };
         // Without the row, a watch could not tell whether the tide brings a further change to it.
         if self.content == Content::Rows {
             let room = MAX_DELIVERED_EARLY.saturating_sub(self.delivered_early.len());
@@ -415,7 +437,8 @@ impl Watch {
             *event.bookmark_mut() = self.delivered;
         }
         self.pending_tide.take_if(|(pending, _)| *pending <= tide);
-        if self.pending_tide.is_some_and(|(_, since)| since.elapsed() > MAX_LAG) {
+        let is_late = self.pending_tide.take_if(|(_, since)| since.elapsed() > MAX_LAG).is_some();
+        if is_late && self.replica.shared.lock().header().tide - tide >= self.lag_then {
             self.events.push_back(Event::Progress { bookmark: self.delivered });
             self.end(Some("lagging"));
         }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidemark_api::Pull;
 
 use tidemark_http::Problem;
+use tidemark_replica::Shard;
 
 /// An hour, which is enough for the digest of a very large database.
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
@@ -25,7 +26,7 @@ pub enum Vector {
 /// The parameters that every call accepts, so that a client can send the same ones everywhere.
 const COMMON: [&str; 3] = ["timeout_ms", "pull", "vector"];
 /// The number of fields in [`Params`].
-const MAX_PARAMETERS: usize = 10;
+const MAX_PARAMETERS: usize = 11;
 
 /// Every parameter that the API has. No part of a query is ignored, since it may be a mistyped
 /// `pull=strong`, or may be meant to select other rows.
@@ -35,6 +36,7 @@ pub struct Params<'a> {
     pub pull: Pull,
     pub vector: Vector,
     pub rows: bool,
+    pub shard: Shard,
     pub key: Cow<'a, str>,
     pub prefix: Cow<'a, str>,
     pub after: Option<Cow<'a, str>>,
@@ -51,6 +53,7 @@ impl<'a> Params<'a> {
             pull: Pull::Recent,
             vector: Vector::Full,
             rows: true,
+            shard: Shard::ALL,
             key: Cow::Borrowed(""),
             prefix: Cow::Borrowed(""),
             after: None,
@@ -102,6 +105,7 @@ impl<'a> Params<'a> {
             ("rows", "true") => self.rows = true,
             ("rows", "false") => self.rows = false,
             ("rows", _) => return Err(Problem::invalid("`rows` must be true or false")),
+            ("shard", text) => self.shard = text.parse()?,
             ("reverse", "true" | "false") => self.reverse = value == "true",
             ("reverse", _) => return Err(Problem::invalid("`reverse` must be true or false")),
             ("before", _) => self.before = Some(value),

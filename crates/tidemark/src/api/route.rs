@@ -41,7 +41,7 @@ impl Endpoint {
             Self::Scan => &["prefix", "after", "before", "reverse", "limit"],
             Self::Tables => &["prefix"],
             Self::Fields => &["key", "after", "limit"],
-            Self::Watch => &["prefix", "rows"],
+            Self::Watch => &["prefix", "rows", "shard"],
             _ => &[],
         }
     }

@@ -57,8 +57,9 @@ pub struct TooLarge<'a> {
 ///
 /// Server-sent events, starting now. A `change` event has a `Change` as its data; quick changes to
 /// one row may come as one. To resume, on any replica, send the last `id` as `Last-Event-ID`. An
-/// `id` may also come with no event, to advance that position. A `reset` event means that changes
-/// were missed: read the rows again. A stream that cannot stay current ends: resume it on another
+/// `id` may also come with no event, to advance that position. It stays valid for the setting `history` or `keep`,
+/// whichever is longer. After that, a `reset` event says that changes were missed: read the rows
+/// again. A stream that cannot stay current ends: resume it on another
 /// replica. For a row of more than 64 MiB, a `too_large` event with a `TooLarge` as its data comes
 /// in place of `change`. A stream also ends when its token is revoked or loses a right.
 ///
@@ -72,6 +73,8 @@ pub struct TooLarge<'a> {
         schema::TablePath, schema::Prefix,
         ("rows" = Option<bool>, Query, nullable = false,
             description = "With `false`, a `change` event has no `row`, and costs no read"),
+        ("shard" = Option<String>, Query, nullable = false, example = "0/8",
+            description = "`I/N`: only the keys in share I of N disjoint ones, for I from 0"),
         ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Where to resume"),
         schema::SessionHeader, schema::Freshness, schema::Timeout,
     ),
@@ -96,7 +99,7 @@ pub async fn watch(
         false => replica.watch_keys(prefix, resume, &options).await?,
     };
 
-    let events = events(replica.clone(), watch, params.vector).take_until(input.grant.withdrawn());
+    let events = events(replica.clone(), watch.in_shard(params.shard), params.vector).take_until(input.grant.withdrawn());
     let mut response = respond("text/event-stream", Body::stream(events));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -170,7 +173,8 @@ impl Encoder {
         version: &Version,
     ) -> io::Result<()> {
         self.begin(name, bookmark)?;
-        let session = &bookmark.session().to_string();
+        let (_, id) = self.id.as_ref().expect("the event has begun");
+        let (_, session) = id.split_once('.').expect("an id ends with its session");
         let version = match &self.version {
             Some(encoded) => encoded,
             None => self.version.insert(to_raw_value(&VersionJson(version, self.vector))?),

@@ -9,8 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use tidemark_admin::Error;
 use tidemark_admin::export::{Options, export, export_to_file, incomplete_path};
+use tidemark_admin::history::At;
 use tidemark_bucket::Env;
 
+use super::history::RowFlags;
 use crate::flags::BucketFlag;
 use crate::output::note;
 use crate::{bar, process};
@@ -19,6 +21,13 @@ use crate::{bar, process};
 pub struct Args {
     #[command(flatten)]
     bucket: BucketFlag,
+
+    /// An earlier version: a snapshot's name, a time such as 2027-03-01T14:05:00Z, or tide:NUMBER
+    #[arg(long, env = "TIDEMARK_AT", value_name = "NAME|TIME")]
+    at: Option<At>,
+
+    #[command(flatten)]
+    rows: RowFlags,
 
     /// Write a backup file in place of rows on stdout
     ///
@@ -52,8 +61,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, to, temp, direct, skip_corrupt } = self;
-        let mut options = Options { direct, skip_corrupt, ..Options::default() };
+        let Self { bucket, at, rows, to, temp, direct, skip_corrupt } = self;
+        let mut options = Options { at, rows: rows.selection()?, direct, skip_corrupt, ..Options::default() };
         options.temp = temp.unwrap_or(options.temp);
         // The standard handle would search every megabyte for line breaks.
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;

@@ -9,6 +9,7 @@ mod configure;
 #[cfg(feature = "dev")]
 mod dev;
 mod export;
+mod history;
 mod import;
 mod init;
 mod places;
@@ -53,6 +54,19 @@ pub enum Command {
     /// Write every row to stdout or to a backup file, at one version, while the database is in use
     Export(export::Args),
 
+    /// Create, list and drop named snapshots
+    #[command(subcommand)]
+    Snapshot(history::snapshot::Command),
+
+    /// Make a new database of a snapshot, or of any moment within the history
+    Restore(history::restore::Args),
+
+    /// Show how rows differ from an earlier version, and with --apply put them back
+    Revert(history::revert::Args),
+
+    /// Print what each tide changed in each row, as JSON Lines
+    Changes(history::changes::Args),
+
     /// Check every object, and that the snapshot, the tides and the logs are consistent
     Verify(verify::Args),
 
@@ -62,7 +76,7 @@ pub enum Command {
     /// Show who gathers and compacts, the live logs and their lag, the tidemark and sizes
     Status(status::Args),
 
-    /// Change how long idempotency keys are remembered, while the database is in use
+    /// Change how long idempotency keys and the history are kept, while the database is in use
     Configure(configure::Args),
 
     /// Give the database a bucket in each region, so that cold reads are local
@@ -96,6 +110,10 @@ impl Command {
             Self::Compactor(args) => args.run(),
             Self::Import(args) => args.run(),
             Self::Export(args) => args.run(),
+            Self::Snapshot(command) => command.run(),
+            Self::Restore(args) => args.run(),
+            Self::Revert(args) => args.run(),
+            Self::Changes(args) => args.run(),
             Self::Verify(args) => args.run(),
             Self::Repair(args) => args.run(),
             Self::Status(args) => args.run(),

@@ -31,6 +31,9 @@ impl Args {
                 report.segments,
                 report.tide,
             );
+            if let (files @ 1.., bytes) = report.history {
+                say!("Checked {files} more files of the history ({}).", HumanBytes(bytes));
+            }
             super::places::check_mirrors(&bucket, false).await;
             for other in &report.other_databases {
                 say!(

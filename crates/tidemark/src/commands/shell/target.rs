@@ -45,23 +45,25 @@ pub struct Target {
 }
 
 impl Target {
+    /// A verb makes one call at a time, and HTTP/1.1 passes every proxy.
     pub fn client(self) -> Result<Client> {
+        self.client_with(|options| Options { http1: true, single_write: true, ..options })
+    }
+
+    /// A client for many calls at once, in a command that should outlast a replica's restart.
+    pub fn bulk_client(self) -> Result<Client> {
+        let patient = Options::default().retry_for;
+        self.client_with(|it| Options { retry_for: it.retry_for.max(patient), ..it })
+    }
+
+    fn client_with(self, adjust: impl FnOnce(Options) -> Options) -> Result<Client> {
         let Self { url, token, tls_ca, session, timeout, retry_for, fail_fast } = self;
         let read = |path: PathBuf| {
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let ca_pem = tls_ca.map(read).transpose()?;
-        // A verb makes one call at a time, and HTTP/1.1 passes every proxy.
-        let options = Options {
-            token,
-            ca_pem,
-            timeout,
-            retry_for,
-            fail_fast,
-            http1: true,
-            single_write: true,
-        };
-        let client = Client::with_options(url, options)?;
+        let options = Options { token, ca_pem, timeout, retry_for, fail_fast, ..Options::default() };
+        let client = Client::with_options(url, adjust(options))?;
         Ok(match session {
             Some(token) => client.resume(token),
             None => client,

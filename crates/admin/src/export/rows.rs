@@ -1,0 +1,53 @@
+//! Reading the rows of a version one by one, for a caller that does not print them.
+
+use std::sync::Arc;
+
+use tidemark_bucket::sst::{Merge, Readahead};
+use tidemark_bucket::{Bucket, Nonce};
+use tidemark_crdt::{RowValue, TideNo};
+
+use super::capture::capture;
+use super::captured_sst::CapturedLayer;
+use super::print::Format;
+use super::{Options, Selection};
+use crate::{Progress, Result};
+
+const READAHEAD: Readahead = Readahead { first: 8, max: 32, depth: 2 };
+
+/// The selected rows of one version, in key order. Each is held whole in memory.
+pub struct Rows {
+    /// The database's id.
+    pub database: Nonce,
+    /// The last tide that the rows include.
+    pub tide: TideNo,
+    merge: Merge,
+    selection: Selection,
+}
+
+impl Rows {
+    /// Copies the version that `options` name to the local disk.
+    pub async fn open(
+        bucket: &Bucket,
+        options: &Options,
+        progress: Arc<dyn Progress>,
+    ) -> Result<Self> {
+        let version = capture(bucket, options, Format::JsonLines, &*progress).await?;
+        let layers = Vec::from_iter(version.layers.iter().map(CapturedLayer::readable));
+        let merge = Merge::open(bucket.env(), layers, &options.rows.range(), READAHEAD).await?;
+        let selection = options.rows.clone();
+        Ok(Self { database: version.database, tide: version.tide, merge, selection })
+    }
+
+    /// The next row.
+    pub async fn next(&mut self) -> Result<Option<RowValue>> {
+        while let Some(versions) = self.merge.next().await? {
+            if self.selection.contains(versions.key()) {
+                let (key, joined) = (versions.row_key()?, versions.join(0)?);
+                if let Some(row) = joined.read_whole().await?.value(&key) {
+                    return Ok(Some(row));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,57 @@
+//! Using what the database keeps of its past (rules H1 to H6 in `docs/protocol.md`).
+//!
+//! - [`snapshots`] creates, lists and drops named snapshots, and [`set_window`] changes the setting.
+//! - `moment` finds the version that an [`At`] names: a pinned snapshot, and the `tides` after it.
+//! - [`restore`] makes a new database of such a version, and [`changes`] prints what came between two.
+//! - `cost` says how much all this keeps.
+
+mod at;
+pub mod changes;
+mod cost;
+mod moment;
+pub mod restore;
+pub mod snapshots;
+mod tides;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::{Bucket, Error as BucketError};
+use tidemark_history::{pin, rules};
+use tidemark_places::Places;
+
+pub use self::at::{At, format_time};
+pub use self::cost::HistoryStatus;
+pub(crate) use self::moment::Moment;
+use crate::Result;
+use crate::change::change_manifest;
+
+/// Changes the setting `history`, and returns its earlier value.
+pub async fn set_window(bucket: &Bucket, window: Duration) -> Result<Duration> {
+    let before = bucket.manifest().await?.value.history.window;
+    let set = |manifest: &mut Manifest| {
+        rules::set_window(&mut manifest.history, window, now_ms(bucket));
+    };
+    change_manifest(bucket, set).await.map(|_| before)
+}
+
+/// Reads the pins of `manifest` that are intact. While the result is held,
+/// [`Bucket::named_files`] includes their files.
+pub(crate) async fn hold_pins(places: &Places, manifest: &Manifest) -> Result<Vec<Arc<Manifest>>> {
+    let (mut held, mut reads) = (Vec::new(), pin::read_all(places, &manifest.history));
+    while let Some((_, pinned)) = reads.next().await {
+        match pinned {
+            Ok(pinned) => held.push(pinned),
+            Err(BucketError::Gone(_) | BucketError::Corrupt { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(held)
+}
+
+/// The store's time, once it has answered a request.
+fn now_ms(bucket: &Bucket) -> u64 {
+    bucket.corrected_time_ms(bucket.env().wall_clock_ms(), 0)
+}

@@ -1,0 +1,161 @@
+//! Finding the version that an operator has named.
+
+use std::sync::Arc;
+
+use tidemark_bucket::format::{Manifest, Pin, Tide, TideHeader, TideId};
+use tidemark_bucket::{Bucket, Error as BucketError};
+use tidemark_crdt::{Span, TideNo};
+use tidemark_history::{pin, unswept};
+use tidemark_places::Places;
+
+use super::tides::Tides;
+use super::{At, format_time, now_ms};
+use crate::status::is_gathering;
+use crate::walk::Walk;
+use crate::{Error, Result};
+
+/// A write is in a tide this long after its arrival, while all is well.
+const GATHERING_TIME_MS: u64 = 1000;
+/// A time may be this far ahead of the store's clock, since the operator's may differ.
+const MAX_AHEAD_MS: u64 = 5000;
+
+/// A version: a snapshot, and the tides that follow it.
+pub(crate) struct Moment {
+    pub base: Arc<Manifest>,
+    /// The last tide of the database that the version includes.
+    pub tide: TideNo,
+    /// The newest tide, unless the version is a named snapshot and has its own tides.
+    head: Option<Arc<TideHeader>>,
+}
+
+impl Moment {
+    pub async fn find(places: &Places, at: &At) -> Result<Self> {
+        let manifest = places.home().manifest().await?.value;
+        if let At::Snapshot(name) = at {
+            let pin = named(&manifest, name)?;
+            return Ok(Self { base: pin::read(places, pin).await?, tide: pin.tide, head: None });
+        }
+        let (tide, head) = last_tide(places, at).await?;
+        let history = &manifest.history;
+        // Tide 1 stands for the rows with which the database began, at no particular time.
+        let is_before_start = matches!(at, &At::Time(ms) if tide == 1
+            && (history.window.is_zero() || ms < history.since_ms));
+        let is_earlier = |pin: &&Pin| pin.tide <= tide;
+        let pin = history.automatic().rfind(is_earlier);
+        let base = match pin.or_else(|| history.pins.iter().rfind(is_earlier)) {
+            _ if is_before_start => return Err(not_kept(&manifest, at)),
+            _ if pin.is_none() && manifest.header.tide <= tide => manifest.clone(),
+            Some(pin) => pin::read(places, pin).await?,
+            None => return Err(not_kept(&manifest, at)),
+        };
+        Ok(Self { base, tide, head: Some(head) })
+    }
+
+    /// The tides between the base and the version. A named snapshot may have one more, which holds
+    /// the saved writes that no gatherer had read yet.
+    pub fn span(&self) -> Span {
+        let last_packed = self.base.history.packs.last().filter(|_| self.head.is_none());
+        let upto = last_packed.map_or(self.tide, |pack| pack.span.upto.max(self.tide));
+        Span { after: self.base.header.tide, upto }
+    }
+
+    /// The tides of [`Self::span`] that come `after` this one.
+    pub fn tides(&self, places: &Places, after: TideNo) -> Tides {
+        let span = Span { after, ..self.span() };
+        match &self.head {
+            Some(head) => Tides::of_chain(places, head, span),
+            None => Tides::of_packs(places, self.base.history.packs.clone(), span),
+        }
+    }
+}
+
+/// The last tide of the version `at`, and the newest tide. Only tides need to be kept for this.
+pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<TideHeader>)> {
+    let bucket = places.home();
+    let walk = walk_past(bucket, at).await?;
+    let (manifest, head) = (&walk.manifest, walk.head.clone());
+    let tide = match *at {
+        At::Snapshot(ref name) => named(manifest, name)?.tide,
+        At::Tide(tide) => tide,
+        At::Time(time_ms) => {
+            let pin = manifest.history.automatic().rfind(|pin| pin.time_ms <= time_ms);
+            let after = match pin.map(|pin| pin.tide) {
+                Some(tide) => Some(tide),
+                None if manifest.history.from() == Some(1) => Some(1),
+                None => search_slots(places, &head, time_ms).await?,
+            };
+            let span = Span { after: after.ok_or_else(|| not_kept(manifest, at))?, upto: head.tide };
+            Tides::of_chain(places, &head, span).last_until(time_ms).await?
+        }
+    };
+    match walk.problem() {
+        Some(problem) if tide >= head.tide => Err(BucketError::from(&problem).into()),
+        _ if (1..=head.tide).contains(&tide) => Ok((tide, head)),
+        _ => Err(Error::Refused(format!("there is no tide {tide}; the newest is {}", head.tide))),
+    }
+}
+
+/// A walk to the newest tide, once the tides have the writes that arrived by the time `at`.
+async fn walk_past(bucket: &Bucket, at: &At) -> Result<Walk> {
+    let mut walk = Walk::to_end(bucket, &mut ()).await?;
+    let &At::Time(time_ms) = at else { return Ok(walk) };
+    let now_ms = now_ms(bucket);
+    if time_ms > now_ms.saturating_add(MAX_AHEAD_MS) {
+        let now = format_time(now_ms);
+        return Err(Error::Refused(format!("{at} is in the future; the store's time is {now}")));
+    }
+    while date_ms(&walk.head) < time_ms + GATHERING_TIME_MS && is_gathering(bucket, &walk).await? {
+        walk.resume(bucket, &mut ()).await?;
+    }
+    Ok(walk)
+}
+
+/// A tide with no later time than `time_ms`, from which on the tides are still in their slots. This
+/// is a binary search.
+async fn search_slots(
+    places: &Places,
+    head: &Arc<TideHeader>,
+    time_ms: u64,
+) -> Result<Option<TideNo>> {
+    // `low` is surely early enough, or swept.
+    let (mut low, mut is_low_swept, mut high, mut at_high) = (1, false, head.tide + 1, None);
+    while high - low > 1 {
+        let middle = low.midpoint(high);
+        match read_numbered(places, head, middle).await? {
+            Some(tide) if date_ms(&tide.header) + Tide::MAX_DATE_LAG_MS > time_ms => {
+                (high, at_high) = (middle, Some(tide.time_ms()));
+            }
+            found => (low, is_low_swept) = (middle, found.is_none()),
+        }
+    }
+    Ok((!is_low_swept || at_high.is_some_and(|next_ms| next_ms <= time_ms)).then_some(low))
+}
+
+async fn read_numbered(
+    places: &Places,
+    head: &Arc<TideHeader>,
+    tide: TideNo,
+) -> Result<Option<Tide>> {
+    let header = unswept::header_for(places, head.clone(), tide).await?;
+    let Some(term) = header.and_then(|header| header.term_of(tide)) else { return Ok(None) };
+    Ok(unswept::read(places, TideId { term, tide }).await?)
+}
+
+fn date_ms(header: &TideHeader) -> u64 {
+    header.clocks.store.time_s.saturating_mul(1000)
+}
+
+pub(super) fn named<'a>(manifest: &'a Manifest, name: &str) -> Result<&'a Pin> {
+    manifest.history.named(name).ok_or_else(|| {
+        Error::Refused(format!("there is no snapshot `{name}`; `tidemark snapshot list` has them"))
+    })
+}
+
+fn not_kept(manifest: &Manifest, at: &At) -> Error {
+    let history = &manifest.history;
+    let since_ms = history.automatic().next().map_or(history.since_ms, |pin| pin.time_ms);
+    Error::NotKept(match history.window.is_zero() {
+        true => format!("{at} is too long ago for a database whose `history` is 0"),
+        false => format!("{at} is before the history, which begins at {}", format_time(since_ms)),
+    })
+}

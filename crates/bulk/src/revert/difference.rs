@@ -1,0 +1,208 @@
+//! How a row differs from what it was, and the operations that undo that. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tidemark_client::Row;
+use tidemark_crdt::{Change, Json, RowValue, Text};
+
+use super::Options;
+use crate::ops::increments;
+
+/// What a revert does to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Its fields are put back.
+    Revert,
+    /// It was deleted, and is created again.
+    Undelete,
+    /// It did not exist, and is deleted.
+    Delete,
+    /// It was deleted, and is left as it is, even if it has been written to since.
+    KeepDeleted,
+    /// It did not exist, and is left as it is.
+    KeepNew,
+    /// It is too large to be compared, and is left as it is.
+    TooLarge,
+}
+
+/// How one row differs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Difference {
+    /// The row's key.
+    pub key: String,
+    /// What is done about it.
+    pub action: Action,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    registers: BTreeMap<Text, Values<Json>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    counters: BTreeMap<Text, Values<i128>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    sets: BTreeMap<Text, Members>,
+}
+
+/// A field's two values. It may lack either.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+struct Values<T> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    now: Option<T>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    then: Option<T>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+struct Members {
+    add: Vec<Text>,
+    remove: Vec<Text>,
+}
+
+impl Difference {
+    /// A difference of which no field is shown.
+    pub(super) fn of_row(key: &str, action: Action) -> Self {
+        let (registers, counters, sets) = Default::default();
+        Self { key: key.into(), action, registers, counters, sets }
+    }
+
+    /// How the row `key` differs `now` from `then`, if it does in any field that `options` name.
+    pub(super) fn between(
+        key: &str,
+        then: Option<&RowValue>,
+        now: Option<&Row>,
+        options: &Options,
+    ) -> Option<Self> {
+        let Some(then) = then else {
+            let action = if options.delete_new { Action::Delete } else { Action::KeepNew };
+            return now.map(|_| Self::of_row(key, action));
+        };
+        let is_wanted = |field: &str| options.fields.is_empty() || options.fields.contains(field);
+        let registers = pairs(&then.registers, now.map(|it| &it.registers), is_wanted);
+        let counters = pairs(&then.counters, now.map(|it| &it.counters), is_wanted);
+        let sets = pairs(&then.sets, now.map(|it| &it.sets), is_wanted);
+        let difference = Self {
+            registers: registers.filter_map(changed).collect(),
+            // No operation removes a counter, so zero has to stand for none.
+            counters: counters.filter(|it| (it.1, it.2) != (None, Some(&0))).filter_map(changed).collect(),
+            sets: sets.filter_map(|(field, then, now)| Some((field, members(then, now)?))).collect(),
+            ..Self::of_row(key, if now.is_some() { Action::Revert } else { Action::Undelete })
+        };
+        difference.changes().next()?;
+        let was_deleted = now.is_none() || options.deleted_since.contains(key);
+        Some(match was_deleted && !options.undelete {
+            true => Self::of_row(key, Action::KeepDeleted),
+            false => difference,
+        })
+    }
+
+    /// The operations that put the row back. Those that take something away come last, so the row
+    /// exists throughout if it takes several writes.
+    pub(super) fn changes(&self) -> impl Iterator<Item = Change> {
+        let sets = self.registers.iter().filter_map(|(field, values)| {
+            Some(Change::Set { field: field.clone(), value: values.then.clone()? })
+        });
+        let counts = self.counters.iter().flat_map(|(field, Values { now, then })| {
+            increments(field, then.unwrap_or(0).wrapping_sub(now.unwrap_or(0)))
+        });
+        let members = |of: fn(&Members) -> &Vec<Text>| {
+            let sets = self.sets.iter();
+            sets.flat_map(move |(field, set)| of(set).iter().map(|it| (field.clone(), it.clone())))
+        };
+        let adds = members(|set| &set.add).map(|(field, member)| Change::Add { field, member });
+        let removes =
+            members(|set| &set.remove).map(|(field, member)| Change::Remove { field, member });
+        let unsets = self.registers.iter().filter(|(_, values)| values.then.is_none());
+        let unsets = unsets.map(|(field, _)| Change::Unset { field: field.clone() });
+        let delete = (self.action == Action::Delete).then_some(Change::Delete);
+        sets.chain(counts).chain(adds).chain(removes).chain(unsets).chain(delete)
+    }
+}
+
+/// Each wanted field that either map has, with its value in each.
+fn pairs<'a, T, N>(
+    then: &'a BTreeMap<Text, T>,
+    now: Option<&'a BTreeMap<String, N>>,
+    is_wanted: impl Fn(&str) -> bool,
+) -> impl Iterator<Item = (Text, Option<&'a T>, Option<&'a N>)> {
+    let of_now = now.into_iter().flat_map(BTreeMap::keys).map(String::as_str);
+    let fields = then.keys().map(Text::as_str).chain(of_now).filter(|field| is_wanted(field));
+    let both = move |field: &str| (field.into(), then.get(field), now.and_then(|it| it.get(field)));
+    BTreeSet::from_iter(fields).into_iter().map(both)
+}
+
+fn changed<T: Clone + PartialEq>(
+    (field, then, now): (Text, Option<&T>, Option<&T>),
+) -> Option<(Text, Values<T>)> {
+    (then != now).then(|| (field, Values { now: now.cloned(), then: then.cloned() }))
+}
+
+fn members(then: Option<&Vec<Text>>, now: Option<&BTreeSet<String>>) -> Option<Members> {
+    let then = BTreeSet::from_iter(then.into_iter().flatten().map(Text::as_str));
+    let now = BTreeSet::from_iter(now.into_iter().flatten().map(String::as_str));
+    let lacking = |all: &BTreeSet<&str>, some| all.difference(some).map(|&it| it.into()).collect();
+    (then != now).then(|| Members { add: lacking(&then, &now), remove: lacking(&now, &then) })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn row<T: serde::de::DeserializeOwned>(registers: Value, counters: Value, sets: Value) -> T {
+        let row = json!({
+            "table": "t", "key": "k", "registers": registers, "counters": counters, "sets": sets,
+        });
+        serde_json::from_str(&row.to_string()).unwrap()
+    }
+
+    fn then() -> RowValue {
+        row(json!({"a": 1, "b": null, "same": 0}), json!({"n": 5}), json!({"s": ["x", "y"]}))
+    }
+
+    fn now() -> Row {
+        row(json!({"a": 2, "c": 3, "same": 0}), json!({"n": 9, "z": 0}), json!({"s": ["y", "z"]}))
+    }
+
+    fn shown(then: Option<&RowValue>, now: Option<&Row>, options: &Options) -> Value {
+        let difference = Difference::between("k", then, now, options);
+        serde_json::from_str(&serde_json::to_string(&difference).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn only_the_fields_that_differ_and_are_asked_for_are_put_back() {
+        let all = json!({
+            "key": "k", "action": "revert",
+            "registers": {"a": {"now": 2, "then": 1}, "b": {"then": null}, "c": {"now": 3}},
+            "counters": {"n": {"now": 9, "then": 5}},
+            "sets": {"s": {"add": ["x"], "remove": ["z"]}},
+        });
+        assert_eq!(shown(Some(&then()), Some(&now()), &Options::default()), all);
+        let only = |field: &str| Options { fields: [field.into()].into(), ..Options::default() };
+        let counter = Difference::between("k", Some(&then()), Some(&now()), &only("n")).unwrap();
+        assert_eq!(Vec::from_iter(counter.changes()), [Change::Incr { field: "n".into(), by: -4 }]);
+        assert_eq!(shown(Some(&then()), Some(&now()), &only("same")), Value::Null);
+    }
+
+    #[test]
+    fn rows_come_back_or_go_only_if_that_is_asked_for() {
+        let asked = Options { undelete: true, delete_new: true, ..Options::default() };
+        let erased = Options { deleted_since: ["k".into()].into(), ..Options::default() };
+        for (then, now, options, action, ops) in [
+            (Some(then()), None, &Options::default(), Action::KeepDeleted, 0),
+            (Some(then()), Some(now()), &erased, Action::KeepDeleted, 0),
+            (Some(then()), None, &asked, Action::Undelete, 6),
+            (None, Some(now()), &Options::default(), Action::KeepNew, 0),
+            (None, Some(now()), &asked, Action::Delete, 1),
+        ] {
+            let found = Difference::between("k", then.as_ref(), now.as_ref(), options).unwrap();
+            assert_eq!((found.action, found.changes().count()), (action, ops));
+        }
+    }
+
+    #[test]
+    fn a_counter_beyond_64_bits_takes_several_increments() {
+        let by = |change| if let Change::Incr { by, .. } = change { by } else { 0 };
+        let steps = increments(&"n".into(), 2 * i128::from(i64::MIN) - 1).map(by);
+        assert_eq!(Vec::from_iter(steps), [i64::MIN, i64::MIN, -1]);
+    }
+}
