@@ -31,8 +31,8 @@ pub struct Args {
     history: Option<Duration>,
 
     /// Have the compactor rewrite the snapshot now, without the bytes of the rows deleted so far
-    // A busy compactor does that by itself only once for each 2.4 hours and gigabyte. Off because it
-    // rewrites every file, which the history then keeps too. Turn it on to erase rows by a deadline.
+    // A busy compactor does that by itself only after two hours for each gigabyte. Off because it
+    // rewrites most files, which the history then keeps too. Turn it on to erase rows by a deadline.
     // See journal/history.md.
     #[arg(long, env = "TIDEMARK_COMPACT", group = "change")]
     compact: bool,

@@ -41,6 +41,13 @@ pub struct Args {
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     keep: Duration,
 
+    /// How far back one can restore, and resume a watch. `configure` changes it
+    // It lets an operator undo a bad deploy. Off because it stores every change for that long, and
+    // keeps deleted rows as long. Turn it on in production. See journal/history.md.
+    #[arg(long, env = "TIDEMARK_HISTORY", default_value = "0")]
+    #[arg(value_name = "DURATION", value_parser = super::history::window)]
+    history: Duration,
+
     /// How long an idempotency key is remembered. `configure` changes it, and so does importing a
     /// backup
     #[arg(long, env = "TIDEMARK_REMEMBER", default_value = "1h")]
@@ -50,7 +57,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, gateway, retire_after, snapshot_every, keep, remember } = self;
+        let Self { bucket, gateway, retire_after, snapshot_every, keep, history, remember } = self;
         let settings = Settings { retire_after, snapshot_every, keep, remember };
         let [address] = &bucket.addresses()?[..] else {
             bail!("a database is created in one bucket; add mirrors with `tidemark places set`");
@@ -68,6 +75,10 @@ impl Args {
                 .with_context(|| format!("cannot create a database in {}", address.url))?;
             say!("The store honours conditional writes, also in a race.");
             say!("Created a database in {}.", address.url);
+            if !history.is_zero() {
+                let set = tidemark_admin::history::set_window(&home, history).await;
+                set.context("it keeps no history yet; run `tidemark configure --history`")?;
+            }
             Ok(())
         })
     }
