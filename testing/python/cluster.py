@@ -79,6 +79,8 @@ class Cluster:
         """Added to the environment of each process that starts later."""
         self.flags: dict[str, list[str]] = {}
         """Further flags for single replicas that start later, by name."""
+        self.init_flags: list[str] = []
+        """The settings for `init`."""
         self._regions = regions
         self._arguments: dict[str, tuple[str, ...]] = {}
         self._claims: list[socket.socket] = []
@@ -97,7 +99,8 @@ class Cluster:
         store_flags = [f"--latency={latency}"] if latency else []
         self._spawn("store", "local", self._store, *store_flags)
         wait_until(lambda: answers(f"{self._store}/_store/healthz"))
-        subprocess.run([PROGRAM, "init", BUCKET], env=self.environment("local.init"), check=True)
+        init = [PROGRAM, "init", BUCKET, *self.init_flags]
+        subprocess.run(init, env=self.environment("local.init"), check=True)
         probes = []
         for index in range(compactors):
             name, url = f"compactor-{index}", f"http://{self.free_address()}"

@@ -185,3 +185,20 @@ def test_a_row_that_is_read_again_is_not_older_than_its_event(
             db.write(other)
             change = expect(watch, key)
             assert (change.row is not None, change.version.includes(saved)) == (True, True)
+
+
+def test_each_key_comes_in_one_shard(cluster: Cluster, connect: type[Client]) -> None:
+    db, keys = connect(cluster.start(1)), [f"S{number}" for number in range(40)]
+    with db.watch("shipments") as watch:
+        start = watch.bookmark
+    db.write(RowId("shipments", key).set("status", "booked") for key in keys)
+    db.get(RowId("shipments", "S0"), pull="strong")
+    db.write(RowId("shipments", f"end{number}").set("status", "booked") for number in range(40))
+
+    shares: list[list[str]] = [[], []]
+    for index, share in enumerate(shares):
+        with db.watch("shipments", bookmark=start, rows=False, shard=(index, 2)) as watch:
+            while isinstance(change := next(watch), KeyChange) and change.key[0] == "S":
+                share.append(change.key)
+    assert all(shares)
+    assert sorted(shares[0] + shares[1]) == sorted(keys)

@@ -53,5 +53,5 @@ pub use self::condition::Condition;
 pub use self::error::{Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;
-pub use self::watch::{Change, Event, KeyChange, TooLarge, Watch};
+pub use self::watch::{Change, Event, KeyChange, TooLarge, Watch, WatchOptions};
 pub use self::write::WriteOptions;

@@ -99,6 +99,28 @@ pub(crate) enum Content {
     Keys,
 }
 
+/// All that can be chosen about a watch.
+#[derive(Clone, Debug, Default)]
+pub struct WatchOptions {
+    /// Only the rows whose keys start with this.
+    pub prefix: String,
+    /// The [`Watch::bookmark`] of an earlier watch of the same rows. Without it, the watch starts now.
+    pub bookmark: Option<String>,
+    /// As in [`Client::watch_keys`], which says what it gains.
+    pub keys_only: bool,
+    /// `(i, n)` gives only the keys in share `i` of `n` disjoint ones, for `i` from 0.
+    pub shard: Option<(u32, u32)>,
+}
+
+impl Client {
+    /// As [`Self::watch`], with options.
+    pub async fn watch_with(&self, table: &str, options: WatchOptions) -> Result<Watch, Error> {
+        let WatchOptions { prefix, bookmark, keys_only, shard } = options;
+        let content = if keys_only { Content::Keys } else { Content::Rows };
+        Watch::open_shard(self, table, &prefix, content, bookmark.as_deref(), shard).await
+    }
+}
+
 /// What is watched, and where.
 #[derive(Debug)]
 struct Subscription {
@@ -107,6 +129,7 @@ struct Subscription {
     path: String,
     prefix: String,
     content: Content,
+    shard: Option<(u32, u32)>,
 }
 
 #[derive(Debug)]
@@ -126,6 +149,17 @@ impl Watch {
         content: Content,
         bookmark: Option<&str>,
     ) -> Result<Self, Error> {
+        Self::open_shard(client, table, prefix, content, bookmark, None).await
+    }
+
+    async fn open_shard(
+        client: &Client,
+        table: &str,
+        prefix: &str,
+        content: Content,
+        bookmark: Option<&str>,
+        shard: Option<(u32, u32)>,
+    ) -> Result<Self, Error> {
         let (fleet, session) = (client.fleet.clone(), client.session.clone());
         let path = table_path(table, "watch")?;
         check_token(session.token().as_deref()).and(check_token(bookmark))?;
@@ -137,6 +171,7 @@ impl Watch {
                 path,
                 prefix: prefix.into(),
                 content,
+                shard,
             }),
             bookmark: bookmark.map(Into::into),
             connection: None,
@@ -267,6 +302,9 @@ impl Subscription {
             let mut request = request.query(&[("prefix", &self.prefix)]);
             if self.content == Content::Keys {
                 request = request.query(&[("rows", "false")]);
+            }
+            if let Some((index, count)) = self.shard {
+                request = request.query(&[("shard", format!("{index}/{count}"))]);
             }
             if let Some(bookmark) = bookmark {
                 request = request.header("Last-Event-ID", bookmark);

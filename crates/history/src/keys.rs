@@ -106,7 +106,8 @@ impl ChangedKeys {
     ) -> Result<Self> {
         let keys = keys.intersect(&KeyRange::without_receipts());
         let layers = Vec::from_iter(lists.into_iter().map(|list| Layer::of_sst(list.source)));
-        let (mut merge, mut writer) = (Merge::open(env, layers, &keys, ONE_BY_ONE).await?, writer());
+        let (mut merge, mut writer) =
+            (Merge::open(env, layers, &keys, ONE_BY_ONE).await?, writer());
         while let Some(versions) = merge.next().await? {
             // To name a key that has not changed is harmless, and to miss one is not.
             let last = || postcard::from_bytes(versions.newest()).unwrap_or(TideNo::MAX);

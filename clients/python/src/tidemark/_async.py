@@ -183,13 +183,20 @@ class AsyncClient:
 
     @asynccontextmanager
     async def watch(
-        self, table: str, prefix: str = "", *, bookmark: str | None = None, rows: bool = True
+        self,
+        table: str,
+        prefix: str = "",
+        *,
+        bookmark: str | None = None,
+        rows: bool = True,
+        shard: tuple[int, int] | None = None,
     ) -> AsyncIterator["AsyncWatch"]:
         """Changes to the rows that start with `prefix`, from entering the block or a bookmark.
 
         With `rows=False`, each change is a `KeyChange`, for which the replica reads no row.
+        With `shard=(i, n)`, only the keys in share `i` of `n` disjoint ones come, for `i` from 0.
         """
-        cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows)
+        cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows, shard)
         watch = AsyncWatch(self._http, cursor)
         await watch._connect()
         try:

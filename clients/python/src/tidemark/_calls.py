@@ -197,11 +197,14 @@ def status() -> Call[dict[str, Any]]:
     return Call("/v1/status", lambda response: (response.json, None))
 
 
-def watch(table: str, prefix: str, bookmark: str | None, rows: bool) -> Call[Response]:
+def watch(
+    table: str, prefix: str, bookmark: str | None, rows: bool, shard: tuple[int, int] | None
+) -> Call[Response]:
+    query = {"prefix": prefix} if rows else {"prefix": prefix, "rows": "false"}
     return Call(
         _table_path(table, "watch"),
         lambda response: (response, None),
-        {"prefix": prefix} if rows else {"prefix": prefix, "rows": "false"},
+        query if shard is None else query | {"shard": "{}/{}".format(*shard)},
         {"Accept": EVENT_STREAM} | ({} if bookmark is None else {"Last-Event-ID": bookmark}),
         is_stream=True,
     )

@@ -47,6 +47,7 @@ class WatchCursor:
         prefix: str,
         bookmark: str | None,
         rows: bool = True,
+        shard: tuple[int, int] | None = None,
     ) -> None:
         if bookmark is not None:
             check_token("bookmark", bookmark)
@@ -56,6 +57,7 @@ class WatchCursor:
         self._table = table
         self._prefix = prefix
         self._rows = rows
+        self._shard = shard
         self._start_by = time.monotonic() + fleet.retry_for
         self._origin: Origin | None = None
         self._connected_at = 0.0
@@ -74,7 +76,7 @@ class WatchCursor:
             # Only this watch moves. It may have ended because it was read too slowly.
             first = self._fleet.origins.index(self._origin) + 1
             yield max(0.0, self._connected_at + MIN_RECONNECT_INTERVAL - time.monotonic())
-        call = _calls.watch(self._table, self._prefix, self.bookmark, self._rows)
+        call = _calls.watch(self._table, self._prefix, self.bookmark, self._rows, self._shard)
         self._partial_line, self._fields, self._messages = bytearray(), {}, deque()
         response = yield from self._fleet.plan(call, self.session, first)
         self._origin, self._connected_at = response.request.origin, time.monotonic()

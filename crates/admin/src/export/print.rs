@@ -57,7 +57,15 @@ pub(super) async fn print(
         let keys = keys.intersect(&wanted);
         let lost = version.lost.iter().filter_map(|lost| overlap(&lost.0, &keys)).collect();
         let (sender, texts) = mpsc::channel(1);
-        let rows = render(env.clone(), layers.clone(), keys, options.rows.clone(), lost, version.keys, sender);
+        let rows = render(
+            env.clone(),
+            layers.clone(),
+            keys,
+            options.rows.clone(),
+            lost,
+            version.keys,
+            sender,
+        );
         (env.spawn(rows), texts, size)
     };
     let mut waiting = ranges.into_iter().map(start);

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::io::Write;
 
 use serde::Serialize;
+use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::Tide;
 use tidemark_bucket::sst::{Block, InMemorySst, Source};
-use tidemark_bucket::Error as BucketError;
 use tidemark_crdt::{ElementRange, RowChanges, RowKey, Span, TideNo};
 use tidemark_places::Places;
 

@@ -76,7 +76,8 @@ impl fmt::Display for HistoryStatus {
         }
         writeln!(f, ", and {} named snapshots", self.snapshots.len())?;
         if self.files > 0 {
-            let (tides, files) = (ByteSize(self.tide_bytes), ByteSize(self.bytes - self.tide_bytes));
+            let (tides, files) =
+                (ByteSize(self.tide_bytes), ByteSize(self.bytes - self.tide_bytes));
             writeln!(
                 f,
                 "           costs {tides} of tides and {files} of old files, in {} copies: ${:.2} a \
@@ -85,7 +86,11 @@ impl fmt::Display for HistoryStatus {
             )?;
         }
         if self.damaged_pins > 0 {
-            writeln!(f, "           {} pins CANNOT BE READ; run `tidemark verify`", self.damaged_pins)?;
+            writeln!(
+                f,
+                "           {} pins CANNOT BE READ; run `tidemark verify`",
+                self.damaged_pins
+            )?;
         }
         Ok(())
     }

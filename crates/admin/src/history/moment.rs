@@ -84,7 +84,8 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
                 None if manifest.history.from() == Some(1) => Some(1),
                 None => search_slots(places, &head, time_ms).await?,
             };
-            let span = Span { after: after.ok_or_else(|| not_kept(manifest, at))?, upto: head.tide };
+            let span =
+                Span { after: after.ok_or_else(|| not_kept(manifest, at))?, upto: head.tide };
             Tides::of_chain(places, &head, span).last_until(time_ms).await?
         }
     };

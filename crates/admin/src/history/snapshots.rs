@@ -145,7 +145,8 @@ impl Saved {
         let mut saved = Self::default();
         let (walk, rest) = read_saved(bucket, &mut saved).await?;
         (saved.head, saved.vector) = (walk.head.tide, rest.vector.clone());
-        let header = TideHeader { tide: saved.head + 1, ..Arc::unwrap_or_clone(walk.head) };
+        let (tide, vector) = (saved.head + 1, rest.vector);
+        let header = TideHeader { tide, vector, ..Arc::unwrap_or_clone(walk.head) };
         let rows = gather(header.tide, rest.writes.iter().map(|(log, write)| (*log, &**write)));
         let bytes = Tide::encode(&header, SendTiming::default(), rows);
         saved.tides.push(Tide::decode(header.id().key(), bytes)?);

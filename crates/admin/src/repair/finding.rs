@@ -185,7 +185,11 @@ impl Finding {
         self.is_open()
             && !matches!(
                 self.remedy,
-                Remedy::Later | Remedy::AtRisk(_) | Remedy::Salvage(_) | Remedy::Unrepairable(_) | Remedy::HistoryIsLost
+                Remedy::Later
+                    | Remedy::AtRisk(_)
+                    | Remedy::Salvage(_)
+                    | Remedy::Unrepairable(_)
+                    | Remedy::HistoryIsLost
             )
     }
 }

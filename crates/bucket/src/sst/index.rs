@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use super::{KeyRange, SstMeta};
 use super::block::{Block, partition_point, shared_length};
+use super::{KeyRange, SstMeta};
 
 /// Says which block may hold a key. A replica keeps millions of entries, at about 12 bytes each.
 #[derive(Debug)]

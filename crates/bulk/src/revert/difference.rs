@@ -82,8 +82,13 @@ impl Difference {
         let difference = Self {
             registers: registers.filter_map(changed).collect(),
             // No operation removes a counter, so zero has to stand for none.
-            counters: counters.filter(|it| (it.1, it.2) != (None, Some(&0))).filter_map(changed).collect(),
-            sets: sets.filter_map(|(field, then, now)| Some((field, members(then, now)?))).collect(),
+            counters: counters
+                .filter(|it| (it.1, it.2) != (None, Some(&0)))
+                .filter_map(changed)
+                .collect(),
+            sets: sets
+                .filter_map(|(field, then, now)| Some((field, members(then, now)?)))
+                .collect(),
             ..Self::of_row(key, if now.is_some() { Action::Revert } else { Action::Undelete })
         };
         difference.changes().next()?;

@@ -163,7 +163,8 @@ fn join(
     pages: impl Stream<Item = Result<LivePage, Error>>,
 ) -> impl Stream<Item = Result<(Pair, String), Error>> {
     let (earlier, pages) = (Box::pin(earlier.fuse()), Box::pin(pages.fuse()));
-    let start = (earlier, None::<RowValue>, pages, Vec::new().into_iter().peekable(), String::new());
+    let start =
+        (earlier, None::<RowValue>, pages, Vec::new().into_iter().peekable(), String::new());
     stream::try_unfold(start, async |(mut earlier, mut then, mut pages, mut page, mut session)| {
         if then.is_none() {
             then = earlier.try_next().await?;

@@ -74,7 +74,9 @@ impl CatchUp {
             self.shared.bucket.env().spawn_background(async move {
                 match round.await {
                     Ok(Some(round)) if memory.resize(round.keys.size()) => Ok((round, memory)),
-                    Ok(None) | Err(Error::Gone(_) | Error::Corrupt { .. }) => Err(NotListed::TidesLost),
+                    Ok(None) | Err(Error::Gone(_) | Error::Corrupt { .. }) => {
+                        Err(NotListed::TidesLost)
+                    }
                     Ok(Some(_)) | Err(_) => Err(NotListed::TryAgain),
                 }
             })

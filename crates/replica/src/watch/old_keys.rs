@@ -91,7 +91,8 @@ impl OldKeys {
         };
         let Some((lists, upto)) = lists? else { return Ok(None) };
         let is_wanted = |key: &[u8]| shard.contains(key);
-        let keys = ChangedKeys::merge(shared.bucket.env(), lists, &keys, span.after, is_wanted).await?;
+        let keys =
+            ChangedKeys::merge(shared.bucket.env(), lists, &keys, span.after, is_wanted).await?;
         drop(turn);
         // An event's version must include its change.
         shared.wait(|state| (state.header().tide >= upto).then_some(())).await;
@@ -124,7 +125,8 @@ impl OldKeys {
         span: Span,
     ) -> Result<Option<(Vec<KeyList>, TideNo)>> {
         let newest = shared.lock().header().clone();
-        let Some(header) = unswept::header_for(&shared.places, newest, span.after + 1).await? else {
+        let Some(header) = unswept::header_for(&shared.places, newest, span.after + 1).await?
+        else {
             return Ok(None);
         };
         let last = span.upto.min(header.tide).min(span.after + MAX_TIDES_PER_ROUND);

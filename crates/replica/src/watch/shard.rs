@@ -23,7 +23,9 @@ impl Shard {
 
     /// The share `index` of `count`, from 0.
     pub fn new(index: u32, count: u32) -> Result<Self, Error> {
-        (index < count && count <= Self::MAX_COUNT).then_some(Self { index, count }).ok_or_else(invalid)
+        (index < count && count <= Self::MAX_COUNT)
+            .then_some(Self { index, count })
+            .ok_or_else(invalid)
     }
 
     /// Whether the row with the stored `key` is in this share.

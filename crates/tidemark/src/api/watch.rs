@@ -99,7 +99,8 @@ pub async fn watch(
         false => replica.watch_keys(prefix, resume, &options).await?,
     };
 
-    let events = events(replica.clone(), watch.in_shard(params.shard), params.vector).take_until(input.grant.withdrawn());
+    let events = events(replica.clone(), watch.in_shard(params.shard), params.vector)
+        .take_until(input.grant.withdrawn());
     let mut response = respond("text/event-stream", Body::stream(events));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));

@@ -62,7 +62,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let Self { bucket, at, rows, to, temp, direct, skip_corrupt } = self;
-        let mut options = Options { at, rows: rows.selection()?, direct, skip_corrupt, ..Options::default() };
+        let mut options =
+            Options { at, rows: rows.selection()?, direct, skip_corrupt, ..Options::default() };
         options.temp = temp.unwrap_or(options.temp);
         // The standard handle would search every megabyte for line breaks.
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;

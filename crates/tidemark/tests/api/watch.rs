@@ -1,8 +1,11 @@
 //! Live changes, as server-sent events.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
+use tidemark_bucket::format::may_be_seal;
+use tidemark_bucket::{Bucket, Env, Listed, ObjectKey, Prefix};
 use tidemark_lab::cluster::{Cluster, Extras};
 
 use crate::client::{Client, Connection};
@@ -107,14 +110,7 @@ async fn a_listener_whose_position_was_swept_gets_a_reset() {
     listener.change(|_| true).await;
 
     client.write(&[set("missed", 1)]).await.ok();
-    client.keys().await;
-    let missed_by = client.get("/v1/status").await.ok()["tide"].as_u64();
-    eventually("the snapshot has absorbed it", async || {
-        client.get("/v1/status").await.ok()["snapshot"]["tide"].as_u64() > missed_by
-    })
-    .await;
-    cluster.wipe(FIRST).await.unwrap();
-    cluster.start_all([FIRST]).await.unwrap();
+    restart_after_snapshot(&cluster, &client, true).await;
 
     let mut listener = Listener::start(&client.with("Last-Event-ID", &listener.last_id), "").await;
     assert_eq!(listener.next().await.unwrap().0, "reset");
@@ -150,4 +146,73 @@ async fn without_rows_a_change_has_only_its_key_and_version() {
     let resuming = Client::of(&cluster, SECOND).with("Last-Event-ID", &listener.last_id);
     let change = Listener::start(&resuming, "rows=false").await.change(|_| true).await;
     assert_eq!((&change["key"], change.get("row")), (&json!("S2"), None));
+}
+
+#[tokio::test]
+async fn shards_resume_on_a_new_replica_and_name_each_changed_key_of_their_prefix_once() {
+    for kept in [["--keep", "1h", "--history", "0"], ["--keep", "0s", "--history", "1h"]] {
+        let mut config = config(1, &[]);
+        config.init = Extras::args(["--snapshot-every", "200ms"].into_iter().chain(kept));
+        let cluster = Cluster::start(config).await.unwrap();
+        let client = Client::of(&cluster, FIRST);
+        let mut listener = Listener::start(&client, "").await;
+        client.write(&[set("S-unchanged", 1), set("S-gone", 1)]).await.ok();
+        listener.change(|change| change["key"] == "S-unchanged").await;
+        // The bookmark passes that tide with the next change at the latest.
+        client.write(&[set("first", 1)]).await.ok();
+        client.keys().await;
+        client.write(&[set("second", 1)]).await.ok();
+        listener.change(|change| change["key"] == "second").await;
+
+        let keys = Vec::from_iter((0..900).map(|number| format!("S{number}")));
+        for value in [1, 2] {
+            client.write(&Vec::from_iter(keys.iter().map(|key| set(key, value)))).await.ok();
+        }
+        client
+            .write(&[set("T1", 1), json!({"op": "delete", "table": "t", "key": "S-gone"})])
+            .await
+            .ok();
+        restart_after_snapshot(&cluster, &client, kept[1] == "0s").await;
+        let ends = Vec::from_iter((0..100).map(|number| set(&format!("S~{number}"), 1)));
+        client.write(&ends).await.ok();
+
+        let (resuming, mut named) = (client.with("Last-Event-ID", &listener.last_id), Vec::new());
+        for (shard, rows) in [(0, false), (1, true), (2, false)] {
+            let query = format!("prefix=S&shard={shard}/3&rows={rows}");
+            let (mut listener, before) = (Listener::start(&resuming, &query).await, named.len());
+            while let Some(key) = listener.change(|_| true).await["key"].as_str()
+                && !key.starts_with("S~")
+            {
+                named.push(key.to_owned());
+            }
+            assert!((200..400).contains(&(named.len() - before)), "{kept:?}: {query}");
+        }
+        let expected = BTreeSet::from_iter(keys.into_iter().chain(["S-gone".into()]));
+        assert_eq!((named.len(), BTreeSet::from_iter(named)), (expected.len(), expected));
+        assert_eq!(client.get("/v1/tables/t/watch?shard=3/3").await.status, 400);
+    }
+}
+
+/// Replaces the first replica with one that starts from a snapshot with all that `client` has written.
+async fn restart_after_snapshot(cluster: &Cluster, client: &Client, waits_for_sweep: bool) {
+    client.keys().await;
+    let written_by = client.get("/v1/status").await.ok()["tide"].as_u64();
+    eventually("the snapshot has absorbed it", async || {
+        client.get("/v1/status").await.ok()["snapshot"]["tide"].as_u64() > written_by
+    })
+    .await;
+    let (store, prefix) = cluster.open_bucket().unwrap();
+    let store = Arc::new(object_store::prefix::PrefixStore::new(store, prefix));
+    let bucket = Bucket::new(store, Env::system(1));
+    let is_left = |it: &Listed| {
+        matches!(it.key, ObjectKey::Tide(_, tide) if Some(tide) <= written_by)
+            && !may_be_seal(it.size)
+    };
+    eventually("its tides are swept", async || {
+        !waits_for_sweep
+            || !bucket.list(Prefix::Tides, usize::MAX).await.unwrap().iter().any(is_left)
+    })
+    .await;
+    cluster.wipe(FIRST).await.unwrap();
+    cluster.start_all([FIRST]).await.unwrap();
 }

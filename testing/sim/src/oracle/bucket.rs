@@ -185,6 +185,7 @@ impl Oracle {
         sender: &Arc<Process>,
         objects: &Objects,
     ) -> Result<(), Violation> {
+        self.note_file(key, bytes);
         let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
         let was_lost = self.losses.missing.remove(&key);
@@ -423,6 +424,7 @@ impl Oracle {
             ensure!(was_stored, Manifest, "it names {key}, which is not there");
         }
         self.check_receipts_are_kept(&new)?;
+        self.check_history(&new)?;
         self.tally.partial_merges += u64::from(new.runs.iter().any(|it| it.keys != KeyRange::ALL));
         self.manifest = Some(Arc::new(new));
         Ok(())
@@ -462,7 +464,7 @@ impl Oracle {
                 let slot = self.tide_slots.get(&ObjectKey::Tide(term, tide));
                 (false, tide <= header.tide && matches!(slot, Some(TideSlot::Filled(..))))
             }
-            ObjectKey::File(_) | ObjectKey::FileTwin(_) => (self.manifest().names(key), false),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => (self.keeps(key), false),
             _ => (key == ObjectKey::Manifest, false),
         };
         ensure!(!needed, Manifest, "{key} was deleted while it was still needed");

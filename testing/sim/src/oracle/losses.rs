@@ -131,7 +131,7 @@ impl Oracle {
         let manifest = self.manifest();
         let is_needed = |key: &ObjectKey| match *key {
             ObjectKey::Manifest => true,
-            ObjectKey::File(_) | ObjectKey::FileTwin(_) => manifest.names(*key),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => self.keeps(*key),
             ObjectKey::Tide(_, tide) => tide > manifest.header.tide,
             ObjectKey::Segment(at) => {
                 self.holds_segment(at) && !manifest.header.vector.includes(at)

@@ -70,13 +70,13 @@ impl MirrorOracle {
         Ok(())
     }
 
-    /// Checks that `keys` could be deleted from a mirror, while the home has `manifest`.
+    /// Checks that `keys` could be deleted from a mirror, by what the oracle of the `home` knows.
     pub fn deleted(
         region: Region,
         keys: &[ObjectKey],
-        manifest: &Manifest,
+        home: &super::Oracle,
     ) -> Result<(), Violation> {
-        let needed = keys.iter().find(|&&key| key == ObjectKey::Manifest || manifest.names(key));
+        let needed = keys.iter().find(|&&key| key == ObjectKey::Manifest || home.keeps(key));
         ensure!(needed.is_none(), Manifest, "{needed:?} was deleted from {region:?} while needed");
         Ok(())
     }

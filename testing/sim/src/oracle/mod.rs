@@ -12,6 +12,7 @@
 //!   compares clocks and timestamps with the true time.
 //! - `rows` is the conflict rules, and `reads` and `queries` check answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
+//! - `pins` checks what the history keeps.
 //! - `mirrors` checks what is stored in the other buckets.
 //! - `quorum` takes the place of both, and of most of `bucket`, if the buckets are a quorum.
 
@@ -22,6 +23,7 @@ mod history;
 mod keyed;
 mod losses;
 mod mirrors;
+mod pins;
 mod promise;
 mod queries;
 mod quorum;
@@ -97,6 +99,10 @@ pub struct Tally {
     pub epochs: u64,
     /// Manifests that were published in the middle of a merge.
     pub partial_merges: u64,
+    /// Pins that a manifest listed.
+    pub pins: u64,
+    /// Restores whose rows were checked.
+    pub restores: u64,
     /// Logs that were retired.
     pub retired_logs: u64,
     /// Objects that landed in a slot that had been swept.
@@ -136,6 +142,8 @@ impl std::ops::AddAssign for Tally {
         self.terms += other.terms;
         self.epochs += other.epochs;
         self.partial_merges += other.partial_merges;
+        self.pins += other.pins;
+        self.restores += other.restores;
         self.retired_logs += other.retired_logs;
         self.late_puts += other.late_puts;
         self.throttled += other.throttled;
@@ -166,6 +174,7 @@ pub(crate) struct Oracle {
     /// The keys that have been deleted at some time.
     swept: BTreeSet<ObjectKey>,
     copies: quorum::Copies,
+    pins: pins::Pins,
     losses: Losses,
     history: History,
     pub clocks: Clocks,

@@ -57,6 +57,7 @@ impl Oracle {
         bytes: &Bytes,
         sender: &Arc<Process>,
     ) -> Result<(), Violation> {
+        self.note_file(key, bytes);
         if Seal::decode(key, bytes).is_ok() {
             self.copies.seals.entry(key).or_default().insert(region);
             return Ok(());
@@ -150,6 +151,7 @@ impl Oracle {
             ensure!(self.copies.is_stored(key), Manifest, "it names {key}, which is not stored");
         }
         self.check_receipts_are_kept(&new)?;
+        self.check_history(&new)?;
         self.manifest = Some(Arc::new(new));
         self.count_stored_tides()?;
         let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
@@ -175,7 +177,7 @@ impl Oracle {
                 tide > manifest.header.tide
                     && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
-            ObjectKey::File(_) => manifest.names(key),
+            ObjectKey::File(_) => self.keeps(key),
             _ => key == ObjectKey::Manifest,
         };
         ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");

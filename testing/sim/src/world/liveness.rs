@@ -242,7 +242,7 @@ impl World {
         let oracle = self.context.oracle.lock();
         match key {
             ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::LossReport(_) => true,
-            ObjectKey::File(_) | ObjectKey::FileTwin(_) => oracle.manifest().names(key),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => oracle.keeps(key),
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
             ObjectKey::Segment(position) => is_seal && oracle.may_leave_seal(position),
             ObjectKey::GenerationMark(mark) => {

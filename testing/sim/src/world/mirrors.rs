@@ -35,11 +35,15 @@ impl World {
     fn matches_the_home(&self, region: Region) -> Result<(), String> {
         let (manifest, mirror) = (self.manifest(), self.bucket(region));
         let size_of = |key| mirror.network.objects.lock().size_of(key);
-        if let Some(file) = manifest.files().find(|it| size_of(it.key()) != Some(it.size())) {
+        let history = self.history_files();
+        if let Some(file) =
+            manifest.files().chain(&history).find(|it| size_of(it.key()) != Some(it.size()))
+        {
             return Err(format!("{region:?} lacks {}", file.key()));
         }
         let is_garbage = |&key: &ObjectKey| {
-            !matches!(key, ObjectKey::Manifest | ObjectKey::Scratch(_)) && !manifest.names(key)
+            !matches!(key, ObjectKey::Manifest | ObjectKey::Scratch(_))
+                && !self.context.oracle.lock().keeps(key)
         };
         if let Some(key) = mirror.objects().into_iter().find(is_garbage) {
             return Err(format!("{key} is still in {region:?}"));

@@ -20,7 +20,7 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 pub struct Watcher {
     mirror: Arc<Mutex<Mirror>>,
     oracle: Arc<SharedOracle>,
-    _watching: Task<()>,
+    watching: Option<Task<()>>,
 }
 
 struct Mirror {
@@ -32,20 +32,37 @@ struct Mirror {
     told: BTreeMap<RowKey, Option<RowValue>>,
     /// The writes in the version of the watch's last change.
     shown: WriteSet,
+    resets: u64,
 }
 
 impl World {
     /// Starts watching the rows that begin with `prefix`.
     pub fn watcher(&self, prefix: RowKey) -> Watcher {
         let (baseline, shown) = Default::default();
-        let mirror = Mirror { prefix, bookmark: None, baseline, told: BTreeMap::new(), shown };
+        let mirror =
+            Mirror { prefix, bookmark: None, baseline, told: BTreeMap::new(), shown, resets: 0 };
         let mirror = Arc::new(Mutex::new(mirror));
         let watching = self.spawn(watch_any_replica(self.clone(), mirror.clone()));
-        Watcher { mirror, oracle: self.context.oracle.clone(), _watching: watching }
+        Watcher { mirror, oracle: self.context.oracle.clone(), watching: Some(watching) }
     }
 }
 
 impl Watcher {
+    /// Disconnects, and keeps the bookmark.
+    pub fn leave(&mut self) {
+        self.watching = None;
+    }
+
+    /// Resumes after [`Self::leave`].
+    pub fn come_back(&mut self, world: &World) {
+        self.watching = Some(world.spawn(watch_any_replica(world.clone(), self.mirror.clone())));
+    }
+
+    /// How often the watch has said that changes were missed.
+    pub fn resets(&self) -> u64 {
+        self.mirror.lock().resets
+    }
+
     /// Says what is wrong, unless its mirror is the same as the database.
     pub fn is_current(&self) -> Result<(), String> {
         let (oracle, mirror) = (self.oracle.lock(), self.mirror.lock());
@@ -94,6 +111,11 @@ impl Mirror {
     }
 
     fn apply(&mut self, event: Event, oracle: &mut Oracle) -> Result<(), Violation> {
+        if let (Event::Reset { .. }, Some(last)) = (&event, self.bookmark) {
+            let tide = last.tide();
+            ensure!(oracle.may_reset_after(tide), Watch, "it is reset, though tide {tide} is kept");
+            self.resets += 1;
+        }
         self.bookmark = Some(match event {
             Event::Change { key, row, version, bookmark } => {
                 let (shown, tide) = (oracle.writes_at(&version)?, version.tide());

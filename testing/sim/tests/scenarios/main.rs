@@ -16,6 +16,7 @@ mod gathering;
 mod half_working;
 mod heavy_traffic;
 mod histories;
+mod history;
 mod holes;
 mod indexes;
 mod keyed;

@@ -59,6 +59,14 @@ fn a_process_that_half_works_stops_neither_convergence_nor_compaction() {
 }
 
 #[test]
+fn every_kept_version_is_restored_exactly_and_none_is_kept_for_ever() {
+    for (mirrors, seeds) in [(false, 30), (true, 8)] {
+        let total @ Tally { pins, restores, .. } = tally_on(mirrors, Kind::History, seeds);
+        assert!(pins > 3 * seeds && restores > 3 * seeds, "{total:?}");
+    }
+}
+
+#[test]
 fn a_replaced_bucket_never_forks_silently() {
     let total = tally_of(Kind::Restore, 40);
     assert!(total.saved > 500 && total.halts > 15, "{total:?}");

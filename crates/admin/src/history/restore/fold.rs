@@ -64,7 +64,8 @@ async fn next_batch((mut source, before): Position) -> Result<Option<(Batch, Pos
         tides.push_after_empty(&tide);
         last = tide.header;
     }
-    Ok((last.tide > before.tide).then(|| (Batch { before, tides, last: last.clone() }, (source, last))))
+    Ok((last.tide > before.tide)
+        .then(|| (Batch { before, tides, last: last.clone() }, (source, last))))
 }
 
 async fn fold_run(into: Places, epoch: u64, batch: Batch) -> Result<(Run, Arc<TideHeader>), Error> {

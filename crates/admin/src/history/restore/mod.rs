@@ -74,7 +74,8 @@ pub async fn restore(
 
     let listed = into.home().list(Prefix::Snapshots, usize::MAX).await?;
     let stored = BTreeSet::from_iter(listed.iter().map(|object| (object.key, object.size)));
-    let is_stored = |file: &&File| file.name.keys().iter().all(|&it| stored.contains(&(it, file.size())));
+    let is_stored =
+        |file: &&File| file.name.keys().iter().all(|&it| stored.contains(&(it, file.size())));
     let missing = Vec::from_iter(moment.base.files().filter(|it| !is_stored(it)).cloned());
     let folded = plan.manifest.runs[moment.base.runs.len()..].iter().flat_map(|run| &run.files);
     if !folded.into_iter().all(|file| is_stored(&file)) {
@@ -104,7 +105,8 @@ pub async fn restore(
 /// Fails unless `target` is empty, apart from what `plan` has stored. Says so if that is complete.
 async fn check_target(target: &Bucket, plan: Option<&Plan>) -> Result<Option<Restored>> {
     let own = plan.map(|plan| plan.manifest.database);
-    let occupied = "there is a database, or a part of one, at `--into`; restore into an empty prefix";
+    let occupied =
+        "there is a database, or a part of one, at `--into`; restore into an empty prefix";
     if let Some(bytes) = target.get(ObjectKey::Manifest).await? {
         let found = Manifest::decode(&bytes).ok().filter(|found| Some(found.database) == own);
         let (plan, found) = plan.zip(found).ok_or_else(|| Error::Refused(occupied.into()))?;
@@ -136,7 +138,8 @@ async fn copy_files(
         })
     };
     // If the snapshot is not pinned, the newest files are the first to be swept.
-    let mut copies = stream::iter(files.into_iter().rev()).map(copy).buffer_unordered(COPY_CONCURRENCY);
+    let mut copies =
+        stream::iter(files.into_iter().rev()).map(copy).buffer_unordered(COPY_CONCURRENCY);
     while let Some(size) = copies.try_next().await? {
         counts.copied_bytes.fetch_add(size, Relaxed);
         progress.advance(size);
@@ -151,9 +154,11 @@ async fn report(
     progress: &dyn Progress,
 ) -> std::convert::Infallible {
     loop {
-        let (copied, folded) = (counts.copied_bytes.load(Relaxed), counts.folded_tides.load(Relaxed));
+        let (copied, folded) =
+            (counts.copied_bytes.load(Relaxed), counts.folded_tides.load(Relaxed));
         let (copied, size) = (ByteSize(copied), ByteSize(size));
-        progress.report(&format!("Copied {copied} of {size}, and folded {folded} of {tides} tides."));
+        progress
+            .report(&format!("Copied {copied} of {size}, and folded {folded} of {tides} tides."));
         tokio::time::sleep(REPORT_INTERVAL).await;
     }
 }

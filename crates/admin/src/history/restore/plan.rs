@@ -57,7 +57,8 @@ impl Plan {
         let Manifest { header, runs, .. } = &*moment.base;
         let mut manifest = pin::contents(original, header.clone(), runs.clone(), Vec::new());
         manifest.database = Nonce(target.env().random());
-        let plan = Self { source: original.database, at: at.to_string(), tide: moment.tide, manifest };
+        let plan =
+            Self { source: original.database, at: at.to_string(), tide: moment.tide, manifest };
         // Of two restores that begin together, both follow the plan that wins.
         target.create(KEY, plan.encode()).await?;
         Self::read(target, original.database, at).await?.ok_or_else(other_restore)
@@ -70,7 +71,8 @@ impl Plan {
         }
         // The new database's sweeper deletes unnamed files only up to its epoch.
         self.manifest.epoch = self.manifest.epoch.max(original.epoch + 1);
-        let mut runs = self.manifest.runs.iter().map(|run| (run.span, run.files.iter().map(|it| it.name)));
+        let mut runs =
+            self.manifest.runs.iter().map(|run| (run.span, run.files.iter().map(|it| it.name)));
         let has_same_base = moment.base.runs.iter().all(|base| {
             let names = base.files.iter().map(|file| file.name);
             runs.next().is_some_and(|(span, own)| span == base.span && own.eq(names))

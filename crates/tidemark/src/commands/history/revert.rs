@@ -69,7 +69,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, at, table, prefix, field, undelete, delete_new, apply, temp, target } = self;
+        let Self { bucket, at, table, prefix, field, undelete, delete_new, apply, temp, target } =
+            self;
         field.iter().try_for_each(|field| check_name("field", field))?;
         let (prefix, fields) = (prefix.unwrap_or_default(), field.into_iter().collect());
         let rows = Selection::new(Some(&table), &prefix)?;
@@ -81,22 +82,31 @@ impl Args {
             let bucket = bucket.connect_for_command(Env::system(1)).await?;
             let mut client = target.bulk_client()?;
             check_same_database(&mut client, bucket.database().await?, &options).await?;
-            let rows = bar::with_progress(async |bar| Rows::open(&bucket, &version, bar).await).await?;
+            let rows =
+                bar::with_progress(async |bar| Rows::open(&bucket, &version, bar).await).await?;
             if !undelete {
                 options.deleted_since = deleted_since(bucket, rows.tide, &version.rows).await?;
             }
             let earlier = stream::try_unfold(rows, async |mut rows| {
-                let row = rows.next().await.map_err(|why| tidemark_bulk::Error::Input(why.into()))?;
+                let row =
+                    rows.next().await.map_err(|why| tidemark_bulk::Error::Input(why.into()))?;
                 Ok(row.map(|row| (row, rows)))
             });
             let show = |it: &Difference| writeln!(io::stdout(), "{}", serde_json::to_string(it)?);
             let done = revert(&client, earlier, &options, show).await;
-            summarize(&done.context("the revert is not complete; it is safe to run it again")?, apply)
+            summarize(
+                &done.context("the revert is not complete; it is safe to run it again")?,
+                apply,
+            )
         })
     }
 }
 
-async fn check_same_database(client: &mut Client, database: Nonce, options: &Options) -> Result<()> {
+async fn check_same_database(
+    client: &mut Client,
+    database: Nonce,
+    options: &Options,
+) -> Result<()> {
     let first = Scan { prefix: options.prefix.clone(), limit: Some(1), ..Scan::default() };
     client.page(&options.table, &first).await.map_err(advise)?;
     let session: Session = client.session_token().unwrap_or_default().parse()?;
@@ -119,7 +129,8 @@ async fn deleted_since(bucket: Bucket, tide: TideNo, rows: &Selection) -> Result
 
 fn summarize(counts: &BTreeMap<Action, u64>, apply: bool) -> Result<()> {
     let count = |action| HumanCount(counts.get(&action).copied().unwrap_or(0));
-    let [reverted, created, deleted] = [Action::Revert, Action::Undelete, Action::Delete].map(count);
+    let [reverted, created, deleted] =
+        [Action::Revert, Action::Undelete, Action::Delete].map(count);
     match apply {
         true => note!("Reverted {reverted} rows, created {created} again, and deleted {deleted}."),
         false => note!(

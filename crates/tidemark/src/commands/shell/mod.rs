@@ -54,6 +54,7 @@ pub enum Verb {
     #[command(after_help = "Examples:
   tidemark watch shipments
   tidemark watch shipments SYD- --url http://127.0.0.1:7402,http://127.0.0.1:7401
+  tidemark watch shipments --keys-only --shard 0/8
 
 It prints {\"reset\":true} if it had to skip changes.")]
     Watch(read::Watch),

@@ -2,7 +2,9 @@
 
 use anyhow::{Result, anyhow};
 use serde::Serialize;
-use tidemark_client::{Answer, Client, Code, Error, Event, Pull, Row, RowId, Version};
+use tidemark_client::{
+    Answer, Client, Code, Error, Event, Pull, Row, RowId, Version, WatchOptions,
+};
 use tidemark_crdt::limits;
 
 use super::target::{Target, advise};
@@ -156,6 +158,14 @@ pub struct Watch {
     #[arg(long, env = "TIDEMARK_KEYS_ONLY")]
     keys_only: bool,
 
+    /// Only the keys in share I of N disjoint ones, for I from 0
+    #[arg(long, env = "TIDEMARK_SHARD", value_name = "I/N", value_parser = shard)]
+    shard: Option<(u32, u32)>,
+
+    /// Go on after the change that was printed with this `bookmark`
+    #[arg(long, env = "TIDEMARK_BOOKMARK")]
+    bookmark: Option<String>,
+
     #[command(flatten)]
     target: Target,
 }
@@ -172,16 +182,14 @@ impl Watch {
     async fn follow(self) -> Result<()> {
         let (table, prefix) = (self.rows.table, self.rows.prefix.unwrap_or_default());
         let client = self.target.client()?;
-        let watch = match self.keys_only {
-            true => client.watch_keys(&table, &prefix, None).await,
-            false => client.watch(&table, &prefix).await,
-        };
-        let mut watch = watch.map_err(advise)?;
+        let Self { keys_only, shard, bookmark, .. } = self;
+        let options = WatchOptions { prefix: prefix.clone(), bookmark, keys_only, shard };
+        let mut watch = client.watch_with(&table, options).await.map_err(advise)?;
         tracing::info!(table, prefix, "watching");
         loop {
             match watch.next().await {
-                Ok(Event::Change(change)) => print_change(change, &client)?,
-                Ok(Event::Key(change)) => print_change(change, &client)?,
+                Ok(Event::Change(change)) => print_change(change, &client, watch.bookmark())?,
+                Ok(Event::Key(change)) => print_change(change, &client, watch.bookmark())?,
                 Ok(Event::TooLarge(row)) => print_too_large(&row.table, &row.key)?,
                 Ok(Event::Reset) => print(&serde_json::json!({"reset": true}))?,
                 Err(error) if error.is_transient() => tracing::warn!(%error, "still trying"),
@@ -200,14 +208,20 @@ struct Rows {
     prefix: Option<String>,
 }
 
-fn print_change(change: impl Serialize, client: &Client) -> Result<()> {
+fn shard(text: &str) -> Result<(u32, u32), &'static str> {
+    let parse = |(index, count): (&str, &str)| index.parse().ok().zip(count.parse().ok());
+    text.split_once('/').and_then(parse).ok_or("a shard looks like 0/8")
+}
+
+fn print_change(change: impl Serialize, client: &Client, bookmark: Option<&str>) -> Result<()> {
     #[derive(Serialize)]
-    struct Printed<C> {
+    struct Printed<'a, C> {
         #[serde(flatten)]
         change: C,
         session: Option<String>,
+        bookmark: Option<&'a str>,
     }
-    print(&Printed { change, session: client.session_token() })
+    print(&Printed { change, session: client.session_token(), bookmark })
 }
 
 pub(super) fn print_answer<T>(
