@@ -86,6 +86,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
 | [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |
 | [import](import.md) | Decision | Loading 400 million unsorted rows, all or nothing. |
+| [history](history.md) | Decision | Snapshots, restores, and a watch that resumes from the bucket. |
 | [export](export.md) | Decision | A consistent backup while compaction goes on. |
 | [repair](repair.md) | Decision | What `repair` can restore, and what it refuses to guess. |
 | [upgrade](upgrade.md) | Decision | Switching format features on in a rolling upgrade. |

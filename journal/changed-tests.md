@@ -1081,3 +1081,7 @@ from 1.85 s to 3.45 s, its row was deleted between 2.39 s and 2.60 s, and none o
 Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_exists` may get it. The row that it names needs a delete that was not refused, that the session had not seen,
 that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
 A second reader found this change and the one before it sound.
+
+## A watch whose position was swept
+
+`a_listener_whose_position_was_swept_gets_a_reset` waited only until the snapshot had the missed tide. That tide stays in the bucket for 2 s more, and a watch now resumes from it. The test now also waits until the tide is swept, and expects the same reset.

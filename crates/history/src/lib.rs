@@ -23,13 +23,21 @@ pub mod rules;
 pub mod unswept;
 
 use bytes::Bytes;
-use tidemark_bucket::Result;
+use tidemark_bucket::{FileName, Result};
 use tidemark_bucket::format::File;
-use tidemark_bucket::sst::{SstOptions, SstStore};
+use tidemark_bucket::sst::{SstOptions, SstStore, SstWriter};
 use tidemark_places::Places;
 
 /// Nobody looks a single key up in these files, so they have no filter.
 const FILE_OPTIONS: SstOptions = SstOptions { filter: false, ..SstOptions::TIDE };
+
+/// The file `name` with the entries of `writer`, of which there must be some.
+fn finish(name: FileName, writer: SstWriter) -> (File, Bytes) {
+    let (mut file, bytes) = File::encode(name, writer).expect("it has an entry");
+    // The manifest stores this only for the snapshot's files, and must read back as it was written.
+    file.meta.earliest_deadline_ms = 0;
+    (file, bytes)
+}
 
 /// All of `file`, checked, from the nearest place that has it intact.
 pub async fn download(places: &Places, file: &File) -> Result<Bytes> {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, File, Manifest, Pack, Tide};
+use tidemark_bucket::format::{Entry, Manifest, Pack, Tide};
 use tidemark_bucket::sst::{InMemorySst, SstWriter};
 use tidemark_bucket::{Error, FileName, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Span, TideNo};
@@ -40,7 +40,7 @@ pub fn encode(name: FileName, tides: &[Tide]) -> Result<(Pack, Bytes)> {
         let key = [&[TIDES][..], &header.tide.to_be_bytes(), &header.term.0.to_be_bytes()].concat();
         writer.push_opaque(&key, rows.as_ref().expect("it has rows").object());
     }
-    let (file, bytes) = File::encode(name, writer).expect("a pack has a tide");
+    let (file, bytes) = crate::finish(name, writer);
     let span = Span { after: tides[0].header.tide - 1, upto: tides[tides.len() - 1].header.tide };
     let time_ms = tides.iter().map(Tide::time_ms).fold(0, u64::max);
     Ok((Pack { span, time_ms, file }, bytes))

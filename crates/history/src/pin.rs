@@ -32,7 +32,7 @@ pub fn encode(name: FileName, pinned: &Manifest) -> (File, Bytes) {
     assert!(pinned.all_files().all(is_older), "an unread pin protects files only up to its epoch");
     let mut writer = SstWriter::new(ObjectKey::File(name), crate::FILE_OPTIONS);
     writer.push_opaque(KEY, &pinned.encode());
-    File::encode(name, writer).expect("it has an entry")
+    crate::finish(name, writer)
 }
 
 /// The inverse of [`encode`].

@@ -38,8 +38,11 @@ impl Moment {
         let (tide, head) = last_tide(places, at).await?;
         let history = &manifest.history;
         // Tide 1 stands for the rows with which the database began, at no particular time.
-        let is_before_start = matches!(at, &At::Time(ms) if tide == 1
-            && (history.window.is_zero() || ms < history.since_ms));
+        let is_before_start = match *at {
+            At::Time(_) if history.window.is_zero() => tide == 1,
+            At::Time(ms) => ms < history.since_ms && history.from().unwrap_or(1) == 1,
+            _ => false,
+        };
         let is_earlier = |pin: &&Pin| pin.tide <= tide;
         let pin = history.automatic().rfind(is_earlier);
         let base = match pin.or_else(|| history.pins.iter().rfind(is_earlier)) {

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::World;
 use crate::oracle::{Oracle, WriteSet, ensure};
-use crate::{Promise, Request, Violation};
+use crate::{PartialFault, Promise, Request, Violation};
 
 impl World {
     /// Runs the real `configure --history`.
@@ -105,12 +105,20 @@ impl World {
         oracle.kept_files().filter(|file| !is_live(file)).cloned().collect()
     }
 
-    /// Pauses the command that has just begun for `time`, once it has sent a request that `matches`.
-    pub async fn pause_operator(&self, matches: fn(&Request) -> bool, time: Duration) {
+    /// Gives the command that has just begun a `fault` for `time`, from its first request that
+    /// `matches` on.
+    pub async fn impair_operator(
+        &self,
+        matches: fn(&Request) -> bool,
+        fault: PartialFault,
+        time: Duration,
+    ) {
         let (process, link) = self.context.operator.lock().clone().expect("a command has begun");
-        link.set_pause_trigger(true, matches).await.ok();
-        sleep(time).await;
+        link.set_pause_trigger(false, matches).await.ok();
+        link.own.impair(fault);
         process.resume();
+        sleep(time).await;
+        link.own.reconnect();
     }
 
     async fn run_on_places<F>(&self, command: impl FnOnce(Places) -> F) -> F::Output

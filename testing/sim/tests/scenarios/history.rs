@@ -7,7 +7,7 @@ use tidemark_admin::history::At;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::RowValue;
-use tidemark_sim::{Damage, Node, Plan, Region, Request, Violation, World};
+use tidemark_sim::{Damage, Effect, Node, PartialFault, Plan, Region, Request, Violation, World};
 use tokio::time::sleep;
 
 use crate::{all_ready, delete, expect, millis, run_scenario, secs, set, short_timers};
@@ -91,10 +91,12 @@ fn a_snapshot_that_is_stored_slowly_pins_no_manifest_that_has_been_replaced() {
             }
         });
         sleep(secs(3)).await;
-        // The command goes on only after the files of its first pin have been swept.
+        // The command comes to its swap only after the files of its first pin have been swept.
         let stores_file = |it: &Request| matches!(it, Request::Put { key: ObjectKey::File(_), .. });
-        let pause = world.pause_operator(stores_file, secs(20));
-        futures::join!(world.create_snapshot("slow"), pause).0.unwrap();
+        let effect = Effect::Late(millis(3_500));
+        let late = PartialFault { kind: None, prefix: "", min_size: 0, share: 1.0, effect };
+        let delay = world.impair_operator(stores_file, late, secs(20));
+        futures::join!(world.create_snapshot("slow"), delay).0.unwrap();
         drop(writing);
         world.quiesce().await?;
         world.restores_everything().await

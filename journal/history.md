@@ -1,0 +1,74 @@
+# History: snapshots, restores and a feed that survives downtime
+
+## The problem
+
+After a bad deploy, all since the last export was lost. A repair that was written by hand from a backup brought back 662 rows that had been erased on purpose.
+A watch resumed for at most five minutes, and not at all on a replica that had restarted, although `keep` had left every tide in the bucket.
+
+## Where old tides are kept
+
+The first design left them in their slots, behind a number `history_from` in the manifest. Reading the code showed what else that would touch. The figures are arithmetic, for the peak.
+
+| | Tides stay in their slots | **Each fold archives its tides in a pack** |
+|---|---|---|
+| Objects for a day | 1.2 million, and as many copies | 8,640, and as many twins |
+| Listings | `export`, `verify`, `repair` and `status` list every tide, and each starting process every copy. All would need a lower bound. | Unchanged. The sweeper's listing of files grows by 17 pages a day. |
+| One lost object | A tide's copy goes with the next snapshot. Copies would have to stay, and be scrubbed. | A pack is a snapshot file, so it has a twin and is scrubbed. |
+| Mirrors, and a quorum | Another 14 PUTs a second for each, and new rules for healing slots | Files are copied already. |
+| Finding a tide | The term of each old tide must be recorded, since a header lists 16. | The pack has it. |
+| An hour of the feed | 50,000 GETs and 3.5 GB, for each watch and whatever its prefix | 720 ranged GETs, of keys within the prefix |
+| Costs | Nothing at a fold | The compactor uploads each tide again, twice, and sorts its keys. |
+
+Only packs were built: the other would have reopened the rules for slots and seals, where most bugs have been. A watch must still read slots, since `keep` may be longer than `history`. So that path's speed is measured below too.
+
+Packs and pins are SSTs with opaque values. That needed one new method in the writer, and gave checksums, twins, mirrors and ranged reads with no further code.
+
+**Who lists the packs.** Every replica fetches every manifest, and a week has 60,000 packs. So the manifest lists those since the last pin, and each pin takes that list over.
+A second kind of file for the list would let the oldest pin go together with its packs. One rule does that instead: the oldest pin's packs do not count.
+
+## Which manifest may be pinned
+
+[The model](../testing/models/history.py) has two compactors, an operator, and deletes that land at any time. The design passes in 163,771 states, and each of eight switches fails.
+Two rules came from writing it down:
+
+- The first rule was "pin only the manifest that is being swapped". The compactor would then have to store the pin between deciding to publish and publishing, so a slow PUT would stop its heartbeat.
+  It pins its tree before a fold instead, and keeps those files live. Without that, a merge that is published meanwhile frees them (`pin_holds_nothing`).
+- "The sweeper reads every pin before it judges files" lets one lost pin stop all sweeping for good. A pin names no file of a later epoch than its own, so only those wait.
+
+A snapshot must have every saved write, and the manifest is up to 10 s old. Waiting for a drain and the next manifest takes that long, and for ever with no compactor. So the command stores
+the missing tides, and the writes that are in none, as a pack. That is at most one fold's worth.
+
+Each command ends the compactor's epoch, as `configure` always has. It loses the merges since the last manifest. A request object that the compactor acts on would avoid that, and need a running compactor.
+
+## What a time means
+
+A header has the store's `Date` in whole seconds, so a restore by that alone could include writes from up to 2 s after the time. Each tide already has its writes' arrival times, for a metric.
+A tide's time is the latest of those, kept within 2 s of its `Date` so that one wrong clock moves it little. Pins age by the slowest clock, as deadlines do.
+
+## The restore
+
+`export` and `import` would decode and encode every row. But a file's checksums leave out the database's id, so the pin's files are copied as they are. The new database goes on numbering
+tides and logs from the old one, because the rows' metadata names them. Only the tides after the pin are folded, several runs at once.
+
+A copy within the store would save the download. It would also copy damage, and work only within one store.
+
+The manifest comes last, and a small plan in the target records the runs so far. With the manifest first, as in `import`, a replica that started early would serve an empty database.
+
+## Reverting counters once
+
+A revert that is killed may have an increment on its way, which its successor's strong read does not see.
+
+| Key | What goes wrong |
+|---|---|
+| None, or a random one | Both increments count. |
+| A hash of the row and the operations | A client's increment in between changes the operations, and both count. The same mistake again within `remember` is never corrected. |
+| **The row and a number** | Nothing. A used key costs one strong read. |
+
+A row that was erased and then written to again looks merely changed, and its erased fields would come back. So the command also looks for deletes in the tides since.
+
+## The feed
+
+A round fetches the lists of many tides, merges them on a background thread, and keeps only that watch's keys, compressed. The first sketch streamed the merge to the client. A client that
+stopped reading would then have held its share of a common budget, and a few such clients would have stopped all others.
+
+A watch used to end when it was 15 s behind, which every watch that catches up is. Now it ends only if it has not come closer in that time.
