@@ -23,9 +23,9 @@ pub mod rules;
 pub mod unswept;
 
 use bytes::Bytes;
-use tidemark_bucket::{FileName, Result};
 use tidemark_bucket::format::File;
 use tidemark_bucket::sst::{SstOptions, SstStore, SstWriter};
+use tidemark_bucket::{FileName, Result};
 use tidemark_places::Places;
 
 /// Nobody looks a single key up in these files, so they have no filter.
