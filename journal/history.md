@@ -38,6 +38,9 @@ Two rules came from writing it down:
 A snapshot must have every saved write, and the manifest is up to 10 s old. Waiting for a drain and the next manifest takes that long, and for ever with no compactor. So the command stores
 the missing tides, and the writes that are in none, as a pack. That is at most one fold's worth.
 
+Random runs then found that a command which is killed leaves its files, of the next epoch, for as long as the present one lasts. Now the compactor begins the next epoch 20 s after it has listed one.
+An outside check found that such a pack made `changes --from NAME` list some increments that the snapshot already had. So the command first waits up to 4 s for a tide with those writes, and `changes` refuses the rest.
+
 Each command ends the compactor's epoch, as `configure` always has. It loses the merges since the last manifest. A request object that the compactor acts on would avoid that, and need a running compactor.
 
 ## What a time means

@@ -32,8 +32,7 @@ impl Moment {
     pub async fn find(places: &Places, at: &At) -> Result<Self> {
         let manifest = places.home().manifest().await?.value;
         if let At::Snapshot(name) = at {
-            let pin = named(&manifest, name)?;
-            return Ok(Self { base: pin::read(places, pin).await?, tide: pin.tide, head: None });
+            return Self::of_snapshot(places, named(&manifest, name)?).await;
         }
         let (tide, head) = last_tide(places, at).await?;
         let history = &manifest.history;
@@ -52,6 +51,10 @@ impl Moment {
             None => return Err(not_kept(&manifest, at)),
         };
         Ok(Self { base, tide, head: Some(head) })
+    }
+
+    async fn of_snapshot(places: &Places, pin: &Pin) -> Result<Self> {
+        Ok(Self { base: pin::read(places, pin).await?, tide: pin.tide, head: None })
     }
 
     /// The tides between the base and the version. A named snapshot may have one more, which holds
@@ -78,7 +81,17 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
     let walk = walk_past(bucket, at).await?;
     let (manifest, head) = (&walk.manifest, walk.head.clone());
     let tide = match *at {
-        At::Snapshot(ref name) => named(manifest, name)?.tide,
+        At::Snapshot(ref name) => {
+            let moment = Moment::of_snapshot(places, named(manifest, name)?).await?;
+            if moment.span().upto > moment.tide {
+                return Err(Error::Refused(format!(
+                    "{at} was made while nobody gathered, and has some writes of later tides, so no \
+                     list of changes fits it exactly; give tide:{} for the last tide that it has whole",
+                    moment.tide
+                )));
+            }
+            moment.tide
+        }
         At::Tide(tide) => tide,
         At::Time(time_ms) => {
             let pin = manifest.history.automatic().rfind(|pin| pin.time_ms <= time_ms);

@@ -5,6 +5,7 @@
 //! process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::Serialize;
@@ -13,17 +14,21 @@ use tidemark_bucket::{Bucket, FileName, Nonce};
 use tidemark_crdt::{TideNo, VersionVector, gather};
 use tidemark_history::{pack, pin};
 use tidemark_places::Places;
+use tokio::time::{Instant, sleep};
 
 use super::at::is_name;
 use super::moment::named;
 use super::{format_time, now_ms};
 use crate::change::{MAX_ATTEMPTS, TOO_SLOW, change_manifest};
 use crate::export::read_saved;
-use crate::walk::Visitor;
+use crate::walk::{Visitor, Walk};
 use crate::{Error, Result};
 
 /// Every replica fetches the list with the manifest.
 const MAX_SNAPSHOTS: usize = 256;
+/// How long the saved writes get to reach a tide. A takeover by a compactor is quicker.
+const GATHERING_TIMEOUT: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A named snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -143,7 +148,21 @@ struct Saved {
 impl Saved {
     async fn read(bucket: &Bucket) -> Result<Self> {
         let mut saved = Self::default();
-        let (walk, rest) = read_saved(bucket, &mut saved).await?;
+        let (mut walk, mut rest) = read_saved(bucket, &mut saved).await?;
+        // If a gatherer runs, the snapshot ends exactly with a tide, from which `changes` can go on.
+        let (first, deadline) = (walk.head.tide, Instant::now() + GATHERING_TIMEOUT);
+        let has_all =
+            |walk: &Walk| rest.writes.is_empty() || walk.head.vector.descends_from(&rest.vector);
+        while !has_all(&walk) && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            walk.resume(bucket, &mut saved).await?;
+        }
+        if has_all(&walk) {
+            (rest.writes, rest.vector) = (Vec::new(), walk.head.vector.clone());
+        } else if walk.head.tide > first {
+            saved.restart();
+            (walk, rest) = read_saved(bucket, &mut saved).await?;
+        }
         (saved.head, saved.vector) = (walk.head.tide, rest.vector.clone());
         let (tide, vector) = (saved.head + 1, rest.vector);
         let header = TideHeader { tide, vector, ..Arc::unwrap_or_clone(walk.head) };

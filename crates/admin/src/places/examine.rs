@@ -124,7 +124,7 @@ async fn check_distinct(
 }
 
 /// The URL of a home or a mirror that `place` lies inside. A policy may forbid a look there.
-async fn enclosing_place(places: &Places, place: &PlaceInfo) -> Option<String> {
+pub(crate) async fn enclosing_place(places: &Places, place: &PlaceInfo) -> Option<String> {
     let mut url = place.url.as_str();
     while let Some((parent, _)) = url.rsplit_once('/').filter(|(it, _)| it.contains("://")) {
         url = parent;

@@ -17,6 +17,7 @@ use tidemark_bucket::format::{MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_places::{Places, Root};
 
 pub use self::check::{MirrorReport, check_mirrors};
+pub(crate) use self::examine::enclosing_place;
 use self::examine::{Examined, examine, unfit};
 use crate::change::change_manifest;
 use crate::{Progress, Result};

@@ -49,7 +49,9 @@ async fn serve_restored(operator: &Operator, name: &str) -> (Client, [Killed; 2]
     let (bucket, address) = (format!("--bucket s3://lab/{name}"), port.address());
     let processes = [
         start(format!("compactor {bucket} --listen 127.0.0.1:0 --data {name}")),
-        start(format!("replica {bucket} --listen {address} --data {name}")),
+        start(format!(
+            "replica {bucket} --listen {address} --data {name} --name {name} --region us-east"
+        )),
     ];
     let options =
         tidemark_client::Options { retry_for: Duration::from_secs(60), ..Default::default() };
@@ -104,6 +106,10 @@ async fn a_restore_under_load_has_the_digest_of_its_version_and_is_a_working_dat
             .fails(&format!("restore {DB} --at tide:2 --into s3://lab/db"), "")
             .contains("empty prefix")
     );
+    for around_or_inside in ["s3://lab", "s3://lab/db/sub"] {
+        let line = format!("restore {DB} --at tide:2 --into {around_or_inside}");
+        assert!(operator.fails(&line, "").contains("empty prefix"), "{line}");
+    }
     stop.store(true, Ordering::Relaxed);
     load.await.unwrap();
 
@@ -189,6 +195,19 @@ async fn the_past_is_exported_by_name_or_time_and_changes_lists_what_came_since(
     }
     assert!(operator.succeeds(&format!("snapshot list {DB}"), "").starts_with("before  20"));
     assert!(operator.status()["history"]["tide_bytes"].as_u64() > Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_refuses_a_snapshot_that_has_writes_of_later_tides() {
+    let (operator, mut client) = database().await;
+    operator.cluster.kill(COMPACTOR).await.unwrap();
+    client.write([row("a").incr("n", 1)]).await.unwrap();
+    operator.cluster.kill(REPLICA).await.unwrap();
+    operator.succeeds(&format!("snapshot create {DB} ahead"), "");
+    assert!(
+        operator.succeeds(&format!("export {DB} --at ahead --prefix a"), "").contains(r#""n":1"#)
+    );
+    assert!(operator.fails(&format!("changes {DB} --from ahead"), "").contains("nobody gathered"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

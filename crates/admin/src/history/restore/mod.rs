@@ -17,17 +17,19 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{File, Manifest, TideHeader};
+use tidemark_bucket::format::{File, Manifest, PlaceInfo, TideHeader};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{TideNo, VersionVector};
 use tidemark_places::Places;
 
 use self::plan::Plan;
 use super::{At, Moment, now_ms};
+use crate::places::enclosing_place;
 use crate::{Error, Progress, Result};
 
 /// Each copy holds a whole file in memory.
 const COPY_CONCURRENCY: usize = 16;
+const NEEDS_EMPTY: &str = "restore into an empty prefix of its own";
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a restore has made.
@@ -105,21 +107,39 @@ pub async fn restore(
 /// Fails unless `target` is empty, apart from what `plan` has stored. Says so if that is complete.
 async fn check_target(target: &Bucket, plan: Option<&Plan>) -> Result<Option<Restored>> {
     let own = plan.map(|plan| plan.manifest.database);
-    let occupied =
-        "there is a database, or a part of one, at `--into`; restore into an empty prefix";
+    let occupied = || Error::Refused(format!("there is a database at `--into`; {NEEDS_EMPTY}"));
     if let Some(bytes) = target.get(ObjectKey::Manifest).await? {
         let found = Manifest::decode(&bytes).ok().filter(|found| Some(found.database) == own);
-        let (plan, found) = plan.zip(found).ok_or_else(|| Error::Refused(occupied.into()))?;
+        let (plan, found) = plan.zip(found).ok_or_else(occupied)?;
         target.store_manifest_copy(&target.manifest().await?.value).await?;
         let bytes = found.files().map(File::size).sum();
         return Ok(Some(Restored { tide: plan.tide, bytes, reused_bytes: bytes }));
     }
-    // With a copy of its manifest, the restored database was complete, and has lost the manifest.
-    let (stored, complete) =
-        futures::try_join!(target.stored_databases(), target.databases_with_manifest_copy())?;
-    match complete.is_empty() && stored.iter().all(|&id| Some(id) == own) {
-        true => Ok(None),
-        false => Err(Error::Refused(occupied.into())),
+    // Anything else may also be what is left of a restored database that has lost its manifest.
+    let is_foreign = |name: &str| match ObjectKey::parse_stored(name) {
+        Some((id, ObjectKey::File(_) | ObjectKey::FileTwin(_))) => id != own,
+        Some((_, ObjectKey::Scratch(_))) => false,
+        _ => true,
+    };
+    match target.find_object(is_foreign).await? {
+        Some(name) => {
+            Err(Error::Refused(format!("`--into` has the object {name:?}; {NEEDS_EMPTY}")))
+        }
+        None => Ok(None),
+    }
+}
+
+/// Fails if the `url` of a restore's target lies inside a database.
+pub async fn check_outside_databases(source: &Places, name: Option<&str>, url: &str) -> Result<()> {
+    let place = PlaceInfo {
+        name: name.unwrap_or("restored").into(),
+        url: url.trim_end_matches('/').into(),
+    };
+    match enclosing_place(source, &place).await {
+        Some(outer) => {
+            Err(Error::Refused(format!("`--into` lies inside the database {outer}; {NEEDS_EMPTY}")))
+        }
+        None => Ok(()),
     }
 }
 

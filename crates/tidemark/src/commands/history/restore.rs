@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use indicatif::HumanBytes;
 use tidemark_admin::history::At;
-use tidemark_admin::history::restore::restore;
+use tidemark_admin::history::restore::{check_outside_databases, restore};
 use tidemark_bucket::{Address, Bucket, Env};
 
 use crate::flags::BucketFlag;
@@ -35,6 +35,7 @@ impl Args {
         process::run(threads.min(8), async {
             let env = Env::system(threads);
             let source = self.bucket.connect_for_command(env.clone()).await?.into();
+            check_outside_databases(&source, address.place.as_deref(), &address.url).await?;
             let target = Bucket::connect_to(address, env)?.retrying_while_throttled();
             let work = async |bar: std::sync::Arc<_>| {
                 restore(&source, &self.at, &target, threads, &*bar).await
