@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::{Result, twice_if_corrupt};
+use tidemark_bucket::{Bucket, ObjectKey, Result, twice_if_corrupt};
 use tidemark_crdt::TideNo;
-use tidemark_places::Places;
+use tidemark_places::{Answers, Kind, Place, Places};
 
 /// A header of the chain of `newest` whose lineage goes back to `tide`, unless that has been swept.
 pub async fn header_for(
@@ -29,8 +29,27 @@ pub async fn header_for(
 /// The tide `id`, which is known to count, unless it has been swept. Its slot may then hold a false
 /// seal.
 pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
+    let Some(quorum) = places.quorum() else { return read_in(places.home(), id, id.key()).await };
+    if !quorum.own().is_silent(Kind::FileRead)
+        && let Ok(Some(tide)) = read_in(places.home(), id, id.key()).await
+    {
+        return Ok(Some(tide));
+    }
+    // A term has one writer, so any place's bytes will do. An adopted tide may be left only as its copy.
+    for key in [id.key(), id.copy_key()] {
+        let ask = |place: Place| async move { read_in(place.bucket(), id, key).await };
+        let has_it = |tides: &Answers<Option<Tide>>| tides.count(Option::is_some) > 0;
+        let tides = quorum.ask_until(Kind::FileRead, ask, has_it).await?;
+        if let Some(tide) = tides.into_pairs().find_map(|(_, tide)| tide) {
+            return Ok(Some(tide));
+        }
+    }
+    Ok(None)
+}
+
+async fn read_in(bucket: &Bucket, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {
     let attempt = || async {
-        let bytes = places.home().get_without_priority(id.key()).await?;
+        let bytes = bucket.get_without_priority(key).await?;
         bytes.map(|bytes| Slot::<Tide>::decode(id.key(), bytes)).transpose()
     };
     Ok(match twice_if_corrupt(attempt).await? {
