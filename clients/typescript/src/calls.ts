@@ -117,7 +117,8 @@ export function watch<S>(table: string, given: options.WatchOptions): Call<S> {
   const headers: Record<string, string> = { Accept: "text/event-stream" };
   if (bookmark !== undefined) headers["Last-Event-ID"] = bookmark;
   const [path, decode] = [tablePath(table, "watch"), (stream: unknown) => stream as S];
-  return { path, params: { prefix, rows }, headers, signal, decode, isSlow: true, isStream: true };
+  const params = { prefix, rows, shard: given.shard?.join("/") };
+  return { path, params, headers, signal, decode, isSlow: true, isStream: true };
 }
 
 /** Reads the data of a watch's event. */

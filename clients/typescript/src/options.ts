@@ -98,4 +98,6 @@ export interface WatchOptions extends CallOptions {
   bookmark?: string;
   /** With `false`, each change is a `KeyChange`, for which the replica reads no row. */
   rows?: boolean;
+  /** `[i, n]` gives only the keys in share `i` of `n` disjoint ones, for `i` from 0. */
+  shard?: readonly [number, number];
 }

@@ -10,7 +10,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{JsonCondition, JsonOp, JsonRow, OpKind};
 use tidemark_client::{
     Answer, Client, Code, Condition, Error, Event, Json, Op, Options, Pull, Query, Row, RowId,
-    Scan, Watch, WriteError, WriteOptions,
+    Scan, Watch, WatchOptions, WriteError, WriteOptions,
 };
 
 /// The arguments of every call.
@@ -47,6 +47,7 @@ struct Call {
     from_: Option<Json>,
     to: Option<Json>,
     bookmark: Option<String>,
+    shard: Option<(u32, u32)>,
     rows: Option<bool>,
 }
 
@@ -193,6 +194,12 @@ impl Call {
 
     async fn watch(&self, db: &Client) -> Result<Watch, Error> {
         match (self.rows, self.bookmark.as_deref()) {
+            (rows, bookmark) if self.shard.is_some() => {
+                let (prefix, bookmark) = (self.prefix.clone(), bookmark.map(Into::into));
+                let (keys_only, shard) = (rows == Some(false), self.shard);
+                db.watch_with(&self.table, WatchOptions { prefix, bookmark, keys_only, shard })
+                    .await
+            }
             (Some(false), bookmark) => db.watch_keys(&self.table, &self.prefix, bookmark).await,
             (_, Some(bookmark)) => db.watch_from(&self.table, &self.prefix, bookmark).await,
             (_, None) => db.watch(&self.table, &self.prefix).await,
