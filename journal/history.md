@@ -40,6 +40,7 @@ the missing tides, and the writes that are in none, as a pack. That is at most o
 
 Random runs then found that a command which is killed leaves its files, of the next epoch, for as long as the present one lasts. Now the compactor begins the next epoch 20 s after it has listed one.
 An outside check found that such a pack made `changes --from NAME` list some increments that the snapshot already had. So the command first waits up to 4 s for a tide with those writes, and `changes` refuses the rest.
+A random run also found a snapshot that named a tide of which only the copy was stored yet. It now has that tide's writes, but names the last tide that is sure to count.
 
 Each command ends the compactor's epoch, as `configure` always has. It loses the merges since the last manifest. A request object that the compactor acts on would avoid that, and need a running compactor.
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use tidemark_bucket::format::{Manifest, Seal, Slot, Tide, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
+use tidemark_crdt::TideNo;
 use tidemark_log::{read_copy, read_slot, slots_from};
 use tokio::time::{Instant, sleep};
 
@@ -121,6 +122,14 @@ impl Walk {
         ))
     }
 
+    /// The last tide that is sure to count. The walk has read the next one only as its copy.
+    pub fn last_stored_tide(&self) -> TideNo {
+        match self.read_from_copies.first() {
+            Some(&(ObjectKey::Tide(_, free), ..)) => free - 1,
+            _ => self.head.tide,
+        }
+    }
+
     /// The slot at which the walk ended.
     pub fn end(&self) -> ObjectKey {
         ObjectKey::Tide(self.term(), self.head.tide + 1)
@@ -169,15 +178,16 @@ impl Walk {
 
     /// Whether a slot whose copy was read holds something else. While such a slot is
     /// free, this waits for up to [`SLOT_TIMEOUT`].
-    async fn has_read_beaten_copy(&self, bucket: &Bucket) -> Result<bool> {
-        for &(key, seal, read_at) in &self.read_from_copies {
+    async fn has_read_beaten_copy(&mut self, bucket: &Bucket) -> Result<bool> {
+        for (key, seal, read_at) in std::mem::take(&mut self.read_from_copies) {
             loop {
                 let is_last_look = read_at.elapsed() >= SLOT_TIMEOUT;
                 match read_slot::<Tide>(bucket, key).await? {
                     Some(Slot::Sealed(held)) if Some(held) != seal => return Ok(true),
                     Some(Slot::Filled(_)) if seal.is_some() => return Ok(true),
                     None if !is_last_look => sleep(SLOT_POLL_INTERVAL).await,
-                    _ => break,
+                    None => break self.read_from_copies.push((key, seal, read_at)),
+                    Some(_) => break,
                 }
             }
         }

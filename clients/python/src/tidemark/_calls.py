@@ -200,11 +200,15 @@ def status() -> Call[dict[str, Any]]:
 def watch(
     table: str, prefix: str, bookmark: str | None, rows: bool, shard: tuple[int, int] | None
 ) -> Call[Response]:
-    query = {"prefix": prefix} if rows else {"prefix": prefix, "rows": "false"}
+    query: dict[str, str | int] = {"prefix": prefix}
+    if not rows:
+        query["rows"] = "false"
+    if shard is not None:
+        query["shard"] = "{}/{}".format(*shard)
     return Call(
         _table_path(table, "watch"),
         lambda response: (response, None),
-        query if shard is None else query | {"shard": "{}/{}".format(*shard)},
+        query,
         {"Accept": EVENT_STREAM} | ({} if bookmark is None else {"Last-Event-ID": bookmark}),
         is_stream=True,
     )

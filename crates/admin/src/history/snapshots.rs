@@ -140,7 +140,7 @@ fn list_pin(newest: &mut Manifest, pinned: &Manifest, pin: &Pin) {
 struct Saved {
     /// The tides after that snapshot that have rows, and then one of the writes that are in none.
     tides: Vec<Tide>,
-    /// The newest tide of the database.
+    /// The newest tide of the database that is sure to count.
     head: TideNo,
     vector: VersionVector,
 }
@@ -163,8 +163,8 @@ impl Saved {
             saved.restart();
             (walk, rest) = read_saved(bucket, &mut saved).await?;
         }
-        (saved.head, saved.vector) = (walk.head.tide, rest.vector.clone());
-        let (tide, vector) = (saved.head + 1, rest.vector);
+        (saved.head, saved.vector) = (walk.last_stored_tide(), rest.vector.clone());
+        let (tide, vector) = (walk.head.tide + 1, rest.vector);
         let header = TideHeader { tide, vector, ..Arc::unwrap_or_clone(walk.head) };
         let rows = gather(header.tide, rest.writes.iter().map(|(log, write)| (*log, &**write)));
         let bytes = Tide::encode(&header, SendTiming::default(), rows);

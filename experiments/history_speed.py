@@ -1,0 +1,166 @@
+#!/usr/bin/env python3
+"""Times a restore, and how fast a watch catches up. Both use a local store, 80 ms away.
+
+    TIDEMARK_BINARY=target/release/tidemark experiments/history_speed.py restore --rows 400000000
+    TIDEMARK_BINARY=target/release/tidemark experiments/history_speed.py feed [--history 0]
+
+`tidemark-lab` must lie beside that program. A restore needs 200 bytes under TMPDIR for each row.
+"""
+
+import argparse
+import json
+import os
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "testing/python"))
+from cluster import BUCKET, PROGRAM, Cluster, answers, send, wait_until
+
+SHARDS = 8
+OPS = 1000
+
+
+def run(cluster, *arguments, stdin=None):
+    """Runs a command, and prints what it has used."""
+    began, command = time.monotonic(), [PROGRAM, *arguments]
+    child = subprocess.Popen(command, env=cluster.environment("us-east.admin"), stdin=stdin)
+    _, status, used = os.wait4(child.pid, 0)
+    assert status == 0, command
+    cpu, took = used.ru_utime + used.ru_stime, time.monotonic() - began
+    print(f"{arguments[0]}: {took:.1f} s, {cpu:.1f} s of CPU, {used.ru_maxrss >> 10} MiB")
+
+
+def write(url, options):
+    """Changes random rows at a steady rate. Returns the keys."""
+
+    def one(keys):
+        ops = [{"op": "incr", "table": "shipments", "key": key, "field": "scans"} for key in keys]
+        body = json.dumps({"ops": [op | {"by": 1} for op in ops]}).encode()
+        send("POST", f"{url}/v1/write", body)
+
+    began, changed, sent = time.monotonic(), set(), []
+    with ThreadPoolExecutor(24) as pool:
+        for number in range(options.rate * options.seconds // OPS):
+            keys = [f"S{random.randrange(options.rows):010}" for _ in range(OPS)]
+            changed.update(keys)
+            time.sleep(max(0, began + number * OPS / options.rate - time.monotonic()))
+            sent.append(pool.submit(one, keys))
+    for each in sent:
+        each.result()
+    print(f"{len(sent) * OPS:,} changes in {time.monotonic() - began:.1f} s")
+    return changed
+
+
+def restore(cluster, options):
+    cluster.spawn_store()
+    run(cluster, "init", BUCKET, f"--history={options.history}")
+    rows = [f"{PROGRAM}-lab", "rows", "--sorted", f"--rows={options.rows}"]
+    with subprocess.Popen(rows, stdout=subprocess.PIPE) as source:
+        run(cluster, "import", BUCKET, "-", stdin=source.stdout)
+    write(cluster.serve(), options)
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 2))
+    time.sleep(3)
+    run(cluster, "restore", BUCKET, f"--at={now}", "--into=s3://test/restored")
+    run(cluster, "status", BUCKET)
+
+
+def events(url, query, bookmark=None):
+    request = urllib.request.Request(f"{url}/v1/tables/shipments/watch?{query}")
+    if bookmark:
+        request.add_header("Last-Event-ID", bookmark)
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+
+
+def follow(url, shard, bookmark):
+    """The keys of one shard up to the first that was written after all others."""
+    keys = set()
+    for line in events(url, f"rows=false&vector=short&shard={shard}/{SHARDS}", bookmark):
+        assert not line.startswith(b"event: reset")
+        if line.startswith(b"data: {"):
+            key = line.split(b'"', 8)[7].decode()
+            if key.startswith("end"):
+                return keys
+            keys.add(key)
+    raise AssertionError("the watch has ended")
+
+
+def read_times(url, until):
+    times = []
+    while not until():
+        began = time.monotonic()
+        send("GET", f"{url}/v1/tables/shipments/rows/end0")
+        times.append(1000 * (time.monotonic() - began))
+        time.sleep(0.01)
+    return f"p50 {statistics.median(times):.1f} ms, p99 {sorted(times)[len(times) * 99 // 100]:.1f}"
+
+
+def cpu_time(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def feed(cluster, options):
+    cluster.spawn_store()
+    run(cluster, "init", BUCKET, f"--history={options.history}")
+    url = cluster.serve()
+    with events(url, "") as stream:
+        bookmark = next(line[4:].strip() for line in stream if line.startswith(b"id: "))
+    changed = write(url, options)
+    time.sleep(25)  # The last tides are folded, so the restarted replica holds none of them.
+    cluster.restart(0)
+    for number in range(64):
+        cluster.set_raw("shipments", f"end{number}", "done", "true")
+    deadline = time.monotonic() + 5
+    print("reads before:", read_times(url, lambda: time.monotonic() > deadline))
+
+    replica = cluster.members["replica-0"].process
+    with ProcessPoolExecutor(SHARDS) as pool:
+        began, cpu = time.monotonic(), cpu_time(replica)
+        shards = [pool.submit(follow, url, shard, bookmark) for shard in range(SHARDS)]
+        print("reads meanwhile:", read_times(url, lambda: all(it.done() for it in shards)))
+        took, cpu = time.monotonic() - began, cpu_time(replica) - cpu
+    assert sorted(key for shard in shards for key in shard.result()) == sorted(changed)
+    rate = len(changed) / took
+    print(f"{len(changed):,} keys in {took:.1f} s ({rate:,.0f} a second), {cpu:.1f} s of CPU")
+
+
+class Stages(Cluster):
+    """A cluster that starts in two steps, so that rows can be imported in between."""
+
+    def spawn_store(self):
+        self._spawn("store", "local", self._store)
+        wait_until(lambda: answers(f"{self._store}/_store/healthz"))
+
+    def serve(self):
+        self._spawn("compactor-0", "us-east", f"http://{self.free_address()}", BUCKET)
+        self.urls.append(url := f"http://{self.free_address()}")
+        self._spawn("replica-0", "us-east", url, BUCKET, "--name=replica-0", "--region=us-east")
+        wait_until(lambda: answers(f"{url}/readyz"))
+        return url
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["restore", "feed"])
+    parser.add_argument("--rows", type=int, default=400_000_000)
+    parser.add_argument("--rate", type=int, default=30_000, help="changes a second")
+    parser.add_argument("--seconds", type=int, default=60, help="how long rows are changed")
+    parser.add_argument("--history", default="2h")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Stages(Path(folder))
+        try:
+            {"restore": restore, "feed": feed}[options.what](cluster, options)
+        finally:
+            cluster.stop()
+
+
+if __name__ == "__main__":
+    main()
