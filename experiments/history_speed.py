@@ -88,7 +88,8 @@ def follow(url, shard, bookmark):
             if key.startswith("end"):
                 return keys
             keys.add(key)
-    raise AssertionError("the watch has ended")
+    shown = send("GET", f"{url}/metrics").decode().splitlines()
+    raise AssertionError([line for line in shown if "watches_ended" in line])
 
 
 def read_times(url, until):

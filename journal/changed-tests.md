@@ -1085,6 +1085,12 @@ A second reader found this change and the one before it sound.
 ## A watch whose position was swept
 
 `a_listener_whose_position_was_swept_gets_a_reset` waited only until the snapshot had the missed tide. That tide stays in the bucket for 2 s more, and a watch now resumes from it. The test now also waits until the tide is swept, and expects the same reset.
+## Tides in a mirror
+
+`a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` empties a mirror, waits for the compactor to notice, denies all access, removes the mirror, and expects it to stay empty.
+With early tides, the gatherer may store a tide there in that wait, while the mirror is still listed. The test now empties the mirror again before it allows access, so it still fails at any object that is stored after the removal.
+
+The oracle refused any tide in a mirror. It now takes intact tides, refuses seals and copies, and fails if a tide that no snapshot covers is deleted there. The liveness phase fails if a covered one stays.
 ## The last answers of conditional writes
 
 At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens

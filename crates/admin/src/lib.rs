@@ -22,6 +22,7 @@ mod files;
 pub mod history;
 pub mod import;
 mod mirrors;
+mod newest_tide;
 pub mod places;
 mod progress;
 pub mod repair;

@@ -9,7 +9,7 @@ use tidemark_bucket::{Bucket, Env, Result};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::mirror::{Connect, Mirror};
-use crate::quorum::Quorum;
+use crate::quorum::{Kind, Place, Quorum};
 
 /// The home and the mirrors, or else a quorum. Clones share their clients.
 ///
@@ -65,6 +65,31 @@ impl Places {
         Self { home, quorum, ..self.clone() }
     }
 
+    /// The same places, for a gatherer that begins a term now. In a quorum its home is the nearest
+    /// place that serves the requests of a gatherer.
+    pub fn for_new_term(&self) -> Self {
+        let Some(quorum) = &self.quorum else { return self.clone() };
+        let nearest = quorum.nearest(Kind::TideRead);
+        let serves =
+            |it: &&&Place| !it.is_silent(Kind::TideWrite) && !it.is_silent(Kind::SegmentRead);
+        let home = nearest.iter().find(serves).unwrap_or(&nearest[0]);
+        Self {
+            home: home.bucket().clone(),
+            quorum: Some(quorum.beside(home.index())),
+            ..self.clone()
+        }
+    }
+
+    /// The version of the list of places.
+    pub fn version(&self) -> u32 {
+        self.home.known_manifest().map_or(0, |(known, _)| known.places.version)
+    }
+
+    /// The index of the quorum's [own](Quorum::own) place, or else 0.
+    pub fn own_index(&self) -> usize {
+        self.quorum.as_ref().map_or(0, |quorum| quorum.own().index())
+    }
+
     /// The quorum, if the places are one.
     pub fn quorum(&self) -> Option<&Quorum> {
         self.quorum.as_ref()
@@ -74,6 +99,12 @@ impl Places {
     /// may be down.
     pub fn home(&self) -> &Bucket {
         &self.home
+    }
+
+    /// The client of the home, or that of each place of a quorum.
+    pub fn deciding_places(&self) -> impl Iterator<Item = &Bucket> {
+        let in_quorum = self.quorum.iter().flat_map(|it| it.places()).map(|it| it.bucket());
+        in_quorum.chain(self.quorum.is_none().then_some(&self.home))
     }
 
     /// The process's clock, random number generator and scheduler.
@@ -131,5 +162,11 @@ impl From<Bucket> for Places {
     /// Reaches the other places by [`Bucket::connect_to_place`].
     fn from(home: Bucket) -> Self {
         Self::new(home.clone(), move |place| home.connect_to_place(place))
+    }
+}
+
+impl From<&Bucket> for Places {
+    fn from(home: &Bucket) -> Self {
+        home.clone().into()
     }
 }

@@ -127,6 +127,11 @@ impl Backlog {
         self.batches.clear();
     }
 
+    /// Whether the keys of old tides are being fetched.
+    pub fn is_in_a_round(&self) -> bool {
+        self.catch_up.as_ref().is_some_and(|it| it.is_fetching())
+    }
+
     /// Whether another batch may be added, if each row takes `row_memory` bytes.
     pub fn has_room(&mut self, row_memory: usize) -> bool {
         let keys = || self.batches.iter().flat_map(|batch| &batch.keys);

@@ -43,6 +43,11 @@ impl CatchUp {
         self.current.is_none() && self.left.after >= self.left.upto
     }
 
+    /// Whether the next round is on its way, and has not failed.
+    pub fn is_fetching(&self) -> bool {
+        self.next.is_some()
+    }
+
     /// Up to `max_keys` more keys, and the tide that they complete, if any. Safe to cancel.
     pub async fn next(
         &mut self,

@@ -49,6 +49,9 @@ const RETRY: Backoff = Backoff::from_millis(250);
 const MAX_PULL_AGE: Duration = Duration::from_secs(5);
 /// A watch ends when it has been unable to list the next keys, or to read any row, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for the keys of old tides. A round waits for those of other watches and for spare CPU, and
+/// a watch that resumed would begin it again.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 /// A watch ends when it has not finished with a tide that the replica applied this long ago,
 /// unless it has come closer meanwhile.
 const MAX_LAG: Duration = Duration::from_secs(15);
@@ -240,10 +243,12 @@ impl Watch {
         let state = shared.lock();
         let (must_end, is_closing) = (must_end(&state), state.is_closing());
         drop(state);
-        let mut waits = [self.reading_since, self.listing_since].into_iter().flatten();
+        let listing = if self.backlog.is_in_a_round() { CATCH_UP_TIMEOUT } else { STALL_TIMEOUT };
+        let waits = [(self.reading_since, STALL_TIMEOUT), (self.listing_since, listing)];
         if must_end {
             self.end((!is_closing).then_some("not_pulling"));
-        } else if waits.any(|since| since.elapsed() >= STALL_TIMEOUT) {
+        } else if waits.iter().any(|&(since, limit)| since.is_some_and(|at| at.elapsed() >= limit))
+        {
             self.end(Some("stalled"));
         }
     }

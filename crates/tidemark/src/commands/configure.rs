@@ -41,16 +41,16 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let bucket = self.bucket.connect_for_command(Env::system(1)).await?;
+            let places = self.bucket.places_for_command(Env::system(1)).await?;
             if let Some(history) = self.history {
-                say_changed("history", set_window(&bucket, history).await?, history);
+                say_changed("history", set_window(places.home(), history).await?, history);
             }
             if self.compact {
-                request_full_compaction(&bucket).await?;
+                request_full_compaction(places.home()).await?;
                 say!("The compactor will merge all runs of the snapshot into one.");
             }
             let Some(remember) = self.remember else { return Ok(()) };
-            let done = set_remember(&bucket, remember).await?;
+            let done = set_remember(places, remember).await?;
             say_changed("remember", done.before, remember);
             if !done.is_in_use {
                 say!(

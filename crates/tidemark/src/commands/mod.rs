@@ -13,6 +13,7 @@ mod history;
 mod import;
 mod init;
 mod places;
+mod promote;
 mod repair;
 mod replica;
 mod shell;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::{Manifest, Seal, Slot, Tide, TideHeader};
+use tidemark_bucket::format::{Ballot, Manifest, Seal, Slot, Tide, TideHeader, Vote};
 use tidemark_crdt::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +24,14 @@ pub(super) struct Copies {
     holders: BTreeMap<ObjectKey, (u64, BTreeSet<Region>)>,
     /// The places that have had a seal in each slot.
     seals: BTreeMap<ObjectKey, BTreeSet<Region>>,
+    /// The places that have accepted each ballot.
+    accepted: BTreeMap<Ballot, BTreeSet<Region>>,
+    /// The rank of the manifest that each ballot has chosen.
+    chosen: BTreeMap<Ballot, (u64, u64)>,
+    /// The newest manifest that each place has had.
+    published: BTreeMap<Region, Arc<Manifest>>,
+    /// Whether any place has lost or damaged anything.
+    has_forgotten: bool,
 }
 
 impl Copies {
@@ -49,6 +57,11 @@ impl Oracle {
         self.manifest.as_ref().is_some_and(|manifest| manifest.places.is_quorum())
     }
 
+    /// Notes that a place has lost or damaged something, and so may get an older manifest.
+    pub fn place_has_forgotten(&mut self) {
+        self.copies.has_forgotten = true;
+    }
+
     /// Records that `sender` has stored `bytes` in the place in `region`.
     pub fn stored_in_quorum(
         &mut self,
@@ -71,7 +84,7 @@ impl Oracle {
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
                 let slot = ObjectKey::Tide(term, tide);
-                self.copies.add(region, slot, bytes)?;
+                self.copies.add(region, key, bytes)?;
                 let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
                 if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
                     self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
@@ -80,7 +93,32 @@ impl Oracle {
             }
             ObjectKey::File(_) => self.copies.add(region, key, bytes),
             ObjectKey::Manifest => {
-                self.published_in_quorum(Manifest::decode(bytes).map_err(undecodable)?)
+                let new = Manifest::decode(bytes).map_err(undecodable)?;
+                let is_chosen = self.manifest.as_ref().is_none_or(|it| new.rank() <= it.rank());
+                ensure!(is_chosen, Manifest, "{:?} is published before it is chosen", new.rank());
+                let newest = self.copies.published.entry(region).or_insert(new.clone().into());
+                let is_forward = new.rank() >= newest.rank();
+                ensure!(
+                    is_forward || self.copies.has_forgotten,
+                    Manifest,
+                    "it goes back in {region:?}"
+                );
+                if is_forward {
+                    *newest = new.clone().into();
+                }
+                self.chosen_in_quorum(new)
+            }
+            ObjectKey::Vote(_) => {
+                let vote = Vote::decode(key, bytes).map_err(undecodable)?;
+                let Some((ballot, manifest)) = vote.accepted else { return Ok(()) };
+                let places = self.copies.accepted.entry(ballot).or_default();
+                if !places.insert(region) || places.len() != 2 {
+                    return Ok(());
+                }
+                self.copies.chosen.insert(ballot, manifest.rank());
+                let is_one_history = self.copies.chosen.values().is_sorted();
+                ensure!(is_one_history, Manifest, "{ballot:?} has chosen a manifest out of order");
+                self.chosen_in_quorum(Manifest::clone(&manifest))
             }
             _ => Ok(()),
         }
@@ -113,7 +151,8 @@ impl Oracle {
                 ensure!(!is_adopted, Tides, "a takeover has adopted {key}, which no place has had");
                 return Ok(());
             };
-            if !self.copies.is_stored(key) {
+            let is_copied = is_adopted && self.copies.is_stored(ObjectKey::TideCopy(next, term.id));
+            if !self.copies.is_stored(key) && !is_copied {
                 ensure!(!is_adopted, Tides, "a takeover has adopted {key} without storing it");
                 return Ok(());
             }
@@ -122,13 +161,12 @@ impl Oracle {
         }
     }
 
-    /// Records a manifest that some place has been given. That place may be behind.
-    fn published_in_quorum(&mut self, new: Manifest) -> Result<(), Violation> {
-        let rank = |it: &Manifest| (it.generation, it.terms.takeovers);
+    /// Records a manifest that has been chosen, now or long ago.
+    fn chosen_in_quorum(&mut self, new: Manifest) -> Result<(), Violation> {
         let (generation, header) = (new.generation, new.header.clone());
         match self.manifest.clone() {
-            Some(old) if rank(&new) < rank(&old) => return Ok(()),
-            Some(old) if rank(&new) == rank(&old) => {
+            Some(old) if new.rank() < old.rank() => return Ok(()),
+            Some(old) if new.rank() == old.rank() => {
                 ensure!(new == *old, Manifest, "two manifests have generation {generation}");
                 return Ok(());
             }
@@ -159,10 +197,17 @@ impl Oracle {
         Ok(())
     }
 
-    /// Records that `key` was deleted from one place, where it `was_seal` or not.
-    pub fn deleted_in_quorum(&mut self, key: ObjectKey, was_seal: bool) -> Result<(), Violation> {
+    /// Records that `key` was deleted from the place in `region`, where it `was_seal` or not.
+    pub fn deleted_in_quorum(
+        &mut self,
+        region: Region,
+        key: ObjectKey,
+        was_seal: bool,
+    ) -> Result<(), Violation> {
         let is_repeated = !self.swept.insert(key);
         let manifest = self.manifest();
+        // A reader trusts a place's 404 by that place's manifest.
+        let covered_here = self.copies.published.get(&region).map_or(0, |it| it.header.tide);
         let is_needed = match key {
             ObjectKey::Segment(at) if was_seal => !self.newest_tide().vector.includes(at),
             // A DELETE of a seal can land again, after a late PUT of a segment.
@@ -174,11 +219,10 @@ impl Oracle {
                 counts && !manifest.header.vector.includes(at)
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) if !was_seal => {
-                tide > manifest.header.tide
-                    && self.tide(tide).is_some_and(|it| it.header.term == term)
+                tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => self.keeps(key),
-            _ => key == ObjectKey::Manifest,
+            _ => matches!(key, ObjectKey::Manifest | ObjectKey::Vote(_)),
         };
         ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");
         Ok(())

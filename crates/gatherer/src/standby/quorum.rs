@@ -1,0 +1,214 @@
+//! Fencing a gatherer whose tides lie in a quorum (rules Q7 and Q8 in `docs/protocol.md`).
+//!
+//! ```text
+//! term A, slot     6      7      8
+//! us-east        tide   tide    ...       silent
+//! london         tide   tide   SEAL       tide 7 may have counted, so it is adopted
+//! sydney         tide   SEAL   SEAL       term B begins with tide 8
+//! ```
+//!
+//! The standby seals each slot in every place, until no place has a tide in it. It *adopts* the tides
+//! that it has met, by storing their copies in two places. Then it adds its term to the manifest.
+//!
+//! # Why this is safe
+//!
+//! - **No tide that counted is cut off.** It was in two places, and the standby has heard from every
+//!   place but one. The seals keep any later tide from getting into two.
+//! - **There is one history.** Standbys that reach different places may find different ends. Only
+//!   the swap decides, and it succeeds only while the old term is still the last.
+//! - **A paused standby cannot rewrite the past.** Its seals may land in slots that were filled and
+//!   swept. But the snapshot then covers them, and the swap fails.
+//!
+//! # Round trips
+//!
+//! The votes and the old term's last tides are read while the standby waits. After that, one round
+//! trip has the seal, the copies and the promise, and a second one chooses the manifest. The first
+//! tide does not wait for its publication.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
+use tidemark_bucket::format::{Manifest, Role, Seal, Term, Tide, TideId, invariants};
+use tidemark_bucket::{Backoff, Error, Nonce, ObjectKey, Result, Task};
+use tidemark_log::Progress;
+use tidemark_places::{Kind, Place, Promise, Quorum, Verdict, Votes};
+
+use super::{End, Standby, Takeover};
+
+/// The most slots that are read or sealed at once. A live gatherer is about this far ahead of a reader
+/// by the time that it meets a seal.
+const MAX_SLOTS_AT_ONCE: usize = 12;
+/// The seals have stopped the old gatherer, so a swap that is outbid is repeated.
+const MAX_SWAP_ATTEMPTS: usize = 4;
+const PUBLISH_BACKOFF: Backoff = Backoff::from_millis(200);
+
+/// What a standby has read before it seals.
+#[derive(Default)]
+pub(super) struct Prepared {
+    /// The tides that some place has, and that this process has no proof of.
+    unproven: Vec<(TideId, Bytes)>,
+    votes: Option<Votes>,
+    is_gatherer_alive: bool,
+}
+
+impl Standby {
+    /// Finds the last tide that any place has, or `None` if the gatherer is alive.
+    pub(super) async fn find_end_in_quorum(&self, quorum: &Quorum, at: Progress) -> Option<End> {
+        let find = async {
+            let (silent_after, mut end, mut unproven) = (at.header.tide, End::at(at), Vec::new());
+            let read = |key| quorum.read_slot(key);
+            walk(&mut end.after, 1, read, |id, bytes| unproven.push((id, bytes))).await.ok()?;
+            end.prepared.unproven = unproven;
+            // Otherwise this process's reader is only late.
+            (end.after.header.acknowledged <= silent_after).then_some(end)
+        };
+        let (mut end, votes) = futures::join!(find, self.read_votes_early());
+        end.as_mut()?.prepared.votes = votes;
+        end
+    }
+
+    /// The end of a term whose gatherer is alive is found only by sealing.
+    pub(super) fn moving_end(&self) -> End {
+        let prepared = Prepared { is_gatherer_alive: true, ..Prepared::default() };
+        End { after: self.progress.borrow().clone(), prepared }
+    }
+
+    async fn read_votes_early(&self) -> Option<Votes> {
+        // Many replicas may be preparing. Each must see the promise of one that came first.
+        let quorum = self.places.quorum().filter(|_| self.rank() == Role::Compactor)?;
+        // Reading the manifests saves the publication a round trip.
+        futures::join!(quorum.read_votes(), self.bucket.manifest()).0.ok()
+    }
+
+    /// Ends the old term, and adds `term` to the manifest. Returns the task that publishes that.
+    pub(super) async fn begin_in_quorum(
+        &self,
+        quorum: &Quorum,
+        takeover: &mut Takeover,
+        term: Nonce,
+    ) -> Result<Option<Task<()>>> {
+        let (end, home) = (&mut takeover.end, quorum.own().index());
+        let (old, read_up_to) = (end.after.term, end.after.header.tide);
+        let priority = match self.rank() {
+            Role::Compactor => 2 + (quorum.places().len() - home) as u8,
+            Role::Replica => 1,
+        };
+        let votes = end.prepared.votes.take();
+        let promising = promise(quorum, votes, priority);
+        // A promise holds only while no other swap is chosen, so it need not follow the seals. But
+        // they stop a live gatherer, and then wait until any conflict over the promise is settled.
+        let (sealed, promised) = if end.prepared.is_gatherer_alive {
+            let promised = promising.await;
+            let now = self.progress.borrow().clone();
+            if now.term == old {
+                end.after = now;
+            }
+            (futures::join!(seal(quorum, end), self.bucket.manifest()).0, promised)
+        } else {
+            futures::join!(seal(quorum, end), promising)
+        };
+        sealed?;
+        invariants::check_header(&end.after.header)?;
+        if end.after.header.tide > read_up_to {
+            takeover.readers = None;
+        }
+        let version = self.places.version();
+        let term = Term { id: term, first: end.after.header.tide + 1, version, home };
+        let chosen = choose(quorum, promised, priority, |found| found.with_term(old, term)).await?;
+        let Some(chosen) = chosen else { return Ok(None) };
+        if chosen.terms.last() != Some(&term) {
+            return quorum.publish(&chosen).await.map(|()| None);
+        }
+        Ok(Some(quorum.env().spawn(publish(quorum.clone(), chosen))))
+    }
+}
+
+/// Moves `after` over each tide that a `request` finds in any place, and gives that `to_adopt`. At
+/// first it asks for `width` slots at once, and for one more with each tide.
+async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
+    after: &mut Progress,
+    mut width: usize,
+    request: impl Fn(ObjectKey) -> F,
+    mut to_adopt: impl FnMut(TideId, Bytes),
+) -> Result<()> {
+    let mut requests = FuturesOrdered::new();
+    loop {
+        let next = TideId { term: after.term, tide: after.header.tide + 1 };
+        while requests.len() < width {
+            requests.push_back(request(
+                TideId { tide: next.tide + requests.len() as u64, ..next }.key(),
+            ));
+        }
+        match requests.next().await.expect("a slot has been asked for")? {
+            Verdict::Entry(_, tide, bytes) => {
+                invariants::check_monotonic(&after.header, &tide.header)?;
+                *after = Progress::after(tide.header, tide.announcements.send_timing);
+                to_adopt(next, bytes);
+            }
+            Verdict::Damaged(error) => return Err(error),
+            Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => return Ok(()),
+        }
+        width = MAX_SLOTS_AT_ONCE.min(width + 1);
+    }
+}
+
+/// Seals the first slot from `end` on in which no place has a tide, and adopts the tides before it.
+async fn seal(quorum: &Quorum, End { after, prepared }: &mut End) -> Result<()> {
+    let copy = |id, bytes| quorum.env().spawn(adopt(quorum.clone(), id, bytes));
+    let mut copies = Vec::from_iter(prepared.unproven.drain(..).map(|(id, bytes)| copy(id, bytes)));
+    let width = if prepared.is_gatherer_alive { MAX_SLOTS_AT_ONCE } else { 1 };
+    let seal = |key| quorum.seal_slot(key, Seal::FINAL);
+    walk(after, width, seal, |id, bytes| copies.push(copy(id, bytes))).await?;
+    try_join_all(copies).await.map(drop)
+}
+
+/// Seals may have won the tide's slot in the other places. Nothing competes for its copy's key.
+async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
+    let put = |place: Place| {
+        let bytes = bytes.clone();
+        async move { place.bucket().put(id.copy_key(), bytes).await }
+    };
+    quorum.store_in_two(Kind::TideWrite, put).await
+}
+
+async fn promise(quorum: &Quorum, votes: Option<Votes>, priority: u8) -> Result<Option<Promise>> {
+    let votes = match votes {
+        Some(votes) => votes,
+        None => quorum.read_votes().await?,
+    };
+    quorum.promise(votes, priority).await
+}
+
+/// Returns a manifest that is chosen after `change` was proposed, unless rivals keep winning.
+async fn choose(
+    quorum: &Quorum,
+    mut promised: Result<Option<Promise>>,
+    priority: u8,
+    change: impl Fn(&Manifest) -> Option<Manifest>,
+) -> Result<Option<Arc<Manifest>>> {
+    let mut has_proposed = false;
+    for _ in 0..MAX_SWAP_ATTEMPTS {
+        if let Some(promise) = promised? {
+            has_proposed = true;
+            if let Some(chosen) = quorum.choose(promise, &change).await? {
+                return Ok(Some(chosen));
+            }
+        }
+        // A standby that knows of another term must not delay the winner's swaps.
+        let known = quorum.nearby_manifest().await?;
+        if change(&known).is_none() {
+            return Ok(has_proposed.then_some(known));
+        }
+        promised = promise(quorum, None, priority).await;
+    }
+    Ok(None)
+}
+
+async fn publish(quorum: Quorum, manifest: Arc<Manifest>) {
+    while quorum.publish(&manifest).await.is_err_and(|error| !Error::is_fatal(&error)) {
+        PUBLISH_BACKOFF.wait(quorum.env()).await;
+    }
+}

@@ -1,0 +1,111 @@
+//! Stores the tides of one term.
+//!
+//! With one home, a tide goes into its copy and then into its slot (rule X3 in `docs/protocol.md`).
+//! It is sent to each mirror at the same time, and nothing waits for those (rule M8).
+//!
+//! In a quorum it is sent to all places at once, and is stored when two have it (rule Q5).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidemark_bucket::format::TideId;
+use tidemark_bucket::timing::VERIFY_404_AFTER;
+use tidemark_bucket::{Result, Task};
+use tidemark_places::{Filled, Mirror, Places, Subset};
+use tokio::time::{Instant, sleep};
+
+use crate::claim_slot;
+
+/// A PUT that nothing waits for is given up once this many later tides, or bytes of them, have been
+/// sent. So a place that hangs costs a bounded amount of memory and connections, and gets the newest
+/// tides as soon as it is back.
+const MAX_SPARE_TIDES: usize = 32;
+const MAX_SPARE_BYTES: usize = 64 << 20;
+/// It is also given up after this long, and a second for each megabyte. The mirror's readers have
+/// the tide from the home by then.
+const SPARE_PUT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The writer of one term's log. Clones share their PUTs, which end with the last of them.
+#[derive(Clone)]
+pub struct TideWriter {
+    places: Places,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// The PUTs of each recent tide that nothing waits for, with the size of that tide.
+    spare_puts: Mutex<VecDeque<(usize, Task<()>)>>,
+    /// When the last tide was sent, and when the tides began to come without a pause.
+    sent: Mutex<Option<(Instant, Instant)>>,
+}
+
+impl TideWriter {
+    /// A writer that has sent nothing yet.
+    pub fn new(places: Places) -> Self {
+        Self { places, shared: Arc::default() }
+    }
+
+    /// Stores the tide `bytes` in `slot`, and retries until that is decided. Returns `false` if the
+    /// term has been sealed. Calls `on_failure` when a failed request has delayed the tide.
+    pub async fn store(&self, slot: TideId, bytes: Bytes, on_failure: impl Fn()) -> bool {
+        if let Some(quorum) = self.places.quorum() {
+            let filled = quorum.fill_slot(slot.key(), bytes, Subset::ALL, on_failure).await;
+            return filled == Filled::Stored;
+        }
+        self.send_to_mirrors(slot, &bytes);
+        claim_slot(self.places.home(), slot, bytes, on_failure).await
+    }
+
+    fn send_to_mirrors(&self, slot: TideId, bytes: &Bytes) {
+        if self.places.mirrors().is_empty() {
+            return;
+        }
+        let (places, bytes, resumed_at) = (self.places.clone(), bytes.clone(), self.note_tide());
+        self.keep_sending(bytes.len(), async move {
+            // A mirror may have been removed while this process was paused.
+            let is_known = places.home().known_manifest().is_some_and(|it| it.1 >= resumed_at);
+            if is_known || places.home().manifest().await.is_ok() {
+                let send = |mirror: &Arc<Mirror>| put_early(mirror.clone(), slot, bytes.clone());
+                join_all(Vec::from_iter(places.mirrors().iter().map(send))).await;
+            }
+        });
+    }
+
+    /// Notes that a tide is sent now. Returns since when the tides have come without a pause.
+    fn note_tide(&self) -> Instant {
+        let (mut sent, now) = (self.shared.sent.lock(), Instant::now());
+        let unbroken = sent.filter(|&(last, _)| now - last <= VERIFY_404_AFTER);
+        sent.insert((now, unbroken.map_or(now, |(_, since)| since))).1
+    }
+
+    /// Runs the `puts` of a tide of this `size` in the background, within the limits.
+    fn keep_sending(&self, size: usize, puts: impl Future<Output = ()> + Send + 'static) {
+        let mut spare = self.shared.spare_puts.lock();
+        let mut bytes = size + spare.iter().map(|(size, _)| size).sum::<usize>();
+        while let Some((size, _)) = (spare.len() >= MAX_SPARE_TIDES || bytes > MAX_SPARE_BYTES)
+            .then(|| spare.pop_front())
+            .flatten()
+        {
+            bytes -= size;
+        }
+        let deadline = sleep(SPARE_PUT_TIMEOUT + Duration::from_micros(size as u64));
+        // After a pause the deadline comes first, so that no retry is sent.
+        let limited = async {
+            tokio::select! {
+                biased;
+                () = deadline => {}
+                () = puts => {}
+            }
+        };
+        spare.push_back((size, self.places.env().spawn(limited)));
+    }
+}
+
+async fn put_early(mirror: Arc<Mirror>, slot: TideId, bytes: Bytes) -> Result<()> {
+    mirror.checked_bucket().await?.create_or_get(slot.key(), &bytes).await.map(drop)
+}
