@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidemark_bucket::Bucket;
 use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
 
