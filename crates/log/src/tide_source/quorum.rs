@@ -43,6 +43,8 @@ pub(super) struct QuorumTides {
     detours: Arc<[Detour]>,
     sightings: Mutex<Sightings>,
     expected: Mutex<Expected>,
+    /// When the last tide came, or else when the reading began.
+    last_fetched: Mutex<Instant>,
 }
 
 /// What the last tide has said about the next.
@@ -67,7 +69,7 @@ impl QuorumTides {
     pub fn new(quorum: Quorum, term: Nonce, detours: Arc<[Detour]>) -> Self {
         // A term's first tide has all that was written since the last term stopped.
         let (sightings, expected) = (Mutex::default(), Expected::Large.into());
-        Self { quorum, term, detours, sightings, expected }
+        Self { quorum, term, detours, sightings, expected, last_fetched: Instant::now().into() }
     }
 
     fn id(&self, tide: TideNo) -> TideId {
@@ -118,7 +120,7 @@ impl QuorumTides {
         let id = self.id(tide);
         let before = self.sightings.lock().of(tide);
         // Both of the pair may lack a tide that is stored, if one has forgotten it.
-        let is_overdue = before.first_probed.is_some_and(|at| at.elapsed() > VERIFY_404_AFTER);
+        let is_overdue = self.last_fetched.lock().elapsed() > VERIFY_404_AFTER;
         let (expected, indexes) = (*self.expected.lock(), pair.map(Place::index));
         let delay = match expected == Expected::Usual && !counts {
             true => witness.distance().saturating_sub(near.distance()),
@@ -138,7 +140,8 @@ impl QuorumTides {
             counts && answers.count(|it| it.tide.is_some()) > 0
                 || all >= Quorum::MAJORITY && (tides > 0 || !counts && !is_overdue)
         };
-        let asked = self.ask(tide, Subset::from_iter(indexes), request, suffice);
+        let first = if is_overdue { Subset::ALL } else { Subset::from_iter(indexes) };
+        let asked = self.ask(tide, first, request, suffice);
         let (answers, ()) = futures::join!(asked, async {
             if before.has_seal {
                 timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
@@ -301,6 +304,7 @@ impl SlotSource<Tide> for QuorumTides {
 impl TermSource for QuorumTides {
     fn on_fetched(&self, tide: &Tide) {
         self.sightings.lock().acknowledge(tide.header.acknowledged);
+        *self.last_fetched.lock() = Instant::now();
         *self.expected.lock() = match tide.header.next_may_be_large {
             true => Expected::Large,
             false if is_idle_after(tide) => Expected::Rare,

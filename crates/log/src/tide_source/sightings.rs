@@ -41,7 +41,6 @@ pub(super) struct Sighting {
     holders: u8,
     /// When the first of them answered.
     pub first_held: Option<Instant>,
-    pub first_probed: Option<Instant>,
     pub has_seal: bool,
     /// When the latest probe was sent that showed the tide to be absent.
     absent_at: Option<Instant>,
@@ -55,7 +54,6 @@ impl Sightings {
     /// Records the `answers` of some places to a probe of `slot` that was sent at `sent`.
     pub fn record(&mut self, slot: TideNo, answers: &[(usize, Held)], sent: Instant, now: Instant) {
         let sighting = self.slots.entry(slot).or_default();
-        sighting.first_probed.get_or_insert(sent);
         for &(place, held) in answers {
             sighting.has_seal |= held == Held::Seal;
             if held == Held::Tide {
