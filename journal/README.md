@@ -33,7 +33,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [no-clock](no-clock.md) | Decision | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
-| [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
+| [early-tides-and-promotion](early-tides-and-promotion.md) | Record | A model of tides in every bucket, and of moving the home. |
 
 ## Latency and the store's client
 
@@ -55,6 +55,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
 | [mirrors](mirrors.md) | Decision | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [promotion](promotion.md) | Decision | Making a mirror the home, with and without the old one. |
+| [quorum-or-active-active](quorum-or-active-active.md) | Decision | Outliving a region by a quorum, and not by a database in each region. |
+| [tides-in-places](tides-in-places.md) | Decision | Early tides in mirrors, the proof of a tide in a quorum, and the order of its PUTs. |
 | [quorum](quorum.md) | Decision | How three places fit beneath the logs, and when one counts as silent. |
 | [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
 | [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |

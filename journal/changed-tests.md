@@ -1088,6 +1088,10 @@ A second reader found this change and the one before it sound.
 With early tides, the gatherer may store a tide there in that wait, while the mirror is still listed. The test now empties the mirror again before it allows access, so it still fails at any object that is stored after the removal.
 
 The oracle refused any tide in a mirror. It now takes intact tides, refuses seals and copies, and fails if a tide that no snapshot covers is deleted there. The liveness phase fails if a covered one stays.
+Someone else has checked the change of the scenario, and found it as strict.
+
+`a_reader_goes_around_its_own_place_and_comes_back` at first compared latencies 5 s after the fault, and failed once by 7 ms. The estimates that time the probes remember longer than that.
+It now checks directly that the next 10 s of tides come from the reader's own place, and compares the latencies after that, with the same limit.
 ## The last answers of conditional writes
 
 At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens

@@ -1,7 +1,7 @@
 # Early tides and promotion: a model
 
 **Problem.** Mirrors have only the snapshot. Every far replica still downloads every tide across an ocean, and no mirror can replace the home.
-Both cures had only been reasoned about. [`testing/models/mirrors`](../testing/models/mirrors/runs.py) tests them. [The promotion that was built](promotion.md) is simpler.
+Both cures had only been reasoned about. [`testing/models/mirrors`](../testing/models/mirrors/runs.py) tests them. [The promotion that was built](promotion.md) is simpler, and so are [the early tides](tides-in-places.md).
 
 ## The design that passes
 
