@@ -60,6 +60,14 @@ async def site_returns(run, c, dice):
         await sleep(12)
 
 
+@mix(quorum=True, sessions=25, settings=(DEFAULT,))
+async def site_ten_minutes(run, c, dice):
+    """A region is cut off for longer than `keep`, and returns under load. `all` leaves this out."""
+    await sleep(16)
+    await hold(quorum.isolated(c, in_some_order(run)[0]), 600)
+    await sleep(20)
+
+
 @mix(**QUORUM, sizes=COLD_READERS)
 async def bad_places(run, c, dice):
     """One bucket at a time is down, slow, throttled or half working, or one link is cut."""
@@ -75,6 +83,17 @@ async def bad_places(run, c, dice):
 
     await sleep(12)
     await in_turn(45, trouble)
+
+
+@mix(**QUORUM)
+async def two_places_down(run, c, dice):
+    """Two buckets are down, so nobody may write. Then the third fails, just as they return."""
+    await sleep(16)
+    for third in in_some_order(run)[:2]:
+        await hold(quorum.two_down(c, *set(REGIONS) - {third}), dice.choice([1, 9]))
+        await sleep(dice.choice([0, 0.3, 1]))
+        await hold(quorum.noted(c, third, "bucket down", mirrors.down(c, third)), 14)
+        await sleep(4)
 
 
 @mix(**QUORUM, settings=(SHORT, DEFAULT, SHORT | {"keep": 0}))
@@ -108,10 +127,12 @@ async def split_views(run, c, dice):
         await hold(stopped(c, dice, await c.gatherer()), dice.choice([2, 6]))
 
     await sleep(6)
-    async with together(
+    cuts = together(
         quorum.unreachable(c, node.name, dice.choice(REGIONS), dice.choice(["drop", "reset"]))
         for node in c.compactors + c.replicas
-    ):
-        await sleep(8)
+    )
+    home = (await c.gatherer() or c.compactors[0]).region
+    async with quorum.noted(c, home, "links cut", cuts):
+        await sleep(11)
         await in_turn(18, gatherer)
     await sleep(5)
