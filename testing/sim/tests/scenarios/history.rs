@@ -41,8 +41,11 @@ async fn outdated_snapshot(world: &World) -> Result<(), Violation> {
     all_ready(world).await?;
     write(world, "S1", "booked").await;
     sleep(secs(30)).await;
+    // Nobody folds this write before the snapshot is made, so that needs a pack.
+    world.compactors.iter().for_each(Node::kill);
     write(world, "S2", "booked").await;
     world.create_snapshot("old").await.unwrap();
+    world.compactors.iter().for_each(Node::start);
     write(world, "S1", "lost").await;
     sleep(secs(40)).await;
     assert!(world.history_files().len() >= 3, "a pin, a pack and a file");
