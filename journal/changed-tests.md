@@ -1082,6 +1082,9 @@ Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_
 that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
 A second reader found this change and the one before it sound.
 
+## A watch whose position was swept
+
+`a_listener_whose_position_was_swept_gets_a_reset` waited only until the snapshot had the missed tide. That tide stays in the bucket for 2 s more, and a watch now resumes from it. The test now also waits until the tide is swept, and expects the same reset.
 ## Tides in a mirror
 
 `a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` empties a mirror, waits for the compactor to notice, denies all access, removes the mirror, and expects it to stay empty.

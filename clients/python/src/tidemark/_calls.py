@@ -197,11 +197,18 @@ def status() -> Call[dict[str, Any]]:
     return Call("/v1/status", lambda response: (response.json, None))
 
 
-def watch(table: str, prefix: str, bookmark: str | None, rows: bool) -> Call[Response]:
+def watch(
+    table: str, prefix: str, bookmark: str | None, rows: bool, shard: tuple[int, int] | None
+) -> Call[Response]:
+    query: dict[str, str | int] = {"prefix": prefix}
+    if not rows:
+        query["rows"] = "false"
+    if shard is not None:
+        query["shard"] = "{}/{}".format(*shard)
     return Call(
         _table_path(table, "watch"),
         lambda response: (response, None),
-        {"prefix": prefix} if rows else {"prefix": prefix, "rows": "false"},
+        query,
         {"Accept": EVENT_STREAM} | ({} if bookmark is None else {"Last-Event-ID": bookmark}),
         is_stream=True,
     )
