@@ -1082,12 +1082,19 @@ Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_
 that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
 A second reader found this change and the one before it sound.
 
+## A watch whose position was swept
+
+`a_listener_whose_position_was_swept_gets_a_reset` waited only until the snapshot had the missed tide. That tide stays in the bucket for 2 s more, and a watch now resumes from it. The test now also waits until the tide is swept, and expects the same reset.
 ## Tides in a mirror
 
 `a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` empties a mirror, waits for the compactor to notice, denies all access, removes the mirror, and expects it to stay empty.
 With early tides, the gatherer may store a tide there in that wait, while the mirror is still listed. The test now empties the mirror again before it allows access, so it still fails at any object that is stored after the removal.
 
 The oracle refused any tide in a mirror. It now takes intact tides, refuses seals and copies, and fails if a tide that no snapshot covers is deleted there. The liveness phase fails if a covered one stays.
+Someone else has checked the change of the scenario, and found it as strict.
+
+`a_reader_goes_around_its_own_place_and_comes_back` at first compared latencies 5 s after the fault, and failed once by 7 ms. The estimates that time the probes remember longer than that.
+It now checks directly that the next 10 s of tides come from the reader's own place, and compares the latencies after that, with the same limit.
 ## The last answers of conditional writes
 
 At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens

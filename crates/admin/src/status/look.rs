@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Manifest, Settings, TideHeader, may_be_seal};
+use tidemark_bucket::format::{Manifest, TideHeader, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_places::Places;
 
@@ -10,6 +10,7 @@ use super::{
     CompactorStatus, GathererStatus, LogStatus, SettingsStatus, Size, Sizes, SnapshotStatus, Status,
 };
 use crate::Result;
+use crate::history::HistoryStatus;
 use crate::newest_tide::NewestTide;
 use crate::walk::Walk;
 
@@ -38,6 +39,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     let (manifest, head) = (&newest.manifest(), &newest.header());
     let corrupt = newest.damaged_slot().map(|key| bucket.name_of(key));
     let gatherer = gatherer(newest).await?;
+    let history = HistoryStatus::read(places, manifest).await?;
     let (places, spare_places) = match places.quorum() {
         Some(quorum) => {
             let (places, spare) = super::quorum::look(quorum, manifest, head).await;
@@ -59,6 +61,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
         compactor,
         logs: live_logs(head, &logs),
         snapshot: snapshot(manifest),
+        history,
         sizes: Sizes {
             snapshots: size(&snapshots),
             tides: size(&tides),
@@ -68,14 +71,14 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
         },
         places,
         spare_places,
-        settings: settings(manifest.settings),
+        settings: settings(manifest),
     })
 }
 
 async fn gatherer(newest: NewestTide<'_>) -> Result<Option<GathererStatus>> {
     let head = newest.header();
-    // A new database begins at tide 1, which nobody gathered.
-    if head.tide == 1 {
+    // A new or restored database begins at a tide which nobody gathered.
+    if head.lineage.is_empty() && head.gatherer.name.is_empty() {
         return Ok(None);
     }
     Ok(Some(GathererStatus {
@@ -135,11 +138,12 @@ fn size(folder: &[Listed]) -> Size {
     Size { objects: folder.len(), bytes: folder.iter().map(|object| object.size).sum() }
 }
 
-fn settings(settings: Settings) -> SettingsStatus {
+fn settings(Manifest { settings, history, .. }: &Manifest) -> SettingsStatus {
     SettingsStatus {
         retire_after_ms: settings.retire_after.as_millis() as u64,
         snapshot_every_ms: settings.snapshot_every.as_millis() as u64,
         keep_ms: settings.keep.as_millis() as u64,
         remember_ms: settings.remember.as_millis() as u64,
+        history_ms: history.window.as_millis() as u64,
     }
 }

@@ -15,6 +15,7 @@ use tidemark_crdt::{LogId, Seq, TideNo};
 pub use self::look::status;
 pub(crate) use self::look::{NEXT_TIDE_TIMEOUT, is_gathering};
 pub use self::places::PlaceStatus;
+use crate::history::HistoryStatus;
 
 /// A summary of a database.
 #[derive(Clone, Debug, Serialize)]
@@ -35,6 +36,8 @@ pub struct Status {
     pub logs: Vec<LogStatus>,
     /// What the manifest names.
     pub snapshot: SnapshotStatus,
+    /// What is kept of the past.
+    pub history: HistoryStatus,
     /// What the bucket holds.
     pub sizes: Sizes,
     /// The database's places, if they have been named.
@@ -137,4 +140,5 @@ pub struct SettingsStatus {
     pub snapshot_every_ms: u64,
     pub keep_ms: u64,
     pub remember_ms: u64,
+    pub history_ms: u64,
 }

@@ -60,6 +60,13 @@ pub struct Args {
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     keep: Duration,
 
+    /// How far back one can restore, and resume a watch. `configure` changes it
+    // It lets an operator undo a bad deploy. Off because it stores every change for that long, and
+    // keeps deleted rows as long. Turn it on in production. See journal/history.md.
+    #[arg(long, env = "TIDEMARK_HISTORY", default_value = "0")]
+    #[arg(value_name = "DURATION", value_parser = super::history::window)]
+    history: Duration,
+
     /// How long an idempotency key is remembered. `configure` changes it, and so does importing a
     /// backup
     #[arg(long, env = "TIDEMARK_REMEMBER", default_value = "1h")]
@@ -69,9 +76,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { retire_after, snapshot_every, keep, remember, .. } = self;
+        let Self { retire_after, snapshot_every, keep, history, remember, .. } = self;
         let settings = Settings { retire_after, snapshot_every, keep, remember };
         if !self.places.is_empty() {
+            ensure!(history.is_zero(), "a database in a quorum cannot keep a history yet");
             return self.create_quorum(settings);
         }
         let (bucket, gateway) = (BucketFlag { urls: self.bucket }, self.gateway);
@@ -94,6 +102,10 @@ impl Args {
                 .with_context(|| format!("cannot create a database in {}", address.url))?;
             say!("The store honours conditional writes, also in a race.");
             say!("Created a database in {}.", address.url);
+            if !history.is_zero() {
+                let set = tidemark_admin::history::set_window(&home, history).await;
+                set.context("it keeps no history yet; run `tidemark configure --history`")?;
+            }
             Ok(())
         })
     }
