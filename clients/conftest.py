@@ -11,7 +11,7 @@ import pytest
 from cluster import Cluster
 from remote import CLIENTS, Driver
 
-from tidemark import AsyncClient, AsyncWatch, Client, Saved
+from tidemark import AsyncClient, AsyncWatch, Client, RowId
 
 
 class Blocking:
@@ -27,9 +27,14 @@ class Blocking:
             return member
         return lambda *args, **kwargs: self._resolve(member(*args, **kwargs))
 
-    def write_at_once(self, writes: list[dict[str, Any]]) -> list[Saved | BaseException]:
+    def write_at_once(self, writes: list[dict[str, Any]]) -> list[Any]:
+        return self._gather([self._inner.session().write(**write) for write in writes])
+
+    def get_at_once(self, sessions: list["Blocking"], rows: list[RowId]) -> list[Any]:
+        return self._gather([db._inner.get(row) for db, row in zip(sessions, rows, strict=True)])
+
+    def _gather(self, calls: list[Any]) -> list[Any]:
         async def gather() -> list[Any]:
-            calls = [self._inner.session().write(**write) for write in writes]
             return await asyncio.gather(*calls, return_exceptions=True)
 
         return self._runner.get_loop().run_until_complete(gather())

@@ -1090,5 +1090,5 @@ So a conditional write now gets 15 s, and one more for each conditional write th
 
 ## One set of tests for all clients
 
-The Python client's tests of calls, failover, sessions, queries, large rows and watches moved to `clients/tests`, and now run with the TypeScript and Rust clients too. The 25 Rust tests that had the same names or steps were deleted.
+The Python client's tests of calls, failover, sessions, queries, large rows and watches, and the Rust tests of batches, moved to `clients/tests`, and now run with every client. The 28 Rust tests that had the same names or steps were deleted.
 What only they had asserted was added: that the index's replica is remembered, that `too_large` and `key_reused` move the session, that a watch moves no other session, and that a read passes a paused replica.

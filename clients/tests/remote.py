@@ -37,6 +37,11 @@ def write_at_once(db: Any, writes: list[dict[str, Any]]) -> list[Saved | BaseExc
     return [call.exception() or call.result() for call in calls]
 
 
+def get_at_once(sessions: list[Any], rows: list[RowId]) -> list[Answer[Any] | BaseException]:
+    """Each of `sessions` reads its row, all at once. Only the blocking Python client cannot."""
+    return list(sessions[0].get_at_once(sessions, rows))
+
+
 class Driver:
     def __init__(self, name: str, cluster: Cluster) -> None:
         pipe = subprocess.PIPE
@@ -76,9 +81,7 @@ class RemoteClient:
         return self._driver.call(call, on=self._handle, **arguments)
 
     def _read(self, call: str, value: Callable[[Any], Any], **arguments: Any) -> Answer[Any]:
-        found = self._call(call, **arguments)
-        version = _version(found["version"])
-        return Answer(value(found["value"]), version, found["stale"], found["age_ms"])
+        return _answer(self._call(call, **arguments), value)
 
     def _rows(self, call: str, table: str, on_too_large: Any = None, **more: Any) -> Iterator[Row]:
         for row in self._call(call, table=table, skips_large=on_too_large is not None, **more):
@@ -106,6 +109,11 @@ class RemoteClient:
     def write_at_once(self, writes: list[dict[str, Any]]) -> list[Saved | BaseException]:
         outcomes = self._call("write_at_once", writes=writes)
         return [Saved(**it["ok"]) if "ok" in it else _error(**it["error"]) for it in outcomes]
+
+    def get_at_once(self, sessions: list["RemoteClient"], rows: list[RowId]) -> list[Any]:
+        handles = [session._handle for session in sessions]
+        outcomes = self._driver.call("get_at_once", sessions=handles, ids=rows)
+        return [_answer(it["ok"], _row) if "ok" in it else _error(**it["error"]) for it in outcomes]
 
     def get(self, row: RowId, **options: Any) -> Answer[Any]:
         return self._read("get", _row, **_encode(row), **options)
@@ -182,6 +190,11 @@ def _error(kind: str, detail: str, code: str = "", is_transient: bool = False, *
     error = getattr(tidemark, kind)(code, detail, "a replica", **more)
     assert error.is_transient == is_transient, error
     return error
+
+
+def _answer(found: Any, value: Callable[[Any], Any]) -> Answer[Any]:
+    version = _version(found["version"])
+    return Answer(value(found["value"]), version, found["stale"], found["age_ms"])
 
 
 def _row(row: Any) -> Row | None:

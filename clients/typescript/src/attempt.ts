@@ -6,6 +6,7 @@ import { Exchange } from "./exchange.js";
 import type { Attempts, Hints } from "./keys.js";
 import type { Replica } from "./replicas.js";
 import { NotSent, type Transport } from "./transport.js";
+import { complete, NO_VECTOR, type SentVersion } from "./vectors.js";
 
 /** A replica answers at its deadline, with an outcome. That is worth waiting a little longer for. */
 const GRACE_MS = 1000;
@@ -76,6 +77,8 @@ export interface Attempt {
 
 /** Makes the requests of one client. */
 export class Sender {
+  #vector = NO_VECTOR;
+
   constructor(
     readonly transport: Transport,
     private readonly token: string | undefined,
@@ -100,13 +103,16 @@ export class Sender {
       body: call.body,
       connectTimeoutMs: Math.min(CONNECT_TIMEOUT_MS, timeoutMs),
     };
+    const known = "pull" in call.params && !call.write ? this.#vector : undefined;
+    if (known) request.headers["Tidemark-Known-Vector"] = known.id;
     let answer: Exchange | undefined;
     try {
       answer = await Exchange.begin(this.transport, request, headDeadline, call.signal);
       if (answer.isSuccess && call.isStream) {
         return { value: call.decode(answer), envelope: {}, replica };
       }
-      const body = (await answer.json(bodyDeadline)) as Problem;
+      const body = (await answer.json(bodyDeadline)) as Problem & { version: SentVersion };
+      if (answer.isSuccess && known) [body.version, this.#vector] = complete(body.version, known);
       if (answer.isSuccess) return { value: call.decode(body), envelope: body, replica };
       // Only a replica's answer makes a write refused. A proxy's 502 proves nothing.
       if (typeof body.code !== "string") throw new Error("it has no code");

@@ -1,9 +1,10 @@
 /** The HTTP API: each call's request, and how to read its answer. No I/O. */
 
 import { type Json, stringifyJson } from "./json.js";
-import { Row, RowId, Version } from "./model.js";
+import { Row, RowId, type Version } from "./model.js";
 import type { Answer, Digest, Fields, Op, Page, Saved, WatchEvent } from "./model.js";
 import type * as options from "./options.js";
+import { complete, NO_VECTOR, type SentVersion } from "./vectors.js";
 
 const MAX_KEY_BYTES = 255;
 
@@ -25,6 +26,8 @@ export interface Call<T> {
   readonly index?: string;
   /** Whether the answer is a stream, which `decode` is given in place of a body. */
   readonly isStream?: boolean;
+  /** Whether it takes only what a replica has at once. That one is behind is then no fault. */
+  readonly isBatch?: boolean;
 }
 
 interface WireRow {
@@ -33,12 +36,6 @@ interface WireRow {
   registers: Record<string, Json>;
   counters: Record<string, number | bigint>;
   sets: Record<string, string[]>;
-}
-
-interface WireVersion {
-  tide: number;
-  next_log: number;
-  logs: Record<number, number>;
 }
 
 interface WirePage {
@@ -70,6 +67,15 @@ export function read(rows: Iterable<RowId>, given: options.ReadOptions) {
     (body as { rows: (WireRow | null)[] }).rows.map(rowOrNull),
   );
   return { ...call, body: stringifyJson({ rows: names(rows) }) };
+}
+
+/** Finds the `rows` that are cached. The others are `undefined`. */
+export function batch(rows: Iterable<RowId>) {
+  const call = reading("/v1/read", {}, { pull: "none" }, (body) => {
+    const { rows, missed = [] } = body as { rows: (WireRow | null)[]; missed?: number[] };
+    return rows.map((row, at) => (missed.includes(at) ? undefined : rowOrNull(row)));
+  });
+  return { ...call, body: stringifyJson({ rows: names(rows), cached_only: true }), isBatch: true };
 }
 
 export function fields({ table, key }: RowId, given: options.Paging): Call<Answer<Fields>> {
@@ -122,8 +128,8 @@ export function watch<S>(table: string, given: options.WatchOptions): Call<S> {
 
 /** Reads the data of a watch's event. */
 export function event(type: "change" | "key" | "tooLarge", data: unknown): WatchEvent {
-  const body = data as { table: string; key: string; row: WireRow | null; version: WireVersion };
-  const named = { table: body.table, key: body.key, version: versionOf(body.version) };
+  const body = data as { table: string; key: string; row: WireRow | null; version: SentVersion };
+  const named = { table: body.table, key: body.key, version: complete(body.version, NO_VECTOR)[0] };
   return type === "change" ? { type, ...named, row: rowOrNull(body.row) } : { type, ...named };
 }
 
@@ -146,9 +152,9 @@ function reading<T>(
   value: (body: unknown) => T,
 ): Call<Answer<T>> {
   const decode = (body: unknown): Answer<T> => {
-    const read = body as { version: WireVersion; stale: boolean; age_ms: number };
-    const version = versionOf(read.version);
-    return { value: value(body), version, stale: read.stale, ageMs: read.age_ms };
+    const read = body as { version: Version; stale: boolean; age_ms: number };
+    // The sender has completed the version.
+    return { value: value(body), version: read.version, stale: read.stale, ageMs: read.age_ms };
   };
   return { path, params: { ...params, pull }, signal, decode, isSlow: pull === "strong" };
 }
@@ -169,10 +175,6 @@ function rowOf({ table, key, registers, counters, sets }: WireRow): Row {
 
 function rowOrNull(row: WireRow | null): Row | null {
   return row === null ? null : rowOf(row);
-}
-
-function versionOf({ tide, next_log, logs }: WireVersion): Version {
-  return new Version(tide, next_log, logs);
 }
 
 function checkKey(key: string): void {

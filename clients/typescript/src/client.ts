@@ -1,5 +1,6 @@
 /** The client's calls. */
 
+import { Batches } from "./batches.js";
 import * as calls from "./calls.js";
 import { RowTooLarge } from "./errors.js";
 import { Fleet } from "./fleet.js";
@@ -22,6 +23,7 @@ const DEFAULT_PAGE_SIZE = 500;
  */
 export class Client {
   readonly #fleet: Fleet;
+  readonly #batches: Batches;
   readonly #ownsConnections: boolean;
   #session = new Session(undefined);
 
@@ -36,6 +38,7 @@ export class Client {
       replicas instanceof Client
         ? replicas.#fleet
         : new Fleet([replicas].flat(), options, transport);
+    this.#batches = replicas instanceof Client ? replicas.#batches : new Batches(this.#fleet);
   }
 
   /** Stands for all that this session has seen. Any client's `session` can resume it. */
@@ -64,6 +67,8 @@ export class Client {
 
   /** One row, or `null` if it does not exist. */
   async get(row: RowId, options: options.ReadOptions = {}): Promise<Answer<Row | null>> {
+    const batched = await this.#batches.get(row, options, this.#session);
+    if (batched) return batched;
     const answer = await this.read([row], options);
     return { ...answer, value: answer.value[0] ?? null };
   }

@@ -147,7 +147,8 @@ export class Fleet {
         const hasClock = failure.problem.clock !== undefined;
         isMisdated = attempts?.failed(code, failure.isRefused, hasClock) ?? false;
         isInDoubt ||= attempts !== undefined && !failure.isRefused;
-        if (PERMANENT.has(code) && !isMisdated) throw failure.toError(attempts);
+        const isFinal = PERMANENT.has(code) || (call.isBatch && code === "behind_session");
+        if (isFinal && !isMisdated) throw failure.toError(attempts);
         await this.#avoidIfAtFault(replica, code, deadline);
         if (attempts && round === 0 && replica === order[0]) {
           await permit.move(this.#lanes.resends, this.#spareMs(deadline), call.signal);
@@ -194,7 +195,7 @@ export class Fleet {
     this.#budget.noteSuccess();
     if (attempts) this.#keys.learn(replica.home, result.envelope);
     if (!call.isSlow) replica.noteLatency(performance.now() - began);
-    if (result.envelope.session !== undefined) {
+    if (result.envelope.session !== undefined && !call.isBatch) {
       replica.setHealth(result.envelope.stale ? "degraded" : "working");
     }
     return result;

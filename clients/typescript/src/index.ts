@@ -7,7 +7,7 @@
  *
  * `calls` builds the requests. `fleet` picks the replica and says whether to try again, with the help
  * of `replicas`, `keys`, `budget` and `admission`. `attempt` and `exchange` make one request through
- * a transport. `session` keeps the token, and `watch` keeps a stream's place.
+ * a transport. `batches` combines reads, `session` keeps the token, and `watch` keeps a stream's place.
  */
 
 export { Client } from "./client.js";

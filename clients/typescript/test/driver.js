@@ -58,6 +58,8 @@ const calls = {
   write,
   write_at_once: (db, { writes }) =>
     Promise.all(writes.map((given) => outcome(() => write(db.session(), given)))),
+  get_at_once: (_, { sessions, ids }) =>
+    Promise.all(sessions.map((on, at) => outcome(() => answer(handles[on].get(id(ids[at])))))),
   get: (db, given) => answer(db.get(id(given), given)),
   read: (db, given) => answer(db.read(given.ids.map(id), given)),
   fields: (db, given) => answer(db.fields(id(given), given)),

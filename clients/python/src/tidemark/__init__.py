@@ -14,7 +14,7 @@ Both clients share all logic, which is sans-I/O: `_calls` builds the requests, `
 the replica and says whether to try again, with `_health`, `_budget` and `_keys`, `_session` keeps
 the token, and `_watch` keeps a stream's place. `_sync` and `_async` only carry out what those ask
 for, each with a transport of its own. The transports share `_http` and `_pool`, and
-`_admission` limits the asynchronous client's calls in flight.
+`_admission` and `_batches` limit and combine the asynchronous client's calls in flight.
 """
 
 from ._async import AsyncClient, AsyncWatch

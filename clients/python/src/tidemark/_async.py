@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar, cast
 from . import _calls
 from ._admission import Admission, Permit
 from ._async_transport import Connection, Transport
+from ._batches import Batches
 from ._calls import Call, KeyRange, Pages, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
@@ -41,6 +42,7 @@ class AsyncClient:
         origins = self._fleet.origins
         tls = tls_context(origins, tls_ca)
         self._http = PerProcess(lambda: Transport(origins, tls))
+        self._batches = PerProcess(lambda: Batches(self._call_in))
         self._session = Session(None)
         self._owns_connections = True
 
@@ -74,7 +76,7 @@ class AsyncClient:
 
     async def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""
-        return await self._call(_calls.get(row, pull))
+        return await self._batches.get().get(row, pull, self._session)
 
     async def read(
         self, rows: Iterable[RowId], *, pull: Pull = "recent"
@@ -220,7 +222,10 @@ class AsyncClient:
                 yield row
 
     def _call(self, call: Call[T]) -> Awaitable[T]:
-        return _execute(self._http.get(), self._fleet.plan(call, self._session))
+        return self._call_in(call, self._session)
+
+    def _call_in(self, call: Call[T], session: Session) -> Awaitable[T]:
+        return _execute(self._http.get(), self._fleet.plan(call, session))
 
 
 class AsyncWatch:

@@ -27,6 +27,7 @@ from ._model import (
     TooLarge,
     Version,
 )
+from ._vectors import NO_VECTOR, complete
 
 T = TypeVar("T")
 
@@ -56,6 +57,14 @@ class Call(Generic[T]):
     is_stream: bool = False
     index: str | None = None
     """The secondary index that the replica must have."""
+
+    is_batch: bool = False
+    """Whether it takes only what a replica has at once. That one is behind is then no fault."""
+
+    @property
+    def is_read(self) -> bool:
+        """Whether its answer has a version."""
+        return "pull" in self.params and not self.is_write
 
     @property
     def is_quick(self) -> bool:
@@ -139,6 +148,17 @@ def get(row: RowId, pull: Pull) -> Call[Answer[Row | None]]:
 
 def read(rows: Iterable[RowId], pull: Pull) -> Call[Answer[list[Row | None]]]:
     return _fetch(rows, pull, lambda body: [_row_or_none(row) for row in body["rows"]])
+
+
+def batch(rows: Iterable[RowId]) -> Call[Answer[dict[int, Row | None]]]:
+    """Finds those of `rows` that are cached, by their indexes."""
+
+    def cached(body: Any) -> dict[int, Row | None]:
+        missed = set(body.get("missed", []))
+        return {at: _row_or_none(row) for at, row in enumerate(body["rows"]) if at not in missed}
+
+    body = _encode({"rows": _names(rows), "cached_only": True})
+    return Call("/v1/read", _answer(cached), {"pull": "none"}, body=body, is_batch=True)
 
 
 def fields(row: RowId, after: str | None, limit: int, pull: Pull) -> Call[Answer[Fields]]:
@@ -257,7 +277,8 @@ def _page(table: str, body: Any) -> Page:
 def _answer(value: Callable[[Any], T]) -> Callable[[Response], tuple[Answer[T], str]]:
     def decode(response: Response) -> tuple[Answer[T], str]:
         body = response.json
-        answer = Answer(value(body), _version(body["version"]), body["stale"], body["age_ms"])
+        # The fleet has made a `Version` of that field.
+        answer = Answer(value(body), body["version"], body["stale"], body["age_ms"])
         return answer, body["session"]
 
     return decode
@@ -278,8 +299,7 @@ def _row_or_none(body: Any) -> Row | None:
 
 
 def _version(body: Any) -> Version:
-    logs = {int(log): seq for log, seq in body["logs"].items()}
-    return Version(body["tide"], body["next_log"], logs)
+    return complete(body, NO_VECTOR)[0]
 
 
 def _encode(body: object) -> bytes:

@@ -32,6 +32,7 @@ from ._index_hosts import IndexHosts
 from ._keys import Attempts, Keys
 from ._model import Answer, Saved
 from ._session import Session, check_token
+from ._vectors import NO_VECTOR, complete
 
 T = TypeVar("T")
 
@@ -107,6 +108,7 @@ class Fleet:
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
         self._budget = RetryBudget()
+        self._vector = NO_VECTOR
         self._index_hosts = IndexHosts()
         self._has_asked_for_home = False
         self._timeout = timeout
@@ -127,7 +129,8 @@ class Fleet:
         if call.index is not None:
             first = self._index_hosts.get(call.index)
         result, received, index = yield from self._retry(call, session, sent, first, deadline)
-        self._note_freshness(index, result)
+        if not call.is_batch:
+            self._note_freshness(index, result)
         asked, source, count = {index}, index, len(self.origins)
         while isinstance(result, Answer) and result.stale and call.params["pull"] == "recent":
             first = self._health.take_alternative(asked)
@@ -175,10 +178,15 @@ class Fleet:
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
             key = attempts.key_for(None if call.is_conditional else index) if attempts else None
+            known = self._vector
+            if call.is_read:
+                call.headers["Tidemark-Known-Vector"] = known.id
             reply = yield self._request(self.origins[index], call, token, key, timeout, deadline)
             assert reply is not None
             try:
                 if isinstance(reply, Response) and reply.is_success:
+                    if call.is_read:
+                        reply.json["version"], self._vector = complete(reply.json["version"], known)
                     result, received = call.decode(reply)
                     if attempts:
                         self._keys.learn(index, reply.json)
@@ -198,7 +206,8 @@ class Fleet:
             has_clock = "clock" in failure.problem
             is_misdated = attempts and attempts.failed(failure.code, failure.refused, has_clock)
             error = failure.as_error(attempts, self.origins[index].url)
-            if not error.is_transient and not is_misdated:
+            is_behind_batch = call.is_batch and failure.code == "behind_session"
+            if is_behind_batch or not (error.is_transient or is_misdated):
                 raise error
             yield from self._avoid_if_at_fault(index, failure, deadline)
 

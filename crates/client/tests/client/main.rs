@@ -3,7 +3,6 @@
 //! They run the `tidemark` program that was built with the workspace, so run `cargo build` first
 //! when testing this crate alone.
 
-mod batches;
 mod calls;
 mod connections;
 mod failover;

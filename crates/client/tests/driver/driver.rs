@@ -1,5 +1,6 @@
 //! Runs the calls of `clients/tests/remote.py`: one on each line, and its outcome on each line.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -35,6 +36,7 @@ struct Call {
     table: String,
     key: String,
     ids: Vec<JsonRow>,
+    sessions: Vec<usize>,
     prefix: String,
     after: Option<String>,
     before: Option<String>,
@@ -97,6 +99,19 @@ impl Driver {
             "watch" => {
                 self.watches.push(Some(call.watch(&self.clients[call.on]).await?));
                 return Ok(ok(self.watches.len() - 1));
+            }
+            "get_at_once" => {
+                let named = self.clients.iter_mut().enumerate().filter_map(|(handle, db)| {
+                    Some((call.sessions.iter().position(|&it| it == handle)?, db))
+                });
+                let (named, rows) = (BTreeMap::from_iter(named), ids(&call.ids));
+                let get =
+                    async |(at, db): (usize, &mut Client)| match db.get(&rows[at], call.pull).await
+                    {
+                        Ok(read) => answer(read, |row| row),
+                        Err(error) => failure("ReadFailed", &error, json!({})),
+                    };
+                return Ok(ok(join_all(named.into_iter().map(get)).await));
             }
             "close_watch" => return Ok(ok(self.watches[call.on].take().is_some())),
             "bookmark" => return Ok(ok(self.watches[call.on].as_ref().unwrap().bookmark())),
@@ -259,7 +274,7 @@ fn answer<T, U: Serialize>(read: Answer<T>, value: impl FnOnce(T) -> U) -> Outco
 }
 
 fn event(event: Event) -> Outcome {
-    let named = |kind, event| ok(std::collections::BTreeMap::from([(kind, event)]));
+    let named = |kind, event| ok(BTreeMap::from([(kind, event)]));
     match event {
         Event::Change(change) => named("Change", to_raw_value(&change).unwrap()),
         Event::Key(change) => named("KeyChange", to_raw_value(&change).unwrap()),
