@@ -160,17 +160,20 @@ class Cluster:
             claim.close()
 
     def free_address(self) -> str:
-        """As in the lab's harness, holding the UDP port claims the TCP port of that number."""
+        return f"127.0.0.1:{self.free_ports(1)}"
+
+    def free_ports(self, count: int) -> int:
+        """The first of `count` ports in a row. As in the lab, each is claimed by its UDP port."""
         while True:
-            address = ("127.0.0.1", random.randrange(20_000, 32_000))
-            claim = socket.socket(type=socket.SOCK_DGRAM)
-            self._claims.append(claim)
+            first = random.randrange(20_000, 32_000)
             try:
-                claim.bind(address)
-                socket.create_server(address).close()
+                for address in (("127.0.0.1", first + offset) for offset in range(count)):
+                    self._claims.append(socket.socket(type=socket.SOCK_DGRAM))
+                    self._claims[-1].bind(address)
+                    socket.create_server(address).close()
             except OSError:
                 continue
-            return f"{address[0]}:{address[1]}"
+            return first
 
     def _replica(self, index: int) -> subprocess.Popen[bytes]:
         return self.members[f"replica-{index}"].process

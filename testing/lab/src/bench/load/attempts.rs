@@ -13,7 +13,7 @@ use super::http::{Message, Response, TransportError};
 use super::keys::KeyMaker;
 use super::session::Session;
 use super::wire::{self, Problem, WriteAnswer};
-use super::{Failures, Tally};
+use super::{Failures, Tally, conditional};
 use crate::bench::check::history::{Dot, Version};
 use crate::bench::check::journal::{Entry, WriteRecord};
 use crate::bench::check::row::{Change, RowId};
@@ -64,6 +64,11 @@ impl Client {
     ) -> Result<()> {
         let (load, maker) = (&self.load, self.load.keying.keyed);
         let mut message = wire::request(&request.action, &session.token);
+        let drawn = conditional::draw(request, load.keying.conditional);
+        let (is_conditional, request) = (drawn.is_some(), drawn.as_ref().unwrap_or(request));
+        if is_conditional {
+            message.body = conditional::body(ops).map(Into::into);
+        }
         let (mut attempts, mut pause) = (Attempts::default(), MIN_PAUSE);
         let replicas = &load.failover[request.replica];
         let (mut sent, mut next, mut first, mut round) = (0, 0, 0, 0);
@@ -73,7 +78,7 @@ impl Client {
             // While no attempt may be stored, a library makes a new key, which names the new
             // replica.
             if sent == 0 || (maker == KeyMaker::Library && attempts.candidates.is_empty()) {
-                message.key = self.keys.borrow_mut()[replica].make(maker).map(Into::into);
+                message.key = self.keys.borrow_mut()[replica].make(maker, is_conditional).map(Into::into);
             }
             let limit = load.keying.leave_after.map(|it| it * (1 << round.min(8)));
             let (mut call, result) = self.send(request, replica, &message, start, limit).await;

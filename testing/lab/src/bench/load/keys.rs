@@ -23,6 +23,11 @@ pub struct Keying {
     /// Send this share of the saved writes again, up to 15 s later and to any replica.
     #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
     pub resend: f64,
+    /// Give this share of the writes a condition that holds, unless they change a hub.
+    // This shows what conditional writes cost the others; there is no gain. Off because the standard
+    // workload has none. Set it to 0.01 to measure them. See journal/conditional-writes.md.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub conditional: f64,
     /// Abandon an attempt that has no answer after this long, and try the next replica. The time
     /// doubles with each round of the replicas. The libraries wait 1250ms [default: 7s, always].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -44,9 +49,9 @@ impl Default for Keys {
 
 impl Keys {
     /// A new key, whose first attempt will go to this replica.
-    pub fn make(&mut self, maker: KeyMaker) -> Option<String> {
+    pub fn make(&mut self, maker: KeyMaker, is_conditional: bool) -> Option<String> {
         self.made += 1;
-        let name = match (maker, self.home) {
+        let name = match (maker, self.home.filter(|_| !is_conditional)) {
             (KeyMaker::None, _) => return None,
             (KeyMaker::Application, _) => return Some(random_uuid()),
             (KeyMaker::Library, Some(home)) => format!("{:012x}{:x}@{home}", self.nonce, self.made),

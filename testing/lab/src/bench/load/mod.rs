@@ -10,6 +10,7 @@
 
 mod attempts;
 pub mod client;
+mod conditional;
 pub mod dispatch;
 pub mod http;
 pub mod keys;

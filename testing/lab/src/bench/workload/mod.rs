@@ -47,6 +47,8 @@ pub enum Kind {
     BigWrite,
     HotCounter,
     BigSet,
+    /// A write that the load has given a condition.
+    Conditional,
     Scan,
     /// A request of an [`extra`] load.
     Extra,
