@@ -13,6 +13,8 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import AsyncExitStack
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from cluster import REGIONS, Cluster
@@ -66,12 +68,12 @@ async def seldom(clients: list[AsyncClient]) -> None:
     await asyncio.gather(*map(region, REGIONS, clients))
 
 
-async def one_row(clients: list[AsyncClient]) -> None:
-    """One change a second in all."""
-    row = RowId("loads", "hot")
+async def hot_rows(clients: list[AsyncClient], rows: int, calls: int) -> None:
+    """Each row gets one change a second in all."""
 
     async def region(name: str, db: AsyncClient) -> None:
-        report(name, await offer(db, [row] * 200, 1 / 3))
+        offers = [offer(db, [RowId("loads", f"L{row}")] * calls, 1 / 3) for row in range(rows)]
+        report(name, list(chain.from_iterable(await asyncio.gather(*offers))))
 
     await asyncio.gather(*map(region, REGIONS, clients))
 
@@ -88,7 +90,8 @@ async def race(clients: list[AsyncClient]) -> None:
 CASES = {
     "uncontested": (uncontested, 3),
     "seldom": (seldom, 3),
-    "one-row": (one_row, 3),
+    "one-row": (partial(hot_rows, rows=1, calls=200), 3),
+    "many-rows": (partial(hot_rows, rows=30, calls=40), 3),
     "race": (race, 300),
 }
 

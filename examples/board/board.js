@@ -49,7 +49,8 @@ async function follow(db, depot, signal) {
       message.textContent = "";
       for await (const event of changes) {
         if (event.type === "reset") await reload();
-        else if (event.type === "change" && event.row?.registers.depot === depot) loads.show(event.row);
+        else if (event.type === "change" && event.row?.registers.depot === depot)
+          loads.show(event.row);
         else loads.remove(event.key);
       }
     } catch (error) {
@@ -64,8 +65,14 @@ async function follow(db, depot, signal) {
 async function claimOrRelease({ id: load, registers }) {
   const isClaim = registers.status === "open";
   const [ops, onlyIf] = isClaim
-    ? [[load.set("status", "claimed"), load.set("driver", driver.value)], [load.equals("status", "open")]]
-    : [[load.set("status", "open"), load.unset("driver")], [load.equals("driver", registers.driver ?? null)]];
+    ? [
+        [load.set("status", "claimed"), load.set("driver", driver.value)],
+        [load.equals("status", "open")],
+      ]
+    : [
+        [load.set("status", "open"), load.unset("driver")],
+        [load.equals("driver", registers.driver ?? null)],
+      ];
   try {
     await db.write([...ops, load.set("region", region.value)], { onlyIf });
     message.textContent = isClaim ? `${load.key} is yours.` : `${load.key} is open again.`;
@@ -79,7 +86,8 @@ async function claimOrRelease({ id: load, registers }) {
  * @param {Row["id"]} load
  */
 async function explain(error, load) {
-  if (error instanceof WriteUnknown) return `No region answered. Watch whether ${load.key} changes.`;
+  if (error instanceof WriteUnknown)
+    return `No region answered. Watch whether ${load.key} changes.`;
   if (!(error instanceof ConditionFailed)) return String(error);
   // The failure has moved the session, so this read shows who was first.
   const now = await db.get(load).catch(() => undefined);

@@ -1,7 +1,7 @@
 //! Values and options.
 
 use anyhow::Result;
-use tidemark_client::{Client, Error, Options, Pull, WriteError};
+use tidemark_client::{Client, Error, Json, Options, Pull, WriteError};
 
 use crate::{client, shipment, start};
 
@@ -27,5 +27,15 @@ async fn the_bearer_token_does_not_show_in_logs() -> Result<()> {
     let options = Options { token: Some("secret".into()), ..Options::default() };
     let db = Client::with_options(["http://127.0.0.1:7400"], options)?;
     assert!(!format!("{db:?}").contains("secret"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_long_decimal_keeps_its_digits() -> Result<()> {
+    let cluster = start(1).await?;
+    let (mut db, row) = (client(&cluster)?, shipment("S1"));
+    let number: Json = serde_json::from_str("123456789012345678901234567890.5")?;
+    db.write([row.set_json("customs", number.clone())]).await?;
+    assert_eq!(db.get(&row, Pull::None).await?.value.unwrap().registers["customs"], number);
     Ok(())
 }

@@ -19,7 +19,9 @@ expect.set_options(timeout=60_000)
 
 @pytest.fixture
 def site():
-    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=ROOT)) as server:
+    with ThreadingHTTPServer(
+        ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=ROOT)
+    ) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"http://localhost:{server.server_port}"
         server.shutdown()
@@ -30,7 +32,9 @@ def replicas(site, tmp_path):
     """The URL and the process id of each replica."""
     ports = Cluster(tmp_path)
     flags = [f"--data={tmp_path}", f"--port={ports.free_ports(3)}", f"--allow-origin={site}"]
-    with subprocess.Popen([PROGRAM, "dev", "--demo", *flags], stdout=subprocess.PIPE, text=True) as dev:
+    with subprocess.Popen(
+        [PROGRAM, "dev", "--demo", *flags], stdout=subprocess.PIPE, text=True
+    ) as dev:
         found = (re.search(r"replica-\d.*(http\S+) +pid (\d+)", line) for line in dev.stdout)
         matches = filter(None, found)
         yield [(match[1], int(match[2])) for match in (next(matches) for _ in range(3))]
@@ -69,7 +73,9 @@ def test_one_driver_gets_a_load_and_the_board_outlives_its_region(open_board, re
     markup = "<img src=x onerror=alert(1)>"
     pages = {markup: open_board(markup, "us-east"), "Bo": open_board("Bo", "sydney")}
     for page in pages.values():
-        expect(page.locator("#regions li")).to_have_text(["us-east is on", "london is on", "sydney is on"])
+        expect(page.locator("#regions li")).to_have_text(
+            ["us-east is on", "london is on", "sydney is on"]
+        )
 
     # Both boards still show the load as open when they are clicked.
     held = []

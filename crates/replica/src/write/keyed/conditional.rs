@@ -3,12 +3,13 @@
 //! It never takes the fast path. Its conditions are judged in the step that stamps its proposal,
 //! and every row that it tests or changes guards that proposal. A false condition proposes the
 //! receipt alone, with the same guards, so neither answer can rest on an old tide. A dropped
-//! proposal is judged again.
+//! proposal is judged again, and so is one that is certain to be dropped.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_crdt::{Op, Precondition, RowKey, WriteKey};
+use tidemark_bucket::sst::KeyHash;
+use tidemark_crdt::{Dot, ElementRange, Op, Position, Precondition, RowKey, TideNo, WriteKey};
 use tokio::time::Instant;
 
 use super::KeyedAnswer;
@@ -29,12 +30,49 @@ impl Replica {
     }
 }
 
-/// The rows that guard the proposals of a write, besides its receipt.
-pub(super) fn guards_of(ops: &[Op], precondition: &Precondition) -> Vec<RowKey> {
-    if precondition.conditions().is_empty() {
-        return Vec::new();
+/// The rows that guard the proposals of a write, besides its receipt. Only a conditional write has any.
+#[derive(Default)]
+pub(super) struct Guards {
+    pub rows: Vec<RowKey>,
+    /// The tide on which the latest proposal was judged.
+    pub checked: TideNo,
+    /// The last proposal that was given up before its tide.
+    overtaken: Option<Position>,
+}
+
+impl Guards {
+    pub fn of(ops: &[Op], precondition: &Precondition) -> Self {
+        if precondition.conditions().is_empty() {
+            return Self::default();
+        }
+        let rows = BTreeSet::from_iter(precondition.named_rows(ops)).into_iter().cloned().collect();
+        Self { rows, ..Self::default() }
     }
-    BTreeSet::from_iter(precondition.named_rows(ops)).into_iter().cloned().collect()
+
+    /// Whether the own log has saved a write to a guard that no tide has yet. That write would be
+    /// gathered first, and a proposal would be dropped for it.
+    pub fn await_own_write(&self, state: &State) -> bool {
+        self.rows.iter().any(|row| state.shown_layer(row).is_some_and(|layer| !layer.is_empty()))
+    }
+
+    /// Whether to give up the undecided `proposal`, because a tide has changed a guard and so it
+    /// will be dropped. A write has at most two in flight, however often its rows change.
+    pub fn give_up_if_overtaken(&mut self, state: &State, proposal: Dot) -> bool {
+        let is_changed = |row: &RowKey| {
+            let hash = KeyHash::of(row.as_bytes());
+            let tides = state.layers().tides_after(self.checked).into_iter().flatten();
+            // A filter's answer is not enough, since the client may be told that this was refused.
+            tides.filter(|(_, tide)| tide.may_contain(row, hash)).any(|(_, tide)| {
+                matches!(tide.resident_row(row, &ElementRange::EMPTY), Some(Ok(Some(_))))
+            })
+        };
+        let is_only_one = self.overtaken.is_none_or(|last| state.header().vector.includes(last));
+        let gives_up = is_only_one && self.rows.iter().any(is_changed);
+        if gives_up {
+            self.overtaken = Some(proposal.position);
+        }
+        gives_up
+    }
 }
 
 /// A home would store another write under the same key without asking the gatherer.
@@ -43,13 +81,7 @@ pub(super) fn check_has_no_home(key: &WriteKey) -> Result<(), Error> {
     if key.home().is_some() { Err(Error::Invalid(why.into())) } else { Ok(()) }
 }
 
-/// Whether the own log has saved a write to one of `guards` that no tide has yet. That write would
-/// be gathered first, and a proposal would be dropped for it.
-pub(super) fn awaits_own_write(state: &State, guards: &[RowKey]) -> bool {
-    guards.iter().any(|row| state.shown_layer(row).is_some_and(|layer| !layer.is_empty()))
-}
-
-/// Fails if too little time is left to judge the write again. None of its proposals may be undecided.
+/// Fails if too little time is left to judge the write again. None of its proposals may still count.
 pub(super) fn check_time_for_another_try<F>(
     request: &WriteRequest<'_, F>,
 ) -> Result<(), WriteError> {

@@ -61,7 +61,7 @@ impl KeyedAttempt<'_> {
     }
 
     /// Waits for the tide that decides the proposal at `dot`, and returns the key's receipt. If
-    /// there is none, the proposal was dropped and will never appear.
+    /// there is none, the proposal was dropped or will be, and never appears.
     pub(super) async fn decided(
         &mut self,
         dot: Dot,
@@ -71,7 +71,8 @@ impl KeyedAttempt<'_> {
         let is_decided = |state: &mut State| {
             // Once another attempt has left its receipt, this proposal can only be dropped.
             let has_receipt = matches!(self.current_receipt(state), ReceiptLookup::Found(_));
-            (has_receipt || state.header().vector.includes(dot.position)).then_some(())
+            let is_settled = has_receipt || state.header().vector.includes(dot.position);
+            (is_settled || self.guards.give_up_if_overtaken(state, dot)).then_some(())
         };
         shared.wait_until(deadline, is_decided).await.ok_or_else(|| self.timed_out())?;
         loop {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use tidemark_client::{Client, Error, RowId, WriteError};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::fleet::Member;
@@ -27,7 +28,7 @@ fn client(replica: &Member) -> Result<Client> {
 }
 
 /// Books the shipments that do not exist, so that claims survive a restart.
-pub async fn seed(replica: &Member) -> Result<()> {
+async fn seed(replica: &Member) -> Result<()> {
     let db = client(replica)?;
     let book = async |number| {
         let row = shipment(number);
@@ -45,16 +46,21 @@ pub async fn seed(replica: &Member) -> Result<()> {
     Ok(())
 }
 
-/// Scans shipments at each of `replicas`, for ever. A region that is switched off just misses some.
-pub fn run_scanners(replicas: &[Member]) -> Result<impl Future<Output = ()> + use<>> {
-    let scan = async |(mut db, region): (Client, &str)| {
-        loop {
-            sleep(SCAN_INTERVAL).await;
-            let row = shipment(rand::random_range(0..SHIPMENTS));
-            db.write_if_exists([row.incr("scans", 1), row.set("region", region)]).await.ok();
-        }
-    };
-    let scanners = replicas.iter().map(|replica| Ok((client(replica)?, replica.region.name())));
-    let scanners = scanners.collect::<Result<Vec<_>>>()?;
-    Ok(async move { drop(join_all(scanners.into_iter().map(scan)).await) })
+/// Books the shipments, and starts a scanner at each of `replicas`. They stop when the set is dropped.
+pub async fn start(replicas: &[Member]) -> Result<JoinSet<()>> {
+    seed(&replicas[0]).await?;
+    let mut scanners = JoinSet::new();
+    for replica in replicas {
+        scanners.spawn(run_scanner(client(replica)?, replica.region.name()));
+    }
+    Ok(scanners)
+}
+
+/// A region that is switched off just misses its scans.
+async fn run_scanner(mut db: Client, region: &str) {
+    loop {
+        sleep(SCAN_INTERVAL).await;
+        let row = shipment(rand::random_range(0..SHIPMENTS));
+        db.write_if_exists([row.incr("scans", 1), row.set("region", region)]).await.ok();
+    }
 }

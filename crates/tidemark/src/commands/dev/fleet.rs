@@ -57,7 +57,7 @@ pub struct Fleet {
     pub stores: Vec<Member>,
     pub compactors: Vec<Member>,
     pub replicas: Vec<Member>,
-    index_flags: Vec<String>,
+    replica_flags: Vec<String>,
     children: Vec<Child>,
     http: reqwest::Client,
     _lock: FolderLock,
@@ -86,7 +86,7 @@ impl Fleet {
             data: args.data.clone(),
             latency: args.latency,
             partition: args.partition,
-            index_flags: args.indexes.iter().map(|index| format!("--index={index}")).collect(),
+            replica_flags: args.replica_flags(),
             children: Vec::new(),
             http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?,
             _lock: lock,
@@ -119,9 +119,7 @@ impl Fleet {
         for replica in &self.replicas {
             let mut command = self.node("replica", replica)?;
             command.args(["--region", replica.region.name()]);
-            if !self.index_flags.is_empty() {
-                command.arg("--hold=all").args(&self.index_flags);
-            }
+            command.args(&self.replica_flags);
             self.children.push(Child::spawn(&replica.name, command, &logs)?);
         }
         let nodes: Vec<_> = self.compactors.iter().chain(&self.replicas).map(|m| m.addr).collect();

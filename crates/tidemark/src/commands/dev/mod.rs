@@ -1,10 +1,11 @@
 //! `tidemark dev`: a whole cluster on this machine, made of the same processes as a real one.
 //!
 //! `fleet` knows what to start and in which order, `buckets` names the places, `child` supervises one
-//! process, and `welcome` says what to try.
+//! process, `demo` makes traffic, and `welcome` says what to try.
 
 mod buckets;
 mod child;
+mod demo;
 mod fleet;
 mod welcome;
 
@@ -15,6 +16,7 @@ use anyhow::Result;
 use clap::value_parser;
 use tidemark_devstore::{Latency, Partition};
 use tidemark_replica::IndexDefinition;
+use tokio::task::JoinSet;
 
 use self::buckets::Places;
 pub use self::child::exit_with_parent;
@@ -55,15 +57,38 @@ pub struct Args {
     #[arg(long = "index", env = "TIDEMARK_INDEX", value_name = "TABLE.NAME=FIELD[,FIELD...]")]
     #[arg(value_delimiter = ' ')]
     indexes: Vec<IndexDefinition>,
+
+    /// Let this origin's web pages call the replicas, as `tidemark replica --allow-origin` does
+    #[arg(long, env = "TIDEMARK_ALLOW_ORIGIN", value_name = "URL", value_delimiter = ',')]
+    allow_origin: Vec<String>,
+
+    /// Book shipments and scan them from every region, for the board in examples/board
+    // This gives the board something to show; there is no gain to measure. Off because it writes
+    // rows of its own. Set it to try the board. See journal/typescript-client.md.
+    #[arg(long, env = "TIDEMARK_DEMO")]
+    demo: bool,
 }
 
 impl Args {
+    /// The flags that every replica is given.
+    fn replica_flags(&self) -> Vec<String> {
+        let indexes = self.indexes.iter().map(|index| format!("--index={index}"));
+        let origins = self.allow_origin.iter().map(|origin| format!("--allow-origin={origin}"));
+        let of_demo = demo::REPLICA_FLAGS.into_iter().filter(|_| self.demo).map(String::from);
+        let hold = (self.demo || !self.indexes.is_empty()).then(|| "--hold=all".into());
+        indexes.chain(origins).chain(of_demo).chain(hold).collect()
+    }
+
     pub fn run(self) -> Result<()> {
         process::run(1, async {
             let stop = pin!(process::shutdown_signal()?);
             let mut fleet = Fleet::plan(&self)?;
             let run = async {
                 fleet.start().await?;
+                let _scanners = match self.demo {
+                    true => demo::start(&fleet.replicas).await?,
+                    false => JoinSet::new(),
+                };
                 welcome::print(&fleet);
                 fleet.supervise().await
             };

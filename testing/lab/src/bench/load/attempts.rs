@@ -78,7 +78,8 @@ impl Client {
             // While no attempt may be stored, a library makes a new key, which names the new
             // replica.
             if sent == 0 || (maker == KeyMaker::Library && attempts.candidates.is_empty()) {
-                message.key = self.keys.borrow_mut()[replica].make(maker, is_conditional).map(Into::into);
+                message.key =
+                    self.keys.borrow_mut()[replica].make(maker, is_conditional).map(Into::into);
             }
             let limit = load.keying.leave_after.map(|it| it * (1 << round.min(8)));
             let (mut call, result) = self.send(request, replica, &message, start, limit).await;

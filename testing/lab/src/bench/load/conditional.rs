@@ -3,11 +3,12 @@
 //! The condition always holds, so the checker takes such a write like any other. Its rows still
 //! guard it, and it starts again whenever another write changes one of them.
 
-use tidemark_crdt::limits::GUARDED_ROWS;
-
 use crate::bench::check::row::Change;
 use crate::bench::workload::shipments::Shipments;
 use crate::bench::workload::{Action, Kind, Request};
+
+/// The most rows that a conditional write may name.
+const GUARDED_ROWS: usize = 16;
 
 /// With the chance `share`, `request` as a conditional write, if it changes only shipments. A hub's
 /// counter changes too often for one.
