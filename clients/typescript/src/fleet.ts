@@ -7,7 +7,7 @@ import type { Call } from "./calls.js";
 import { PERMANENT, ReadFailed } from "./errors.js";
 import { Attempts, Keys } from "./keys.js";
 import type { ClientOptions } from "./options.js";
-import { type Health, type Replica, Replicas } from "./replicas.js";
+import { type Health, inOrderOfUse, type Replica, Replicas } from "./replicas.js";
 import { checkToken, type Session } from "./session.js";
 import { sleep } from "./timers.js";
 import type { Transport } from "./transport.js";
@@ -48,6 +48,8 @@ export class Fleet {
   readonly retryForMs: number;
   readonly #sender: Sender;
   readonly #failFast: boolean;
+  /** Writes then fail over and keep their keys by the usual rules, among replicas of their own. */
+  readonly #forWrites: Fleet | undefined;
   readonly #keys = new Keys();
   readonly #budget = new RetryBudget();
   // A write in Sydney takes a third of a second, and a warm read a millisecond.
@@ -66,10 +68,14 @@ export class Fleet {
     this.retryForMs = retryForMs;
     this.#sender = new Sender(transport, token, timeoutMs);
     this.#failFast = failFast;
+    const { writers = [], ...others } = options;
+    if (writers.length > 0)
+      this.#forWrites = new Fleet(inOrderOfUse(writers, urls), others, transport);
   }
 
   close(): void {
     this.#isClosed = true;
+    this.#forWrites?.close();
     this.#sender.transport.close();
   }
 
@@ -78,6 +84,7 @@ export class Fleet {
    * `order`, or else at the nearest one that works.
    */
   async send<T>(call: Call<T>, session: Session, order?: Replica[]): Promise<Success<T>> {
+    if (call.write && this.#forWrites) return this.#forWrites.send(call, session);
     if (this.#isClosed) throw new Error("this client is closed");
     const limit = this.retryForMs - Math.min(TIMER_SLACK_MS, this.retryForMs / 10);
     const deadline = performance.now() + (limit || Infinity);

@@ -18,6 +18,12 @@ export interface ClientOptions {
    * fails calls too. Set it where a person waits. See journal/load-balancer.md.
    */
   failFast?: boolean;
+  /**
+   * A few replicas of this region that all its clients send their writes to, which costs less. It is
+   * off because a read just after a write then waits for a tide. Set it in a large fleet. See
+   * journal/few-writers.md.
+   */
+  writers?: readonly string[];
 }
 
 export interface CallOptions {

@@ -129,3 +129,12 @@ export class Replicas {
     this.#indexHosts.set(index, { replica, foundAt: performance.now() });
   }
 }
+
+/** The writers in a random order, which spreads the clients over them, and then the other replicas. */
+export function inOrderOfUse(writers: readonly string[], replicas: readonly string[]): string[] {
+  const drawn = writers
+    .map((url) => ({ url, rank: Math.random() }))
+    .sort((a, b) => a.rank - b.rank);
+  const urls = [...drawn.map(({ url }) => url), ...replicas];
+  return [...new Set(urls.map((url) => new Replica(url).url))];
+}

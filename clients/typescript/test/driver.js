@@ -49,9 +49,9 @@ async function allRows(given, read) {
 }
 
 const calls = {
-  connect(_, { replicas, token, tls_ca: tlsCa, fail_fast: failFast, timeout, retry_for }) {
+  connect(_, { replicas, token, tls_ca: tlsCa, fail_fast: failFast, timeout, retry_for, writers }) {
     const times = { timeoutMs: ms(timeout), retryForMs: ms(retry_for) };
-    return keep(new Client(replicas, { token, tlsCa, failFast, ...times }));
+    return keep(new Client(replicas, { token, tlsCa, failFast, writers, ...times }));
   },
   session: (db, { token }) => keep(db.session(token)),
   session_token: (db) => db.sessionToken,

@@ -36,10 +36,11 @@ class AsyncClient:
         timeout: float = 5.0,
         retry_for: float | None = None,
         fail_fast: bool = False,
+        writers: str | Sequence[str] = (),
     ) -> None:
         """Takes what `Client` takes. Sends nothing yet."""
-        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast)
-        origins = self._fleet.origins
+        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast, writers)
+        origins = self._fleet.all_origins
         tls = tls_context(origins, tls_ca)
         self._http = PerProcess(lambda: Transport(origins, tls))
         self._batches = PerProcess(lambda: Batches(self._call_in))

@@ -100,11 +100,19 @@ class Fleet:
         timeout: float,
         retry_for: float | None,
         fail_fast: bool,
+        writers: str | Sequence[str] = (),
     ) -> None:
         urls = [replicas] if isinstance(replicas, str) else replicas
         if not urls:
             raise ValueError("name at least one replica")
         self.origins = [Origin(url) for url in urls]
+        self.all_origins = list(self.origins)
+        # Writes then fail over and keep their keys by the usual rules, among replicas of their own.
+        self._for_writes: Fleet | None = None
+        if writers:
+            order = _in_order_of_use([writers] if isinstance(writers, str) else writers, urls)
+            self._for_writes = Fleet(order, token, timeout, retry_for, fail_fast)
+            self.all_origins += self._for_writes.origins
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
         self._budget = RetryBudget()
@@ -124,6 +132,8 @@ class Fleet:
 
         It starts at the replica `first`, or else at the nearest one that works.
         """
+        if call.is_write and self._for_writes:
+            return (yield from self._for_writes.plan(call, session))
         limit = self.retry_for - min(TIMER_SLACK, self.retry_for / 10)
         deadline, sent = time.monotonic() + (limit or math.inf), session.token
         if call.index is not None:
@@ -320,6 +330,12 @@ class Fleet:
         data = origin.encode(call.target(timeout), headers, call.body)
         connect_deadline = now + min(CONNECT_TIMEOUT, timeout)
         return Request(origin, data, connect_deadline, head_deadline, body_deadline, call.is_stream)
+
+
+def _in_order_of_use(writers: Sequence[str], replicas: Sequence[str]) -> list[str]:
+    """The writers in a random order, which spreads the clients over them, and then the others."""
+    urls = [*random.sample(writers, len(writers)), *replicas]
+    return list(dict.fromkeys(Origin(url).url for url in urls))
 
 
 def _failure(reply: Reply) -> Failure:

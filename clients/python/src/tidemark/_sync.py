@@ -38,6 +38,7 @@ class Client:
         timeout: float = 5.0,
         retry_for: float | None = None,
         fail_fast: bool = False,
+        writers: str | Sequence[str] = (),
     ) -> None:
         """Sends nothing yet.
 
@@ -51,9 +52,12 @@ class Client:
             fail_fast: End a call once every replica has failed it, unless it is a write that may
                 have been stored. An outage then costs a call milliseconds, and not `retry_for`.
                 It is off because a restart then fails calls too. Set it where a person waits.
+            writers: A few replicas of this region that all its clients send their writes to, which
+                costs less. It is off because a read just after a write then waits for a tide. Set
+                it in a large fleet. See journal/few-writers.md.
         """
-        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast)
-        origins = self._fleet.origins
+        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast, writers)
+        origins = self._fleet.all_origins
         tls = tls_context(origins, tls_ca)
         self._http = PerProcess(lambda: Transport(origins, tls))
         self._session = Session(None)
