@@ -10,29 +10,32 @@
 //! which only a manifest read after the 404 can tell. Or the bucket may have lost the object, which
 //! `holes` (for tides) and `log_end` (for segments) rule out before anyone seals the slot.
 //!
-//! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term.
+//! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term, and
+//! a [`TideWriter`] stores those of one term.
 
 mod chain;
-mod confirmed;
 mod copies;
-mod copy_probes;
-mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
 mod log_end;
 mod old_seals;
-mod overdue;
 mod overlap;
+mod passed_tides;
 mod prefetch;
-mod recheck;
+mod quorum_segments;
 mod rollback;
 mod saved_mark;
 mod schedule;
 mod seal;
 mod seal_log;
+mod segment_reader;
+mod segment_writer;
+mod source;
 mod tail;
 mod tide_reader;
+mod tide_source;
+mod tide_writer;
 mod trouble;
 mod withdraw;
 
@@ -49,15 +52,19 @@ pub use self::holes::{FreeSlot, examine_busy_slot, examine_free_slot, restore_ne
 pub use self::log_end::{LogEnd, NoSegment, Search, examine_log_end};
 pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
+pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{
     SAVED_MARK_INTERVAL, raise_saved_mark, read_saved_mark, store_saved_mark,
 };
-pub use self::seal::{delete_seals, is_exactly_seal, seal_term};
+pub use self::seal::{is_exactly_seal, seal_term};
 pub use self::seal_log::seal_log_at;
+pub use self::segment_reader::SegmentReader;
+pub use self::segment_writer::SegmentWriter;
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
+pub use self::tide_writer::TideWriter;
 pub use self::trouble::{Trouble, TroubleReport};
 pub use self::withdraw::{WITHDRAWN_JOIN, withdraw_joins};
 

@@ -12,6 +12,7 @@ mod export;
 mod import;
 mod init;
 mod places;
+mod promote;
 mod repair;
 mod replica;
 mod shell;

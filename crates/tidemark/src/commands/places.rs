@@ -19,6 +19,12 @@ pub enum Command {
     /// tested first. The command waits until every mirror is filled, and can be interrupted and run
     /// again.
     Set(SetArgs),
+    /// Make a mirror the home
+    ///
+    /// While the old home answers, nothing is lost and sessions go on. Every replica and compactor
+    /// exits, and finds the new home when it is started again. The command can be interrupted, but
+    /// the database may then stay stopped until it is run again.
+    Promote(super::promote::Args),
 }
 
 #[derive(Debug, clap::Args)]
@@ -37,7 +43,10 @@ pub struct SetArgs {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        let Self::Set(SetArgs { bucket, places }) = self;
+        let SetArgs { bucket, places } = match self {
+            Self::Set(args) => args,
+            Self::Promote(args) => return args.run(),
+        };
         process::run(4, async {
             let env = Env::system(1);
             let home = match bucket.is_empty() {
@@ -105,6 +114,6 @@ fn report(Changed { before, after }: &Changed) {
         say!("The mirror {old} was removed. You can delete its `manifest` and `snapshots/`.");
     }
     if !after.mirrors.is_empty() {
-        say!("Mirrors make reads local. They cannot replace a lost home, so keep making backups.");
+        say!("Mirrors make reads local. If the home is lost, they lack its last writes.");
     }
 }

@@ -1,0 +1,215 @@
+//! Failover: a standby waits for the tides to stop, fences the old gatherer, and takes its place.
+//!
+//! It fences by sealing a log, as in CORFU and Delos. [`Standby::run`] has the steps:
+//!
+//! - `wait` finds the slot after the last tide free for longer than the
+//!   [failure detector](crate::detector) allows, or finds an offer. Before it displaces a gatherer
+//!   that is alive, `rehearsal` checks that this process would do better.
+//! - `one_bucket` or `quorum` ends the old term and begins a new one, and explains why that is safe.
+//! - The new [`Term`] gathers, starting from the last tide's header.
+//!
+//! Safety does not depend on time. A needless takeover only delays the tides.
+
+mod one_bucket;
+mod quorum;
+mod rehearsal;
+mod wait;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tidemark_bucket::format::{Role, TideHeader};
+use tidemark_bucket::{Bucket, Nonce, Task};
+use tidemark_log::Progress;
+use tidemark_places::{Kind, Places, Quorum};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use tracing::Instrument;
+
+use self::wait::Watch;
+use crate::Config;
+use crate::detector::{Ending, FalseTakeovers, Fitness, Standing, StayOut};
+use crate::joins::{JoinWatcher, watch_joins};
+use crate::reader::Readers;
+use crate::signals::count_false_takeover;
+use crate::term::Term;
+
+/// A process that is ready to gather.
+pub(crate) struct Standby {
+    /// The places as seen from the process's region.
+    pub in_region: Places,
+    /// The same, with the home of the term that this process runs, or would begin now.
+    pub places: Places,
+    /// The client of that home.
+    pub bucket: Bucket,
+    /// How far this process's tide reader has got.
+    pub progress: watch::Receiver<Progress>,
+    pub config: Config,
+    /// Whether this process is running a term.
+    active: Arc<AtomicBool>,
+    stay_out: StayOut,
+    /// See [`Standing::jitter`]. It is drawn again for each attempt.
+    jitter: f64,
+}
+
+/// What a standby has prepared for its term.
+pub(crate) struct Takeover {
+    pub end: End,
+    /// The readers of the replicas' logs, if they were started early.
+    pub readers: Option<Readers>,
+    /// The false takeovers since a term last caught up.
+    pub false_takeovers: FalseTakeovers,
+    /// Whether the standby has waited as a replica.
+    follows_long_silence: bool,
+}
+
+/// Where the silent term ends, as far as is known.
+pub(crate) struct End {
+    /// The seal goes in the slot after this.
+    pub after: Progress,
+    prepared: quorum::Prepared,
+}
+
+impl End {
+    fn at(after: Progress) -> Self {
+        Self { after, prepared: quorum::Prepared::default() }
+    }
+}
+
+impl Standby {
+    pub fn new(
+        places: Places,
+        progress: watch::Receiver<Progress>,
+        config: Config,
+        active: Arc<AtomicBool>,
+    ) -> Self {
+        let (bucket, stay_out) = (places.home().clone(), StayOut::default());
+        Self {
+            in_region: places.clone(),
+            places,
+            bucket,
+            progress,
+            config,
+            active,
+            stay_out,
+            jitter: 0.0,
+        }
+    }
+
+    /// Stands by and gathers in turn. If any step fails, the process stands by again.
+    pub async fn run(mut self) {
+        // The task that records a false takeover. Dropping a task stops it, so it is kept here.
+        let mut _counting = None;
+        let (mut watch, mut next) = (Watch::default(), None);
+        loop {
+            let takeover = match next.take() {
+                None => self.wait_for_occasion(&mut watch).await,
+                next => next,
+            };
+            let Some(mut takeover) = takeover else { continue };
+            self.choose_home();
+            // Finding the join requests takes as long as sealing, so it starts now.
+            let term = Nonce(self.bucket.env().random());
+            let joins = watch_joins(&self.places, term, self.progress.clone());
+            let fitness = Fitness::new(Instant::now());
+            let Some(_publishing) = self.begin(&mut takeover, term).await else {
+                watch.not_begun = Some(term);
+                continue;
+            };
+            let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
+            watch = Watch::default();
+            if ending.goes_on {
+                next = Some(Takeover::without_waiting(End::at(self.progress.borrow().clone())));
+            }
+            if ending.has_failed {
+                self.stay_out.begin();
+            }
+            if ending.is_false_takeover {
+                let count = count_false_takeover(self.places.clone(), last_stored.caught_up);
+                _counting = Some(self.bucket.env().spawn(count));
+            }
+        }
+    }
+
+    fn choose_home(&mut self) {
+        self.places = self.in_region.for_new_term();
+        self.bucket = self.places.home().clone();
+    }
+
+    /// Returns where the silent term ends, or `None` if it must not be sealed now.
+    async fn find_end(&self, at: Progress) -> Option<End> {
+        match self.places.quorum() {
+            Some(quorum) => self.find_end_in_quorum(quorum, at).await,
+            None => self.find_end_in_bucket(at).await.map(End::at),
+        }
+    }
+
+    /// Fences the old gatherer. Returns `None` unless `term` may begin, and otherwise any work that
+    /// must go on during that term.
+    async fn begin(&self, takeover: &mut Takeover, term: Nonce) -> Option<Option<Task<()>>> {
+        let Some(quorum) = self.places.quorum() else {
+            return self.begin_in_bucket(takeover, term).await.then_some(None);
+        };
+        let begun = self.begin_in_quorum(quorum, takeover, term).await.inspect_err(|error| {
+            error.raise_alarm();
+            tracing::warn!(%error, "cannot take over");
+        });
+        begun.ok()?.map(Some)
+    }
+
+    /// Runs `term`, which has begun, until it ends.
+    async fn gather(
+        &self,
+        term: Nonce,
+        takeover: Takeover,
+        joins: JoinWatcher,
+        fitness: Fitness,
+    ) -> (Ending, Arc<TideHeader>) {
+        // A replica that gathers may itself be waiting for a log. If the first tide does not admit
+        // it, it must wait for a second drain, so it first waits briefly for the join requests.
+        if !self.is_compactor() {
+            timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
+        }
+        let home = self.places.quorum().map(|quorum| quorum.own().name());
+        tracing::info!(%term, home, after_tide = takeover.end.after.header.tide, "gathering");
+        metrics::counter!("tidemark_takeovers_total").increment(1);
+        self.set_active(true);
+        let span = tracing::info_span!("term", id = %term);
+        let ended = Term::new(self, term, takeover, joins, fitness).run().instrument(span).await;
+        self.set_active(false);
+        tracing::info!(%term, why = ended.0.why, "no longer gathering");
+        ended
+    }
+
+    fn set_active(&self, active: bool) {
+        self.active.store(active, Ordering::Relaxed);
+        metrics::gauge!("tidemark_gathering").set(f64::from(active));
+    }
+
+    fn is_compactor(&self) -> bool {
+        self.config.gatherer.role == Role::Compactor
+    }
+
+    /// See [`Standing::rank`].
+    pub fn rank(&self) -> Role {
+        self.standing().rank()
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            role: self.config.gatherer.role,
+            stays_out: self.stay_out.is_in_force(),
+            jitter: self.jitter,
+            home: self.places.own_index(),
+            is_displaced: self.places.own_index() != self.in_region.own_index(),
+            majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
+                quorum.nearest(Kind::TideWrite)[Quorum::MAJORITY - 1].distance()
+            }),
+            round_trip: self.bucket.round_trip(),
+            are_reads_limited: self.bucket.limits_reads(),
+            was_read_throttled: self.bucket.was_read_throttled(),
+            has_read_trouble: self.bucket.has_read_trouble(),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! `tidemark places promote`
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail};
+use tidemark_admin::places::{Promoted, Salvage, find_place, promote};
+use tidemark_bucket::format::PlaceInfo;
+use tidemark_bucket::{Address, Bucket, Env};
+
+use crate::flags::BucketFlag;
+use crate::output::say;
+use crate::{bar, process};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The mirror: its name, or NAME=URL, which needs no --bucket
+    #[arg(value_name = "NAME[=URL]")]
+    place: String,
+
+    /// The database, by any of its buckets that answers
+    #[arg(long, env = "TIDEMARK_BUCKET", value_name = "URL")]
+    bucket: Vec<String>,
+
+    /// If the old home cannot be used, make a new database of what the mirrors have. That lacks the
+    /// last writes, and accepts no session token of the old one
+    // This gets a database going without its home. Off because it gives up saved writes. Set it
+    // once the home is known to be gone for good. See journal/promotion.md.
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        process::run(4, async {
+            let env = Env::system(1);
+            let connect = |address: &Address| {
+                Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
+            };
+            let place: PlaceInfo = if self.place.contains('=') {
+                self.place.parse().map_err(anyhow::Error::msg)?
+            } else if self.bucket.is_empty() {
+                bail!("name the database with --bucket, or the mirror as NAME=URL")
+            } else {
+                let addresses = BucketFlag { urls: self.bucket.clone() }.addresses()?;
+                let buckets = addresses.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
+                find_place(&buckets, &self.place).await?
+            };
+            let places = connect(&Address::from(&place))?.into();
+            let done = bar::with_progress(async |bar| {
+                promote(&places, &place, self.accept_loss, &*bar).await
+            });
+            report(&place, done.await.context("the promotion has not finished")?)
+        })
+    }
+}
+
+fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
+    let describe = |Salvage { why, tide, time_s }| {
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time_s));
+        format!(
+            "{why}. The mirrors have the tides up to {tide}, which was cut at {time}. They lack \
+             the writes that were saved later, or in the second before"
+        )
+    };
+    match promoted {
+        Promoted::AlreadyHome => say!("The home is {place}."),
+        Promoted::Moved(old) => {
+            say!("The home has moved to {place}, and nothing is lost.");
+            say!("Every replica and compactor exits, and finds the new home when it starts again.");
+            say!("Put {place} in their --bucket, and run the compactors beside it.");
+            say!("Keep {old} as it is, or delete the whole bucket. Never just empty it.");
+        }
+        Promoted::WouldLose(salvage) => {
+            bail!(
+                "{}. Nothing was changed; add --accept-loss to go on without them",
+                describe(salvage)
+            )
+        }
+        Promoted::Forced(salvage) => {
+            say!("Note that {}.", describe(salvage));
+            say!("There is a new database in {place}, with no mirrors and no history.");
+            say!("Restart every replica and compactor with --bucket {place}.");
+        }
+    }
+    Ok(())
+}
