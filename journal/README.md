@@ -25,6 +25,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [strong-reads](strong-reads.md) | Decision | The drain, a read barrier over all logs. |
 | [sweeping](sweeping.md) | Decision | Garbage collection that is safe when a DELETE takes effect late. |
 | [keyed-writes](keyed-writes.md) | Decision | Writes that take effect once: receipts, proposals and homes. |
+| [conditional-writes](conditional-writes.md) | Decision | Linearizable conditions on top of proposals, and how slow one row is. |
+| [typescript-client](typescript-client.md) | Decision | A client for browsers, one set of tests for all clients, and the budget for retries. |
 | [plain-keys](plain-keys.md) | Decision | Any string as an idempotency key. |
 | [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
 | [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |

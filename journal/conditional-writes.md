@@ -1,0 +1,55 @@
+# Conditional writes
+
+## The problem
+
+Three regions raced for 200 loads, each with a strong read and then a write, and 199 loads got several drivers. Nothing could be made conditional on a value.
+
+## The options
+
+| Option | Result |
+|---|---|
+| The gatherer judges the conditions | It would have to hold or fetch rows, and a cold row would delay every tide. Not built. |
+| The replica judges, and answers a false condition at once | The answer rests on old tides, and a resend may get another one. The model's `false_at_once` fails. |
+| Guard only the rows that are tested, or only those that are changed | `guard_tested_only` and `guard_changed_only` fail. |
+| Keep the past of the arrival, as other writes do | The write can lose to the value that it has tested, or to the delete that made its condition true. `past_of_arrival` fails at the first history. |
+| **A keyed proposal, guarded by every row that it names, with the past of its judgement** | Chosen. [The model](../testing/models/conditions.py) passes, and each of its 21 switches fails. |
+
+## Details
+
+- **A replica waits for its own saved writes to a guard.** A proposal would be dropped for them. So conditions are judged on tides alone.
+- **`equals` compares as a query does,** so `1` equals `1.0`. A JavaScript program cannot tell them apart. The hash that tells a repeat of a request was not used, since a collision would be a wrong answer.
+- **An empty `if` is an error.** A program that builds its list wrongly would otherwise write unchecked.
+- **A strong conditional write never gets `row_deleted`.** "Create if missing" must succeed after a delete.
+- **A large row is judged on one chunk, without the lock.** The verdict stands if no tide has changed the row since.
+- **A false condition shares its receipt's kind with `row_deleted`.** Format 3's receipts have only two bits for the kind.
+
+## Measurements
+
+[`conditional_writes.py`](../experiments/conditional_writes.py) runs three replicas and one bucket as real processes, at the standard latency. The builds had no LTO, and shared 32 cores at a load of 60 to 170.
+
+| Case | Target | US-East | London | Sydney |
+|---|---|---|---|---|
+| Uncontested, warm rows, 20 a second from each region: p50 / p99, ms | p99 450 and 600 | 391 / 504 | 461 / 579 | 606 / 713 |
+| The same on new rows, one every 5 s, 30 calls each: p50 / max | | 442 / 514 | 520 / 655 | 867 / 1,383 |
+
+Both targets are missed. The time is that of any proposal: a push, the gatherer's read, a tide and a pull.
+
+### Starting again early
+
+At first a dropped write started again when its own segment was in a tide. But its replica knows sooner: once a tide has changed a guard, the proposal can only be dropped.
+It now starts again at that tide. A filter's answer is not enough for that, since the client may then be told that the write was refused. At most two proposals of a write are in flight, or a row that changes in every tide would cause one for each.
+
+Both builds ran at the same time. Each row got one change a second, a third from each region, and each call had 5 s.
+
+| | Sydney's calls answered (target 98%) | Sydney p50, ms | London p99 | US-East p99 |
+|---|---|--:|--:|--:|
+| 30 rows, waiting for the drop | 1,123 of 1,200, 93.6% | 1,237 | 3,912 | 2,772 |
+| 30 rows, starting early | 1,165 of 1,200, 97.1% | 925 | 2,649 | 1,903 |
+ONE_ROW
+## In the simulator
+
+The oracle uses the tides as the witness of a linearization. Its first version searched all orders of a tide's writes, and did not end in five minutes once a planted bug let many into one tide. It now looks only for the order that rule K6 promises.
+
+Each write in the simulator also increments one shared counter, so that a lost write shows. That would make every two conditional writes conflict, so each of those has a counter of its own.
+
+Fourteen [planted bugs](../testing/sim/planted/conditions.bugs) were tried. Random runs caught 13 within ten seeds. Only a scenario caught `large_verdict_kept`.
