@@ -45,7 +45,10 @@ Both builds ran at the same time. Each row got one change a second, a third from
 |---|---|--:|--:|--:|
 | 30 rows, waiting for the drop | 1,123 of 1,200, 93.6% | 1,237 | 3,912 | 2,772 |
 | 30 rows, starting early | 1,165 of 1,200, 97.1% | 925 | 2,649 | 1,903 |
-ONE_ROW
+| One row, waiting for the drop | 195 of 200, 97.5% (191 in an earlier run) | 1,134 | 2,725 | 1,534 |
+| One row, starting early | 196 of 200, 98.0% | 831 | 2,364 | 1,920 |
+
+Two hundred calls cannot tell those two apart. By the larger sample, the target is still missed by a point.
 ## In the simulator
 
 The oracle uses the tides as the witness of a linearization. Its first version searched all orders of a tide's writes, and did not end in five minutes once a planted bug let many into one tide. It now looks only for the order that rule K6 promises.
@@ -53,3 +56,9 @@ The oracle uses the tides as the witness of a linearization. Its first version s
 Each write in the simulator also increments one shared counter, so that a lost write shows. That would make every two conditional writes conflict, so each of those has a counter of its own.
 
 Fourteen [planted bugs](../testing/sim/planted/conditions.bugs) were tried. Random runs caught 13 within ten seeds. Only a scenario caught `large_verdict_kept`.
+
+About 1,300 random runs, from before writes started again early, gave no wrong answer. Three missed a deadline while a replica in Sydney gathered: one of a strong read, and two of the last resent writes.
+A trip to such a gatherer takes over a second, which is what the test allows for each rival. The limit stays, and this is a known issue.
+
+A variant that drew a quorum for a fifth of the seeds was stopped after about a hundred. Its seed 27 missed the same deadline for the same reason, and its seed 64 that of a strong read, which was not traced.
+That variant was not kept, so the fixed seeds in CI are those from before it, and do not have this failure. Runs on a quorum are a test of their own.

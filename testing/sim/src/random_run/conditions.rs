@@ -16,9 +16,6 @@ use crate::{Cut, Node, Plan, Region, Report, SimRng, World, simulate};
 
 pub(super) fn run(seed: u64, plan: Plan, rng: SimRng, level: Level) -> Report {
     let plan = Plan { conditional_writes: true, ..keyed::plan(plan, &rng) };
-    if rng.chance(0.2) {
-        return Kind::Quorum.run_with(seed, plan, rng, level);
-    }
     if rng.chance(0.4) {
         let kinds = [Kind::Slow, Kind::Loss, Kind::Restore, Kind::Clocks, Kind::Mirrors];
         return rng.pick(&kinds).run_with(seed, plan, rng, level);

@@ -2,11 +2,13 @@
 
 use futures::future::join_all;
 use tidemark_crdt::{Change, Condition, Json, Op, Test};
-use tidemark_replica::{Error, Outcome, Pull, Saved, WriteError};
-use tidemark_sim::{Client, Node, Plan, ReplicaPlan, World};
-use tokio::time::sleep;
+use tidemark_replica::{Error, Hold, Outcome, Pull, Saved, WriteError};
+use tidemark_sim::{Client, Node, Plan, Region, ReplicaPlan, World};
+use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, delete, gatherer, key, millis, regions, run_scenario, secs, set, shows};
+use crate::{
+    all_ready, delete, expect, gatherer, key, millis, regions, run_scenario, secs, set, shows,
+};
 
 fn has_status(name: &str, status: &str) -> Condition {
     let test = Test::Equals { field: "status".into(), value: Json::of(&status).unwrap() };
@@ -168,6 +170,24 @@ fn a_row_that_is_too_large_to_cache_is_judged_by_its_elements() {
             };
             futures::join!(change, test);
         }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "only one change")]
+fn a_row_takes_a_change_each_second_while_a_far_replica_gathers() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    run_scenario(Plan { replicas, compactors: 0, ..Plan::default() }, async |world| {
+        let sydney = &world.replicas[0];
+        expect(world, secs(30), "it is ready", || sydney.is_ready()).await?;
+        book(world, &["L1"]).await;
+        let began = Instant::now();
+        for turn in 0..10 {
+            let ops = set("L1", &turn.to_string());
+            write_if(world, (world.client(), sydney), exists("L1", true), ops).await.unwrap();
+        }
+        assert!(began.elapsed() < secs(10), "only one change in {:?}", began.elapsed() / 10);
         Ok(())
     });
 }

@@ -125,6 +125,11 @@ fn conditional_writes_are_linearizable_in_random_runs() {
 }
 
 #[test]
+fn conditional_writes_are_linearizable_on_a_quorum() {
+    check_each(0..12, |seed| Kind::Conditions.run_on_quorum(seed, Level::INFO));
+}
+
+#[test]
 fn a_seed_replays_exactly_however_much_is_traced() {
     check_each(0..12, |seed| {
         let [first, second] = [(); 2].map(|()| random_run(seed, Level::TRACE));
