@@ -35,7 +35,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [no-clock](no-clock.md) | Decision | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
-| [early-tides-and-promotion](early-tides-and-promotion.md) | Decision, not built yet | A model of tides in every bucket, and of moving the home. |
+| [early-tides-and-promotion](early-tides-and-promotion.md) | Record | A model of tides in every bucket, and of moving the home. |
 
 ## Latency and the store's client
 
@@ -57,6 +57,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
 | [mirrors](mirrors.md) | Decision | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [promotion](promotion.md) | Decision | Making a mirror the home, with and without the old one. |
+| [quorum-or-active-active](quorum-or-active-active.md) | Decision | Outliving a region by a quorum, and not by a database in each region. |
+| [tides-in-places](tides-in-places.md) | Decision | Early tides in mirrors, the proof of a tide in a quorum, and the order of its PUTs. |
 | [quorum](quorum.md) | Decision | How three places fit beneath the logs, and when one counts as silent. |
 | [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
 | [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |
@@ -108,6 +110,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [planted-bugs](planted-bugs.md) | Record | Known bugs put into the code, and which checks caught them. |
 | [rare-failures](rare-failures.md) | Record | The last random runs that failed, each with its cause. |
 | [audit](audit.md) | Record | Runs of the independent black-box checker. |
+| [checking-format-3](checking-format-3.md) | Record | The runs of the check of the promises before format 4. |
+| [checking-quorum](checking-quorum.md) | Record | Independent checks of the quorum, promotion, conditional writes and the history. |
 | [checking-format-4](checking-format-4.md) | Record | Independent checks of the new rules, the upgrade, mirrors, queries and access. |
 | [reviews](reviews.md) | Record | Defects found by reading the code. |
 | [changed-tests](changed-tests.md) | Record | Each fault test that was changed, and whether it is still as strict. |

@@ -39,7 +39,7 @@ class Mix:
     expire: bool = False
     clocks: bool = False  # every process runs with libfaketime
     apps: bool = False  # the real clients run too
-    crowds: bool = False  # they also read in bursts, and send their writes to other replicas
+    crowds: bool = False  # they also read in bursts, and TypeScript's is among them
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
     places: int = 1  # with 3, London and Sydney have mirrors
@@ -722,7 +722,7 @@ async def clients(run, c, dice):
 
 @mix(apps=True, crowds=True, sessions=20, settings=(DEFAULT, SHORT | {"remember": 3600}))
 async def crowds(run, c, dice):
-    """As `clients`, but the clients read in bursts, and have their own replicas for writing."""
+    """As `clients`, with the TypeScript client too, and with reads in bursts."""
     await clients(run, c, dice)
 
 
@@ -808,6 +808,32 @@ async def bad_mirrors(run, c, dice):
         )
 
     await in_turn(30, trouble("london"), trouble("sydney"), node)
+
+
+@mix(places=3, sessions=60, keyed=0.8, deletes=0.2, active_groups=15)
+async def early_tides(run, c, dice):
+    """The gatherer reaches the mirrors but not the home, so that they get tides which never count.
+    Meanwhile they fail too, and go back to holding such tides."""
+
+    async def gatherer():
+        await sleep(dice.uniform(3, 6))
+        node = await c.gatherer()
+        faults = [c.cut(node, "writes", how) for how in ("drop", "reset")]
+        faults += [c.late(node, 1.0, 4), c.frozen(node)]
+        await hold(dice.choice(faults), dice.choice([0.7, 3, 5]))
+
+    async def mirror():
+        await sleep(dice.uniform(1, 6))
+        late = dict(land_late=0.7, late_ms=4000, only="writes")
+        region = dice.choice(list(c.mirrors))
+        faults = [mirrors.rolled_back(c, region), mirrors.faulty(c, region, **late)]
+        await hold(dice.choice([*faults, mirrors.emptied(c, region)]), dice.choice([1, 5]))
+
+    async def replica():
+        await sleep(dice.uniform(2, 6))
+        await hold(stopped(c, dice, dice.choice(c.replicas)), dice.choice([1, 4]))
+
+    await in_turn(30, gatherer, mirror, replica)
 
 
 @mix(places=3, queries=True, sizes=COLD_READERS, sessions=60, settings=(SHORT,))
