@@ -3,24 +3,30 @@
 //! The condition always holds, so the checker takes such a write like any other. Its rows still
 //! guard it, and it starts again whenever another write changes one of them.
 
+use std::cell::Cell;
+
 use crate::bench::check::row::Change;
-use crate::bench::workload::shipments::Shipments;
 use crate::bench::workload::{Action, Kind, Request};
 
-/// The most rows that a conditional write may name.
-const GUARDED_ROWS: usize = 16;
+thread_local! {
+    /// How many conditional writes this thread is behind its share.
+    static OWED: Cell<f64> = const { Cell::new(0.0) };
+}
 
-/// With the chance `share`, `request` as a conditional write, if it changes only shipments. A hub's
-/// counter changes too often for one.
+/// `request` as a conditional write, if that keeps those at `share` of all writes.
+///
+/// Only writes to a row that is picked evenly from all qualify. The busiest rows of a working set get
+/// ten writes a second, which would starve a conditional one.
 pub fn draw(request: &Request, share: f64) -> Option<Request> {
     let Action::Write(ops) = &request.action else { return None };
-    if rand::random::<f64>() >= share {
-        return None;
-    }
-    let (rows, shipments) = (Change::parse_all(ops).ok()?, Shipments::id(0).table);
-    let can_be_guarded = rows.len() <= GUARDED_ROWS && rows.keys().all(|it| it.table == shipments);
-    let (action, kind) = (Action::Write(ops.clone()), Kind::Conditional);
-    can_be_guarded.then_some(Request { action, kind, ..*request })
+    let owed = OWED.get() + share;
+    let is_drawn = owed >= 1.0 && request.kind == Kind::ColdRow;
+    OWED.set(owed - f64::from(is_drawn));
+    is_drawn.then(|| Request {
+        action: Action::Write(ops.clone()),
+        kind: Kind::Conditional,
+        ..*request
+    })
 }
 
 /// The body of a conditional write with `ops`.

@@ -23,7 +23,7 @@ pub struct Keying {
     /// Send this share of the saved writes again, up to 15 s later and to any replica.
     #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
     pub resend: f64,
-    /// Give this share of the writes a condition that holds, unless they change a hub.
+    /// Give this share of the writes a condition that holds. They are among those to cold rows.
     // This shows what conditional writes cost the others; there is no gain. Off because the standard
     // workload has none. Set it to 0.01 to measure them. See journal/conditional-writes.md.
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
