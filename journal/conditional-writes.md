@@ -49,6 +49,11 @@ Both builds ran at the same time. Each row got one change a second, a third from
 | One row, starting early | 196 of 200, 98.0% | 831 | 2,364 | 1,920 |
 
 Two hundred calls cannot tell those two apart. By the larger sample, the target is still missed by a point.
+### In the benchmark
+
+`bench --conditional SHARE` gives that share of the writes a condition that holds. Its first version drew from all writes, a tenth of which go to a few hubs. With 6 replicas, 600 writes a second
+and a share of 0.05, 26 attempts were refused as `contended`, and one write took 16 s to show. Now only writes to cold rows are drawn. The peak has not been run with it.
+
 ## In the simulator
 
 The oracle uses the tides as the witness of a linearization. Its first version searched all orders of a tide's writes, and did not end in five minutes once a planted bug let many into one tide. It now looks only for the order that rule K6 promises.

@@ -15,8 +15,8 @@ thread_local! {
 
 /// `request` as a conditional write, if that keeps those at `share` of all writes.
 ///
-/// Only writes to a row that is picked evenly from all qualify. The busiest rows of a working set get
-/// ten writes a second, which would starve a conditional one.
+/// Only writes to a row that is picked evenly from all qualify. The busiest hubs get over ten
+/// writes a second, which would starve a conditional one.
 pub fn draw(request: &Request, share: f64) -> Option<Request> {
     let Action::Write(ops) = &request.action else { return None };
     let owed = OWED.get() + share;
