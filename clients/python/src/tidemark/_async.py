@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar, cast
 from . import _calls
 from ._admission import Admission, Permit
 from ._async_transport import Connection, Transport
+from ._batches import Batches
 from ._calls import Call, KeyRange, Pages, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
@@ -35,12 +36,14 @@ class AsyncClient:
         timeout: float = 5.0,
         retry_for: float | None = None,
         fail_fast: bool = False,
+        writers: str | Sequence[str] = (),
     ) -> None:
         """Takes what `Client` takes. Sends nothing yet."""
-        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast)
-        origins = self._fleet.origins
+        self._fleet = Fleet(replicas, token, timeout, retry_for, fail_fast, writers)
+        origins = self._fleet.all_origins
         tls = tls_context(origins, tls_ca)
         self._http = PerProcess(lambda: Transport(origins, tls))
+        self._batches = PerProcess(lambda: Batches(self._call_in))
         self._session = Session(None)
         self._owns_connections = True
 
@@ -74,7 +77,7 @@ class AsyncClient:
 
     async def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""
-        return await self._call(_calls.get(row, pull))
+        return await self._batches.get().get(row, pull, self._session)
 
     async def read(
         self, rows: Iterable[RowId], *, pull: Pull = "recent"
@@ -227,7 +230,10 @@ class AsyncClient:
                 yield row
 
     def _call(self, call: Call[T]) -> Awaitable[T]:
-        return _execute(self._http.get(), self._fleet.plan(call, self._session))
+        return self._call_in(call, self._session)
+
+    def _call_in(self, call: Call[T], session: Session) -> Awaitable[T]:
+        return _execute(self._http.get(), self._fleet.plan(call, session))
 
 
 class AsyncWatch:
