@@ -15,7 +15,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// being sent.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Chooses the version of HTTP.
+/// Chooses the version of HTTP, and whether TLS can be used.
 type Version = fn(ClientBuilder) -> ClientBuilder;
 
 #[derive(Debug)]
@@ -34,10 +34,17 @@ impl Connections {
     pub fn new(replicas: &[String], options: &Options) -> Result<Self, Error> {
         // With TLS, the handshake chooses the version.
         let has_tls = replicas.iter().any(|url| url.starts_with("https:"));
-        let version: Version = if has_tls { |it| it } else { ClientBuilder::http2_prior_knowledge };
+        let (version, http1): (Version, Version) = match has_tls {
+            true => (|it| it, ClientBuilder::http1_only),
+            // Loading the system's certificates takes longer than all else in a shell's command.
+            false => (
+                |it| it.http2_prior_knowledge().tls_certs_only([]),
+                |it| it.http1_only().tls_certs_only([]),
+            ),
+        };
         let shared = (!options.http1).then(|| pool(options, version)).transpose()?;
         let shared = Mutex::new(shared.map(|pool| (pool, Instant::now())));
-        Ok(Self { exclusive: pool(options, ClientBuilder::http1_only)?, shared, version })
+        Ok(Self { exclusive: pool(options, http1)?, shared, version })
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<(reqwest::Client, Instant)>> {

@@ -46,6 +46,10 @@ impl KeyOutlineBuilder {
 
     fn append(&mut self, key: &[u8]) {
         let prefix = &key[..key.len().min(self.length.into())];
+        // Once the keys have been cut, most of them add nothing.
+        if *prefix == *self.last && !self.bytes.is_empty() {
+            return;
+        }
         let shared = prefix.iter().zip(&self.last).take_while(|(a, b)| a == b).count();
         let rest = &prefix[shared..];
         if !rest.is_empty() || self.bytes.is_empty() {

@@ -28,7 +28,7 @@ impl Replica {
         let shared = &*self.shared;
         shared.bucket.check_not_halted().map_err(|_| Error::NotReady)?;
         let mut state = shared.lock();
-        shared.check_session_in(&state, options)?;
+        shared.check_session_at(state.header(), options)?;
         let Some(mut answer) = answer(shared, &state, options, Vec::new()) else {
             let has_caught_up = state.age(tokio::time::Instant::now()).is_some();
             return Err(if has_caught_up { Error::BehindSession } else { Error::NotReady });

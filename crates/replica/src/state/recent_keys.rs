@@ -20,6 +20,9 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 /// The segment, the receipt and the time with which a key took the fast path.
 type FastWrite = (Position, Receipt, Instant);
 
+#[allow(clippy::disallowed_types, reason = "it is never iterated")]
+type FastWrites = std::collections::HashMap<RowKey, FastWrite, foldhash::fast::RandomState>;
+
 #[derive(Default)]
 pub(crate) struct RecentKeys {
     /// The earliest `BORN` that is open.
@@ -30,7 +33,7 @@ pub(crate) struct RecentKeys {
     /// The timer and the store's time when that last advanced.
     advanced_at: Option<(Instant, u64)>,
     /// The open keys that took the fast path here, by their `BORN`.
-    fast: BTreeMap<Option<u64>, BTreeMap<RowKey, FastWrite>>,
+    fast: BTreeMap<Option<u64>, FastWrites>,
     /// When each home was last named in a segment.
     asked: BTreeMap<LogId, Instant>,
 }

@@ -183,6 +183,7 @@ async fn save(
 /// A replica that is stopping names no home. A balancer is about to send its clients elsewhere, where
 /// a key with this home would wait for seconds.
 pub(super) fn keyed_fields(replica: &Replica, replayed: bool, shutdown: &Shutdown) -> KeyedFields {
-    let home = replica.home().filter(|_| !shutdown.has_begun());
-    KeyedFields { replayed, clock: replica.clock_ms() as f64 / 1000.0, home }
+    let (home, clock_ms) = replica.key_hints();
+    let home = home.filter(|_| !shutdown.has_begun());
+    KeyedFields { replayed, clock: clock_ms as f64 / 1000.0, home }
 }

@@ -60,7 +60,8 @@ impl Http {
             Call::Query { group } => {
                 let page = |next: Value| {
                     let mut query = selection(group);
-                    (query["after"], query["limit"]) = (next, PAGE.into());
+                    (query["after"], query["limit"]) =
+                        (Some(next).filter(|it| it != "").into(), PAGE.into());
                     self.post("query", &query)
                 };
                 timed(pages("rows", page)).await
@@ -120,9 +121,9 @@ async fn field(name: &str, request: RequestBuilder) -> Result<Value> {
 }
 
 /// The field `name` of every page, with the elements of a list in place of the list. `page` is given
-/// the last page's `next`.
+/// the last page's `next`, which is empty at first.
 async fn pages(name: &str, page: impl Fn(Value) -> RequestBuilder) -> Result<Vec<Value>> {
-    let (mut all, mut next) = (Vec::new(), Value::Null);
+    let (mut all, mut next) = (Vec::new(), Value::from(""));
     loop {
         let mut answer = send(page(next)).await?;
         match answer[name].take() {

@@ -14,9 +14,6 @@ use crate::sst::block::{MAX_KEY_SIZE, shared_length};
 /// A shorter common suffix is mostly accidental, and would only make the lengths compress worse.
 const MIN_SHARED_END: usize = 2;
 
-/// The bytes to reserve for a block's keys before they are decoded.
-const USUAL_KEYS_SIZE: usize = 16 << 10;
-
 #[derive(Default)]
 pub(super) struct KeysWriter {
     lengths: StringsWriter,
@@ -61,24 +58,32 @@ impl KeysWriter {
 /// each and of the end.
 pub(super) fn take_keys(bytes: &mut &[u8]) -> Option<(Vec<u8>, Vec<u32>)> {
     let (lengths, own_bytes) = (Strings::take(bytes)?, take_bytes(bytes)?);
-    let (mut keys, mut starts) =
-        (Vec::with_capacity(USUAL_KEYS_SIZE), Vec::with_capacity(lengths.count() + 1));
-    let (mut own_bytes, mut previous) = (&own_bytes[..], 0..0);
+    let (mut parts, mut starts) =
+        (Vec::with_capacity(lengths.count()), Vec::with_capacity(lengths.count() + 1));
+    let (mut size, mut previous_size) = (0u32, 0);
     starts.push(0);
     for at in 0..lengths.count() {
         let three = &mut lengths.get(at)?;
         let (start, own, end) = (take_size(three)?, take_size(three)?, take_size(three)?);
-        if start + end > previous.len() || start + own + end > MAX_KEY_SIZE {
+        if start + end > previous_size || start + own + end > MAX_KEY_SIZE {
             return None;
         }
+        previous_size = start + own + end;
+        size = size.checked_add(previous_size as u32)?;
+        starts.push(size);
+        parts.push([start, own, end].map(|length| length as u16));
+    }
+    // Growing the keys, and shrinking them afterwards, would take longer than decoding them.
+    let mut keys = Vec::new();
+    keys.try_reserve_exact(size as usize).ok()?;
+    let (mut own_bytes, mut previous) = (&own_bytes[..], 0..0);
+    for [start, own, end] in parts.into_iter().map(|lengths| lengths.map(usize::from)) {
         keys.extend_from_within(previous.start..previous.start + start);
         keys.extend_from_slice(own_bytes.split_off(..own)?);
         if end > 0 {
             keys.extend_from_within(previous.end - end..previous.end);
         }
         previous = previous.end..keys.len();
-        starts.push(keys.len().try_into().ok()?);
     }
-    keys.shrink_to_fit();
     (lengths.count() > 0).then_some((keys, starts))
 }
