@@ -1,0 +1,92 @@
+//! Where a reader fetches a tide, and what proves that the tide counts.
+//!
+//! | Source | The bytes come from | The proof is |
+//! |---|---|---|
+//! | `home` | The home, or this region's mirror | The home's slot |
+//! | `quorum` | The nearest place that has them | A second place, a later tide, or the manifest (`sightings`) |
+//!
+//! `detour` decides when a reader goes around a place that is late or lacks tides.
+
+mod detour;
+mod download;
+mod home;
+mod quorum;
+mod sightings;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use tidemark_bucket::Nonce;
+use tidemark_bucket::format::Tide;
+use tidemark_crdt::TideNo;
+use tidemark_places::Places;
+use tokio::time::Instant;
+
+use self::detour::Detour;
+pub(crate) use self::download::{download, download_anywhere};
+use self::home::HomeTides;
+use self::quorum::QuorumTides;
+pub(crate) use self::sightings::{Held, settled_term};
+use crate::source::SlotSource;
+
+/// The tides of one term. The defaults suit a source whose every answer is final.
+pub(crate) trait TermSource: SlotSource<Tide> {
+    /// Notes a tide that has been fetched, and may have no proof yet.
+    fn on_fetched(&self, _: &Tide) {}
+
+    /// Whether the fetched `tide` counts, if all before it do.
+    fn is_proven(&self, _tide: TideNo) -> bool {
+        true
+    }
+
+    /// Returns when the fetched `tide` may have got its proof.
+    fn find_proof(self: Arc<Self>, _tide: TideNo) -> BoxFuture<'static, ()> {
+        ready(()).boxed()
+    }
+
+    /// Notes that the reader has taken `tide`.
+    fn on_returned(&self, tide: &Tide);
+
+    /// Whether the probe of `slot` that was sent at `sent_at` showed that no tide counted there.
+    fn was_absent(&self, _slot: TideNo, _sent_at: Instant) -> bool {
+        true
+    }
+
+    /// The term that has `tide`, if something other than a seal shows that this one does not.
+    fn successor_at(&self, _tide: TideNo) -> Option<Nonce> {
+        None
+    }
+}
+
+/// Makes the sources of one reader. They share what they learn about the places.
+pub(crate) struct TideSources(Box<dyn Fn(Nonce) -> Arc<dyn TermSource> + Send + Sync>);
+
+impl TideSources {
+    pub fn new(places: &Places) -> Self {
+        let Some(quorum) = places.quorum().cloned() else {
+            let home = Arc::new(HomeTides::new(places.clone()));
+            return Self(Box::new(move |_| home.clone()));
+        };
+        let detours: Arc<[_]> = quorum.places().iter().map(|_| Detour::default()).collect();
+        Self(Box::new(move |term| {
+            Arc::new(QuorumTides::new(quorum.clone(), term, detours.clone()))
+        }))
+    }
+
+    /// The source of the tides of `term`.
+    pub fn of_term(&self, term: Nonce) -> Arc<dyn TermSource> {
+        self.0(term)
+    }
+}
+
+/// Whether `tide` is empty, and announces no other.
+fn is_idle_after(tide: &Tide) -> bool {
+    tide.rows.is_none() && !tide.announcements.send_timing.steady && !tide.header.next_may_be_large
+}
+
+fn count_fallback(place: &str, reason: &'static str) {
+    let place = place.to_owned();
+    metrics::counter!("tidemark_place_fallbacks_total", "place" => place, "reason" => reason)
+        .increment(1);
+}
