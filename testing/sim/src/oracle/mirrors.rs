@@ -75,14 +75,15 @@ impl MirrorOracle {
         Ok(())
     }
 
-    /// Checks that `keys` could be deleted from a mirror, while the home has `manifest`.
+    /// Checks that `keys` could be deleted from a mirror, by what the oracle of the `home` knows.
     pub fn deleted(
         region: Region,
         keys: &[ObjectKey],
-        manifest: &Manifest,
+        home: &super::Oracle,
     ) -> Result<(), Violation> {
-        let is_unfolded = |key| matches!(key, ObjectKey::Tide(_, it) if it > manifest.header.tide);
-        let is_needed = |key| key == ObjectKey::Manifest || manifest.names(key) || is_unfolded(key);
+        let is_unfolded =
+            |key| matches!(key, ObjectKey::Tide(_, it) if it > home.manifest().header.tide);
+        let is_needed = |key| key == ObjectKey::Manifest || home.keeps(key) || is_unfolded(key);
         let needed = keys.iter().find(|&&key| is_needed(key));
         ensure!(needed.is_none(), Manifest, "{needed:?} was deleted from {region:?} while needed");
         Ok(())

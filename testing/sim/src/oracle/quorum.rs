@@ -70,6 +70,7 @@ impl Oracle {
         bytes: &Bytes,
         sender: &Arc<Process>,
     ) -> Result<(), Violation> {
+        self.note_file(key, bytes);
         if Seal::decode(key, bytes).is_ok() {
             self.copies.seals.entry(key).or_default().insert(region);
             return Ok(());
@@ -188,6 +189,7 @@ impl Oracle {
             ensure!(self.copies.is_stored(key), Manifest, "it names {key}, which is not stored");
         }
         self.check_receipts_are_kept(&new)?;
+        self.check_history(&new)?;
         self.manifest = Some(Arc::new(new));
         self.count_stored_tides()?;
         let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
@@ -219,7 +221,7 @@ impl Oracle {
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) if !was_seal => {
                 tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
-            ObjectKey::File(_) => manifest.names(key),
+            ObjectKey::File(_) => self.keeps(key),
             _ => matches!(key, ObjectKey::Manifest | ObjectKey::Vote(_)),
         };
         ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");
