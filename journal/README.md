@@ -81,6 +81,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 
 | Entry | Kind | Subject |
 |---|---|---|
+| [fast-reads-and-writes](fast-reads-and-writes.md) | Decision | Kept JSON, known vectors, batched reads, one record of own writes, and the lock. Two rates missed their targets. |
 | [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
 | [access](access.md) | Decision | Tokens with limits, revoking them, and the audit log. |

@@ -18,7 +18,9 @@ def write(db: Client, ops: list[Json], guard: Json) -> None:
         [getattr(RowId(TABLE, op["key"]), op["op"])(*op["args"]) for op in ops],
         if_exists=guard["kind"] == "if_exists",
         idempotency_key=guard.get("key"),
-        only_if=[RowId(TABLE, ops[0]["key"]).is_missing()] if guard["kind"] == "if_missing" else None,
+        only_if=[RowId(TABLE, ops[0]["key"]).is_missing()]
+        if guard["kind"] == "if_missing"
+        else None,
     )
 
 
