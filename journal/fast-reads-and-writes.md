@@ -75,7 +75,8 @@ It does not time snapshots, restores, reverts, imports or exports.
 
 ## A replica's CPU at the peak
 
-The target was 0.040 core, from 0.067. **No valid comparison was made.** One profile of six replicas with their share of requests, in a world of 30,000 writes a second, came before these changes:
+The target was 0.040 core, from 0.067. **No valid comparison was made.** One profile of six replicas with their share of requests, in a world of 30,000 writes a second, came before these changes.
+The machine was full, and a later run with both builds in one fleet was void, at a load average of 180.
 
 | | % |
 |---|--:|
