@@ -11,6 +11,7 @@ use tidemark_bucket::timing::{
 use tokio::time::Instant;
 
 use crate::backpressure::Backpressure;
+use crate::idle_logs::IdleLogs;
 
 /// A tide is cut at every tick for this long after the last write.
 const LINGER: Duration = Duration::from_secs(2);
@@ -44,6 +45,7 @@ pub(crate) struct TideSchedule {
     last_activity: Instant,
     steady_until: Instant,
     pub backpressure: Backpressure,
+    pub idle_logs: IdleLogs,
     /// The time from each recent tide's tick to its acknowledgement.
     store_times: LatencyWindow,
     /// The last gatherer's jitter, which is the minimum until this one has measured its own.
@@ -64,6 +66,7 @@ impl TideSchedule {
             last_activity: now,
             steady_until: now,
             backpressure: Backpressure::new(last),
+            idle_logs: IdleLogs::default(),
             store_times: LatencyWindow::new(STORE_TIME_SAMPLES),
             inherited_jitter: Duration::from_millis(last.jitter_ms.into()),
         }

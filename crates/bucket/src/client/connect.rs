@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::prefix::PrefixStore;
@@ -13,6 +13,7 @@ use super::credentials::refreshed;
 use super::hedge::Sender;
 use super::patience::Patience;
 use super::pool::{Connector, Descriptors, PoolContext};
+use super::signer::Signer;
 use super::variables::Variables;
 use super::{Shared, urls};
 use crate::format::PlaceInfo;
@@ -95,6 +96,7 @@ impl Bucket {
             credentials: sender.credentials.clone(),
             counters,
             descriptors,
+            signer: None,
         };
         let store = open(url, variables, &env, &context).map_err(|why| {
             Error::Misconfigured(format!(
@@ -171,6 +173,25 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
     Err(Error::Misconfigured(why))
 }
 
+/// Moves the signing from `object_store` to a [`Signer`], unless a setting changes how it is done.
+/// A URL of another form may name the region.
+fn with_signer(
+    builder: AmazonS3Builder,
+    credentials: AwsCredentialProvider,
+    url: &str,
+    env: &Env,
+) -> (AmazonS3Builder, Option<Arc<Signer>>) {
+    use AmazonS3ConfigKey::{Region, RequestPayer, S3Express, SkipSignature, UnsignedPayload};
+    let is_default =
+        |key| builder.get_config_value(key) == AmazonS3Builder::new().get_config_value(key);
+    let settings = [RequestPayer, S3Express, SkipSignature, UnsignedPayload];
+    if !url.starts_with("s3://") || !settings.iter().all(is_default) {
+        return (builder, None);
+    }
+    let region = builder.get_config_value(&Region).unwrap_or("us-east-1".into());
+    (builder.with_skip_signature(true), Some(Signer::new(credentials, region, env.clone()).into()))
+}
+
 fn open(
     url: &str,
     variables: &Variables,
@@ -179,27 +200,31 @@ fn open(
 ) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
-        ($builder:expr, $key:ident) => {{
+        ($builder:expr, $key:ident, $sign:expr) => {{
             let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
             let builder = $builder.with_url(url).with_retry(no_retries);
             // Building a store is the only way to get the source of its credentials.
             let standard = builder.clone().with_http_connector(Connector::Standard);
             let new_source = move || Ok(standard.clone().build()?.credentials().clone());
+            let credentials = refreshed(Box::new(new_source), &context.credentials, env)?;
+            let (builder, signer) =
+                $sign(builder.with_credentials(credentials.clone()), credentials);
             let builder = builder
-                .with_credentials(refreshed(Box::new(new_source), &context.credentials, env)?)
-                .with_http_connector(Connector::Pooled(context.clone()))
+                .with_http_connector(Connector::Pooled(PoolContext { signer, ..context.clone() }))
                 .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
             Box::new(builder.build()?)
         }};
     }
     let (scheme, prefix) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
     let store: Box<dyn ObjectStore> = match scheme {
-        ObjectStoreScheme::AmazonS3 => build!(s3(variables), AmazonS3ConfigKey),
+        ObjectStoreScheme::AmazonS3 => {
+            build!(s3(variables), AmazonS3ConfigKey, |it, keys| with_signer(it, keys, url, env))
+        }
         ObjectStoreScheme::GoogleCloudStorage => {
-            build!(google(variables), GoogleConfigKey)
+            build!(google(variables), GoogleConfigKey, |builder, _| (builder, None))
         }
         ObjectStoreScheme::MicrosoftAzure => {
-            build!(azure(variables), AzureConfigKey)
+            build!(azure(variables), AzureConfigKey, |builder, _| (builder, None))
         }
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };

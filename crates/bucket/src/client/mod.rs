@@ -8,10 +8,11 @@
 //!
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
 //! - `upload` and `download` hedge large bodies, by their progress.
+//! - `race` stores a busy fleet's tides with several PUTs at once.
 //! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
 //! - `patience` repeats and paces the reads of checks while the store throttles.
 //! - `connect` builds the store at an `address`, from the environment's `variables`, with
-//!   `credentials` and the connection `pool`. `counters` has the metrics.
+//!   `credentials`, a `signer` and the connection `pool`. `counters` has the metrics.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
@@ -36,7 +37,9 @@ mod monitor;
 mod patience;
 mod pins;
 mod pool;
+mod race;
 mod repeated_date;
+mod signer;
 mod throttling;
 mod twins;
 mod upload;
@@ -593,7 +596,12 @@ impl Bucket {
             let conflict = || Error::Unreachable(format!("a conflict at {key} stored nothing"));
             self.get(key).await?.ok_or_else(conflict)
         };
-        self.shared.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
+        let class = RequestClass::write_of(key);
+        let usual = self.shared.sender.send_hedged(class, body.len(), attempt);
+        match class {
+            RequestClass::TideWrite => self.race(key, body, Box::pin(usual)).await,
+            _ => usual.await,
+        }
     }
 
     /// Deletes objects, in bulk. One that is not there counts as deleted.

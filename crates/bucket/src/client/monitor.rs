@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::class::{Direction, RequestClass};
+use super::race::Allowance;
 use super::throttling::Throttling;
 use crate::LatencyWindow;
 use crate::timing::SLOW_READ;
@@ -67,6 +68,7 @@ pub(super) struct Monitor {
     last_hedge: Option<Instant>,
     /// How long the last large upload showed no progress before it was answered.
     pub upload_quiet_time: Duration,
+    pub race_allowance: Allowance,
 }
 
 impl Monitor {
@@ -86,6 +88,7 @@ impl Monitor {
             hedge_tokens: MAX_HEDGE_TOKENS,
             last_hedge: None,
             upload_quiet_time: Duration::ZERO,
+            race_allowance: Allowance::default(),
         }
     }
 

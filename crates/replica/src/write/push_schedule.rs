@@ -2,6 +2,7 @@
 //!
 //! PUTs are most of the cost, so the interval cannot be short. The writes of far replicas are the
 //! last to be seen, so those replicas get a larger share of the PUTs and of the gatherer's probes.
+//! A log with many writes shortens its interval, since each of its PUTs still serves many.
 
 use std::time::Duration;
 
@@ -12,15 +13,30 @@ use tokio::time::Instant;
 /// How a log is timed, given its replica's distance from the bucket.
 struct Timing {
     gap: Duration,
+    /// The gap is shortened until a segment has only about this many writes.
+    writes_per_segment: f64,
     /// The most that the gatherer is asked to wait for a slow PUT before its first probe. The
     /// gatherer is near the bucket, so a probe that misses costs it little time.
     max_jitter: Duration,
 }
 
-const NEAR: Timing =
-    Timing { gap: Duration::from_millis(115), max_jitter: Duration::from_millis(45) };
-const FAR: Timing =
-    Timing { gap: Duration::from_millis(80), max_jitter: Duration::from_millis(10) };
+const NEAR: Timing = Timing {
+    gap: Duration::from_millis(115),
+    writes_per_segment: 70.0,
+    max_jitter: Duration::from_millis(45),
+};
+const FAR: Timing = Timing {
+    gap: Duration::from_millis(80),
+    writes_per_segment: 30.0,
+    max_jitter: Duration::from_millis(10),
+};
+/// A shorter gap would save little time, and a far log would have too many PUTs in flight.
+const MIN_GAP: Duration = Duration::from_millis(25);
+/// The rate of writes is averaged over about this time.
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// The gatherer times its probes for several gaps ahead. So the gap changes only when the rate asks
+/// for one that differs by this share.
+const MIN_GAP_CHANGE: f64 = 0.15;
 /// The gap that a segment announces when the next one is sent straight after it. The gatherer asks
 /// for the next one this often, so it is not zero.
 const BURST_GAP_MS: u16 = 20;
@@ -31,6 +47,8 @@ const STEADY_AFTER: u32 = 5;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Conditions {
     pub is_far: bool,
+    /// How many writes wait for this push.
+    pub writes: usize,
     /// How much later than usual this replica's slowest PUTs are acknowledged.
     pub jitter: Duration,
     /// Whether this replica is short of CPU.
@@ -60,12 +78,45 @@ pub(super) struct PushSchedule {
     busy_pushes: u32,
     /// Whether something was waiting for the next push before that was due.
     is_awaited: bool,
+    rate: WriteRate,
+}
+
+/// A moving average of a log's writes a second, and the gap that follows from it.
+struct WriteRate {
+    per_second: f64,
+    updated: Instant,
+    gap: Duration,
+}
+
+impl WriteRate {
+    /// Counts the `writes` of a push, and returns the gap until the next.
+    fn next_gap(&mut self, now: Instant, writes: usize, timing: &Timing) -> Duration {
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        self.per_second *= (-elapsed.div_duration_f64(RATE_PERIOD)).exp();
+        self.per_second += writes as f64 / RATE_PERIOD.as_secs_f64();
+        let wanted =
+            Duration::from_millis((1e3 * timing.writes_per_segment / self.per_second) as u64);
+        let wanted = wanted.clamp(MIN_GAP, timing.gap);
+        if wanted == timing.gap || wanted.abs_diff(self.gap) > wanted.mul_f64(MIN_GAP_CHANGE) {
+            self.gap = wanted;
+        }
+        self.gap
+    }
 }
 
 impl PushSchedule {
     pub fn new(fixed_gap: Option<Duration>) -> Self {
         let origin = Instant::now();
-        Self { fixed_gap, origin, next: None, back_to_back: 0, busy_pushes: 0, is_awaited: false }
+        let rate = WriteRate { per_second: 0.0, updated: origin, gap: Duration::MAX };
+        Self {
+            fixed_gap,
+            origin,
+            next: None,
+            back_to_back: 0,
+            busy_pushes: 0,
+            is_awaited: false,
+            rate,
+        }
     }
 
     /// Notes that something is waiting for the next push `now`.
@@ -93,7 +144,9 @@ impl PushSchedule {
         let timing = if conditions.is_far { FAR } else { NEAR };
         // A throttled replica does not wait for a tide to stretch the gap, since none may come.
         let own_min_gap = if conditions.is_throttled { MAX_STRETCHED_GAP } else { Duration::ZERO };
-        let gap = self.fixed_gap.unwrap_or(timing.gap).max(conditions.min_gap).max(own_min_gap);
+        let by_rate = self.rate.next_gap(now, conditions.writes, &timing);
+        let usual = if conditions.is_short_of_cpu { timing.gap } else { by_rate };
+        let gap = self.fixed_gap.unwrap_or(usual).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
         SendTiming {
             at_ms: (at - self.origin).as_millis() as u64,
@@ -149,6 +202,23 @@ mod tests {
             }
             push_after(500);
             assert!(!push_after(500).steady);
+        }
+    }
+
+    #[test]
+    fn the_gap_follows_the_rate_and_holds_still_while_that_does() {
+        let mut schedule = PushSchedule::new(None);
+        for (per_second, gaps_ms) in
+            [(100, 80..=80), (1_000, 26..=35), (9_000, 25..=29), (50, 80..=80)]
+        {
+            let mut gaps = vec![80];
+            for uneven in [7, 13, 10].repeat(100) {
+                let writes = per_second * usize::from(gaps[gaps.len() - 1]) * uneven / 10_000;
+                let conditions = Conditions { is_far: true, writes, ..Conditions::default() };
+                gaps.push(schedule.push(schedule.earliest(), true, conditions).gap_ms);
+            }
+            assert!(gaps_ms.contains(&gaps[200]), "{per_second}: {gaps:?}");
+            assert!(gaps[200..].iter().all(|&gap| gap == gaps[200]), "{per_second}: {gaps:?}");
         }
     }
 

@@ -36,27 +36,32 @@ pub struct ConnectionState {
     pub requests: u32,
     /// The estimated congestion window: the bytes that the store may send in one round trip.
     pub window: u64,
+    /// The same for the bytes that this process sends.
+    pub upload_window: u64,
 }
 
 impl ConnectionState {
     pub fn new(dialed: Instant, now: Instant) -> Self {
-        Self { dialed, idle_since: now, requests: 0, window: INITIAL_WINDOW }
+        let (window, upload_window) = (INITIAL_WINDOW, INITIAL_WINDOW);
+        Self { dialed, idle_since: now, requests: 0, window, upload_window }
     }
 
-    /// Follows TCP's slow start: the window becomes twice the most that a round trip has carried.
-    pub fn received(&mut self, mut bytes: u64) {
-        while bytes > 0 {
-            let in_round_trip = bytes.min(self.window);
-            bytes -= in_round_trip;
-            self.window = self.window.max(2 * in_round_trip);
-        }
+    pub fn received(&mut self, bytes: u64) {
+        self.window = widened(self.window, bytes);
+    }
+
+    pub fn sent(&mut self, bytes: u64) {
+        self.upload_window = widened(self.upload_window, bytes);
     }
 
     /// What is left of the window when the answer to a request that is sent `now` begins.
     pub fn window_after_silence(&self, store: &StoreEstimates, now: Instant) -> u64 {
-        let silence = self.idle_time(now) + store.round_trip() + SERVICE_TIME;
-        let halvings = silence.div_duration_f64(store.round_trip() + WINDOW_TIMEOUT_MARGIN);
-        self.window.unbounded_shr(halvings as u32).max(INITIAL_WINDOW)
+        narrowed(self.window, self.idle_time(now) + store.round_trip() + SERVICE_TIME, store)
+    }
+
+    /// What is left of the upload window `now`.
+    pub fn upload_window_after_silence(&self, store: &StoreEstimates, now: Instant) -> u64 {
+        narrowed(self.upload_window, self.idle_time(now), store)
     }
 
     /// Whether the handshake is over. A transparent proxy accepts a connection at once and only
@@ -87,4 +92,19 @@ impl ConnectionState {
     pub fn is_expired(&self, store: &StoreEstimates, now: Instant) -> bool {
         self.idle_time(now) >= store.idle_timeout.mul_f64(CLOSE_AFTER)
     }
+}
+
+/// Follows TCP's slow start: a window becomes twice the most that a round trip has carried.
+fn widened(mut window: u64, mut bytes: u64) -> u64 {
+    while bytes > 0 {
+        let in_round_trip = bytes.min(window);
+        bytes -= in_round_trip;
+        window = window.max(2 * in_round_trip);
+    }
+    window
+}
+
+fn narrowed(window: u64, silence: Duration, store: &StoreEstimates) -> u64 {
+    let halvings = silence.div_duration_f64(store.round_trip() + WINDOW_TIMEOUT_MARGIN);
+    window.unbounded_shr(halvings as u32).max(INITIAL_WINDOW)
 }

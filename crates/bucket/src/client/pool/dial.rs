@@ -22,6 +22,7 @@ use tower_service::Service;
 use super::descriptors::Descriptor;
 use super::request_body::RequestBody;
 use super::tcp::TcpConnector;
+use crate::client::signer;
 
 pub const DEFAULT_USER_AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,7 +62,7 @@ impl Dialer {
         let user_agent = option(ClientConfigKey::UserAgent);
         Ok(Self {
             origin: uri.clone(),
-            host: uri.authority().ok_or("the store's URL has no host")?.as_str().parse()?,
+            host: signer::host(uri).parse()?,
             user_agent: user_agent.as_deref().unwrap_or(DEFAULT_USER_AGENT).parse()?,
             timeout,
             connector: (TcpConnector::new(timeout), tls.with_no_client_auth()).into(),

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::answer::{self, Checked, Verdict};
-use super::class::{PoolClass, range_length};
+use super::class::PoolClass;
 use super::estimates::{MIN_WINDOW_WAIT, TICK_INTERVAL};
 use super::host::{HostPool, Lease};
 use crate::client::class::RequestClass;
@@ -44,12 +44,11 @@ pub async fn send(
     request: &HttpRequest,
 ) -> Result<(HttpResponse, Verdict), HttpError> {
     let is_get = request.method() == Method::GET;
-    let answer_size = if is_get { range_length(request) } else { Some(0) };
     let mut may_resend = true;
     // From here on, a request that reports nothing has stalled.
     note_upload_progress();
     loop {
-        let lease = pool.lease(class, answer_size, !request.method().is_safe()).await?;
+        let lease = pool.lease(class, request).await?;
         let mut call = Call(Some(Exchange::start(lease, request)));
         let exchange = call.0.as_mut().expect("it was just set");
         match poll_fn(|context| exchange.poll_head(context)).await {
@@ -135,6 +134,7 @@ impl Exchange {
             }
             (lease.conn_state.is_established(store, sent), store.round_trip())
         };
+        lease.conn_state.sent(request_bytes);
         let prepared = lease.pool.dialer.prepare(request);
         Self {
             stage: Stage::Head(lease.connection().sender.send_request(prepared).boxed()),

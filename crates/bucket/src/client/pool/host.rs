@@ -5,13 +5,15 @@ use std::error::Error;
 use std::iter::successors;
 use std::sync::{Arc, Weak};
 
-use object_store::client::{HttpError, HttpErrorKind};
+use http::Method;
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::class::PoolClass;
+use super::SpareUpload;
+use super::class::{PoolClass, range_length};
 use super::connection_state::ConnectionState;
 use super::descriptors::Descriptors;
 use super::dial::{Connection, DialError, Dialer};
@@ -78,13 +80,21 @@ impl HostPool {
     }
 
     /// An idle connection if a warm one is there, or else the first that is freed or opened.
-    /// `answer_size` is `None` if the request does not tell.
     pub async fn lease(
         self: &Arc<Self>,
         class: PoolClass,
-        answer_size: Option<u64>,
-        is_write: bool,
+        request: &HttpRequest,
     ) -> Result<Lease, HttpError> {
+        let is_get = request.method() == Method::GET;
+        // It is `None` if the request does not tell.
+        let answer_size = if is_get { range_length(request) } else { Some(0) };
+        let need = Need {
+            window: answer_size.unwrap_or(0),
+            wait_for_window: false,
+            is_write: !request.method().is_safe(),
+            upload: request.body().content_length() as u64,
+            is_spare: request.extensions().get::<SpareUpload>().is_some(),
+        };
         let (mut receiver, deadline) = {
             let (mut state, now) = (self.state.lock(), Instant::now());
             let State { groups, store, warm_up, .. } = &mut *state;
@@ -95,9 +105,9 @@ impl HostPool {
             }
             let need = match (class, answer_size) {
                 (PoolClass::Tide, None) => {
-                    Need { window: warm_up.window(store, now), wait_for_window: true, is_write }
+                    Need { window: warm_up.window(store, now), wait_for_window: true, ..need }
                 }
-                (_, size) => Need { window: size.unwrap_or(0), wait_for_window: false, is_write },
+                _ => need,
             };
             let group = &mut groups[class as usize];
             group.activate();

@@ -65,6 +65,7 @@ use self::host::HostPool;
 use self::standard::Standard;
 use super::counters::Counters;
 use super::credentials::CredentialFlags;
+use super::signer::Signer;
 use crate::{ObjectKey, StoreClock};
 
 /// The pool is used only if each of these options has its default value.
@@ -83,6 +84,11 @@ pub(super) fn connections_for(key: ObjectKey) -> usize {
     descriptors::share(class, descriptors::open_file_limit())
 }
 
+/// Marks a PUT that races others with the same body. Nobody waits for it in particular, so it is
+/// sent on a connection whose upload window is still too small, which widens that window.
+#[derive(Clone, Copy)]
+pub(super) struct SpareUpload;
+
 /// What the HTTP client of a store shares with the layers above it.
 #[derive(Clone)]
 pub(super) struct PoolContext {
@@ -94,6 +100,8 @@ pub(super) struct PoolContext {
     pub credentials: Arc<CredentialFlags>,
     pub counters: Arc<Counters>,
     pub descriptors: Arc<Descriptors>,
+    /// Absent if `object_store` signs the requests.
+    pub signer: Option<Arc<Signer>>,
 }
 
 /// Makes the HTTP clients that `object_store` asks for.
@@ -197,7 +205,10 @@ impl Client {
 
 #[async_trait]
 impl HttpService for Client {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(signer) = &self.context.signer {
+            signer.sign(&mut request).await?;
+        }
         let sent = Instant::now();
         let (response, verdict) = self.send(request).await?;
         // S3 answers an expired token with 400, and the other stores with 401 or 403.

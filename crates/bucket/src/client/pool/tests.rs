@@ -29,7 +29,8 @@ pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
 
 fn context(clock: StoreClock) -> PoolContext {
     let (lacks_pool, credentials, counters) = Default::default();
-    PoolContext { clock, lacks_pool, credentials, counters, descriptors: Descriptors::of_home() }
+    let descriptors = Descriptors::of_home();
+    PoolContext { clock, lacks_pool, credentials, counters, descriptors, signer: None }
 }
 
 /// Answers each request according to its path, with the number of its connection.

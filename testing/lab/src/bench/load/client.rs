@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use tokio::time::timeout;
 
 use super::http::{Message, Pool, Response, TransportError};
@@ -37,6 +38,8 @@ pub struct Client {
     next_spot_check: Cell<Micros>,
     /// The maker of idempotency keys for each replica.
     pub(super) keys: RefCell<Vec<Keys>>,
+    /// For each replica, the id of the vector that a library beside it would remember.
+    known_vectors: RefCell<Vec<Bytes>>,
 }
 
 /// One attempt at a request, which has been answered or has timed out.
@@ -60,7 +63,16 @@ impl Client {
         let pool = Pool::new(load.clone(), load.connections / load.threads);
         let (timed_writes, next_spot_check) = (Cell::new(0), Cell::new(load.measured.start));
         let keys = RefCell::new(load.fleet.replicas.iter().map(|_| Keys::default()).collect());
-        Client { load, pool, tally: RefCell::default(), timed_writes, next_spot_check, keys }
+        let known_vectors = RefCell::new(vec![Bytes::from("0"); load.fleet.replicas.len()]);
+        Client {
+            load,
+            pool,
+            tally: RefCell::default(),
+            timed_writes,
+            next_spot_check,
+            keys,
+            known_vectors,
+        }
     }
 
     /// Sends a request now, and times it from `start`. Returns when it had its last answer.
@@ -139,7 +151,9 @@ impl Client {
     }
 
     async fn read(&self, session: &mut Session, request: &Request, start: Micros) -> Result<()> {
-        let (replica, message) = (request.replica, wire::request(&request.action, &session.token));
+        let (replica, mut message) =
+            (request.replica, wire::request(&request.action, &session.token));
+        message.known_vector = Some(self.known_vectors.borrow()[replica].clone());
         let (call, result) = &self.send(request, replica, &message, start, None).await;
         self.count_offered(call, result);
         let Ok(response @ Response { status: 200, .. }) = result else {
@@ -150,6 +164,9 @@ impl Client {
         let tally = &mut *self.tally.borrow_mut();
         tally.reads.count_answered(call.answered);
         let answer = ReadAnswer::parse(&response.body)?;
+        if let Some(id) = answer.new_vector() {
+            self.known_vectors.borrow_mut()[replica] = id.to_owned().into();
+        }
         self.load.counters.read.fetch_add(1, Relaxed);
         self.time(tally, call, if response.cold { Measure::ColdRead } else { Measure::WarmRead });
         // A token from elsewhere may have made the replica wait for a tide that it did not have.
@@ -165,7 +182,8 @@ impl Client {
         let is_drawn = rand::random_range(0..one_in) == 0;
         match &call.request.action {
             Action::Read(id) if is_drawn || id.fingerprint().is_multiple_of(one_in) => {
-                tally.journal.push(id, &Entry::Answered(answer.about(id, answer.row, replica)?));
+                let [row] = answer.rows[..] else { bail!("a read of one row has another number") };
+                tally.journal.push(id, &Entry::Answered(answer.about(id, row, replica)?));
             }
             Action::Scan { start, limit } if is_drawn => {
                 journal_scan(tally, start, *limit, replica, &answer)?;

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -28,7 +27,6 @@ use crate::bench::check::tides::{ReportedVector, Vector};
 use crate::bench::clock::{MILLISECOND, Micros, SECOND};
 use crate::bench::measure::latency::Durations;
 use crate::bench::measure::visibility::{SavedWrite, Spotted};
-use crate::bench::workload::Action;
 use crate::cluster::Share;
 
 const PROBE_INTERVAL: Micros = 10 * MILLISECOND;
@@ -224,8 +222,7 @@ impl Observer {
     async fn read_short(&self, replica: usize, row: &RowId) -> Option<Answer> {
         let Load { fleet, clock, .. } = &*self.load;
         let asked = clock.now();
-        let body =
-            self.get(replica, &wire::request(&Action::Read(row.clone()), &Bytes::new())).await?;
+        let body = self.get(replica, &wire::short_read(row)).await?;
         let answer = ReadAnswer::parse(&body).ok()?;
         fleet.replicas[replica].note_answer(answer.version.tide, asked, clock.now());
         answer.about(row, answer.row, replica).ok()

@@ -35,6 +35,10 @@ pub struct Need {
     pub wait_for_window: bool,
     /// Reads and writes wait in separate queues, since a store can be slow for only one of them.
     pub is_write: bool,
+    /// The size of the request's body.
+    pub upload: u64,
+    /// Whether the request is a [spare upload](super::SpareUpload).
+    pub is_spare: bool,
 }
 
 /// A connection that has been taken from its group, and how the group counts it meanwhile.
@@ -193,6 +197,9 @@ impl<C, W> Group<C, W> {
         store: &StoreEstimates,
         now: Instant,
     ) -> Option<(usize, bool)> {
+        if let Some(index) = self.choose_for_upload(need, store, now) {
+            return Some((index, true));
+        }
         let class = self.class;
         let window = |conn_state: &ConnectionState| window_of(class, conn_state, store, now);
         let suits = |conn_state: &ConnectionState| {
@@ -229,6 +236,22 @@ impl<C, W> Group<C, W> {
         Some((index, best.is_established(store, now) && !need.wait_for_window))
     }
 
+    /// The connection for a body that needs a wide upload window: the most recently used that has
+    /// it, or else the widest. A spare upload goes to the widest of those that lack it.
+    fn choose_for_upload(&self, need: Need, store: &StoreEstimates, now: Instant) -> Option<usize> {
+        if need.upload <= INITIAL_WINDOW || !store.window_matters() {
+            return None;
+        }
+        let rank = |conn_state: &ConnectionState| {
+            let window = conn_state.upload_window_after_silence(store, now).min(need.upload);
+            let needs_widening = window < need.upload && conn_state.has_requests_left(store);
+            (need.is_spare && needs_widening, window)
+        };
+        let conn_states = self.idle.iter().map(|(_, conn_state)| conn_state).enumerate();
+        let established = conn_states.filter(|(_, it)| it.is_established(store, now));
+        established.max_by_key(|(_, conn_state)| rank(conn_state)).map(|(index, _)| index)
+    }
+
     /// Takes an idle connection for a request with `need`, or else for a warm-up.
     fn remove(
         &mut self,
@@ -241,6 +264,7 @@ impl<C, W> Group<C, W> {
         let (connection, mut conn_state) =
             self.idle.remove(index).expect("the index was just found");
         conn_state.window = window_of(self.class, &conn_state, store, now);
+        conn_state.upload_window = conn_state.upload_window_after_silence(store, now);
         let ticket = Ticket {
             is_warm,
             is_lasting: conn_state.has_requests_left(store),

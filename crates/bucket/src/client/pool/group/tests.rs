@@ -176,14 +176,14 @@ fn a_large_answer_gets_the_widest_connection() {
     model.run(4, 0);
     model.group.idle[1].1.received(60_000);
     model.group.idle[1].1.idle_since = model.now;
-    let need = Need { window: 1 << 20, wait_for_window: false, is_write: false };
+    let need = Need { window: 1 << 20, wait_for_window: false, ..Need::default() };
     assert_eq!(model.group.take(need, &model.store, model.now).unwrap().conn_state.window, 57_920);
 }
 
 #[test]
 fn round_robin_keeps_the_windows_of_spare_connections_large() {
     let mut model = Model::new(1000);
-    let need = Need { window: 75_000, wait_for_window: true, is_write: false };
+    let need = Need { window: 75_000, wait_for_window: true, ..Need::default() };
     let mut busy = Vec::<(Instant, Taken<()>)>::new();
     // Ten of the 14 connections are busy, except when a tide is asked for twice, once a second.
     for number in 0..400 {
@@ -221,7 +221,7 @@ fn a_window_is_not_counted_on_after_a_silence() {
         ..ConnectionState::new(model.now, model.now)
     };
     model.group.idle.push_back(((), conn_state));
-    let need = Need { window: 75_000, wait_for_window: true, is_write: false };
+    let need = Need { window: 75_000, wait_for_window: true, ..Need::default() };
     assert!(model.group.choose(need, &model.store, model.now).unwrap().1);
     assert!(!model.group.choose(need, &model.store, model.now + TICK).unwrap().1);
 }
@@ -231,7 +231,7 @@ fn a_request_waits_for_a_connection_that_reads_a_range_and_not_for_an_upload() {
     for (answer_size, dials) in [(8_000, 10), (0, 30)] {
         let mut model = Model::new(100);
         model.group = Group::new(PoolClass::Other);
-        let need = Need { window: answer_size, wait_for_window: false, is_write: false };
+        let need = Need { window: answer_size, wait_for_window: false, ..Need::default() };
         for _ in 0..20 {
             let conn_state =
                 ConnectionState { requests: 1, ..ConnectionState::new(model.now, model.now) };
@@ -248,7 +248,7 @@ fn a_request_does_not_wait_for_the_download_of_a_whole_file() {
     model.group = Group::new(PoolClass::Other);
     let conn_state = ConnectionState { requests: 1, ..ConnectionState::new(model.now, model.now) };
     model.group.idle.push_back(((), conn_state));
-    let need = Need { window: 32 << 20, wait_for_window: false, is_write: false };
+    let need = Need { window: 32 << 20, wait_for_window: false, ..Need::default() };
     model.group.take(need, &model.store, model.now).unwrap();
     assert_eq!(model.queue(1), 1);
 }
@@ -282,4 +282,20 @@ fn the_oldest_read_goes_first_unless_it_would_time_out() {
         group.wait(1, Need::default(), now);
         assert_eq!(serve(&mut group, &store, now), first, "{latency_ms} {waited_ms}");
     }
+}
+
+#[test]
+fn an_upload_takes_a_wide_connection_and_a_spare_one_widens_another() {
+    let (mut group, mut store) = (Group::<_, ()>::new(PoolClass::Tide), StoreEstimates::new());
+    store.timed_read(Duration::from_millis(200), true);
+    let now = Instant::now();
+    for (name, sent) in [("wide", 400_000), ("half", 20_000), ("new", 0)] {
+        let mut conn_state = ConnectionState { requests: 1, ..ConnectionState::new(now, now) };
+        conn_state.sent(sent);
+        group.idle.push_back((name, conn_state));
+    }
+    let need = |is_spare| Need { upload: 84_000, is_write: true, is_spare, ..Need::default() };
+    let taken =
+        [true, false, false].map(|it| group.take(need(it), &store, now).unwrap().connection);
+    assert_eq!(taken, ["half", "wide", "new"]);
 }

@@ -13,7 +13,7 @@ use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Method, Uri};
 use tokio::time::timeout;
 
-use super::{Message, REQUEST_TIMEOUT, Response, TransportError, connect};
+use super::{KNOWN_VECTOR, Message, REQUEST_TIMEOUT, Response, TransportError, connect};
 
 /// Fewer than a replica allows. A request that finds this many in flight opens another connection.
 const MAX_STREAMS: usize = 1024;
@@ -104,9 +104,8 @@ impl ReplicaPool {
         for (name, value) in request.headers() {
             let value = HeaderValue::from_maybe_shared(value.clone());
             let mut value = value.expect("tokens and keys are visible ASCII");
-            // The value is hardly ever repeated, so keeping it in the compression table would be
-            // wasted.
-            value.set_sensitive(true);
+            // Tokens and keys are hardly ever repeated, so they stay out of the compression table.
+            value.set_sensitive(name != KNOWN_VECTOR);
             head.headers_mut().insert(HeaderName::from_static(name), value);
         }
         if request.body.is_some() {

@@ -30,6 +30,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 /// A request that finds no free connection in this time is not sent.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
+const KNOWN_VECTOR: &str = "tidemark-known-vector";
+
 /// The version of HTTP that the load uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protocol {
@@ -62,12 +64,17 @@ pub struct Message {
     pub target: Bytes,
     pub session: Option<Bytes>,
     pub key: Option<Bytes>,
+    pub known_vector: Option<Bytes>,
     pub body: Option<Bytes>,
 }
 
 impl Message {
     fn headers(&self) -> impl Iterator<Item = (&'static str, &Bytes)> {
-        let headers = [("tidemark-session", &self.session), ("idempotency-key", &self.key)];
+        let headers = [
+            ("tidemark-session", &self.session),
+            ("idempotency-key", &self.key),
+            (KNOWN_VECTOR, &self.known_vector),
+        ];
         headers.into_iter().filter_map(|(name, value)| Some((name, value.as_ref()?)))
     }
 }

@@ -1,0 +1,171 @@
+//! Racing requests for the tides of a busy fleet.
+//!
+//! Every replica waits for a tide's PUTs, and there are few of them. So a tide is sent several times
+//! at once, and the first PUT to take effect wins. A store may show an object some time before it
+//! answers the PUT. So a process that is near the store also polls for the object, and reading its
+//! own bytes counts as the answer, as it does after a conflict (rule L2 in `docs/protocol.md`).
+//!
+//! The extra requests only ever report success. Retries, hedges and errors are those of the usual
+//! request, which runs beside them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode, PutOptions};
+use tokio::time::{Instant, sleep};
+
+use super::class::{Direction, RequestClass};
+use super::pool::SpareUpload;
+use crate::{Bucket, ObjectKey, Result};
+
+/// A tide gets one extra PUT for each this many bytes. So the price of a write rises by at most the
+/// same small amount in any fleet, and a quiet fleet sends none.
+const BYTES_PER_EXTRA_PUT: usize = 8 << 10;
+const MAX_EXTRA_PUTS: usize = 4;
+/// From further away, many polls would be in flight before the first answer, and most would
+/// download the tide.
+const MAX_POLLING_RTT: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(7);
+const MAX_POLLS: u32 = 10;
+/// About this many polls find the tide before the first of them is answered.
+const DOWNLOADS_BY_POLLS: usize = 4;
+
+const ALLOWANCE_STEP: usize = 8 << 10;
+const MAX_ALLOWANCE: usize = 2 << 20;
+/// A PUT is slow if it takes this much longer than two round trips.
+const SLOW_MARGIN: Duration = Duration::from_millis(150);
+
+/// The bytes that the extra requests for one tide may carry. On a full link they would slow every
+/// PUT, so the allowance grows by a step after each quick PUT, and is halved after a slow one.
+#[derive(Default)]
+pub(super) struct Allowance(usize);
+
+impl Allowance {
+    fn record(&mut self, took: Duration, min_rtt: Duration) {
+        let is_slow = took > 2 * min_rtt + SLOW_MARGIN;
+        self.0 = if is_slow { self.0 / 2 } else { MAX_ALLOWANCE.min(self.0 + ALLOWANCE_STEP) };
+    }
+
+    /// How many extra PUTs and how many polls a tide of `size` bytes gets.
+    fn extra_requests(&self, size: usize, min_rtt: Duration) -> (usize, u32) {
+        let affordable = self.0 / size.max(1);
+        let puts = (size / BYTES_PER_EXTRA_PUT).min(MAX_EXTRA_PUTS).min(affordable);
+        let may_poll = affordable >= puts + DOWNLOADS_BY_POLLS && min_rtt < MAX_POLLING_RTT;
+        (puts, if puts > 0 && may_poll { MAX_POLLS } else { 0 })
+    }
+}
+
+impl Bucket {
+    /// Runs `usual`, which creates `key` or reads what it holds, and extra requests beside it.
+    pub(super) async fn race(
+        &self,
+        key: ObjectKey,
+        body: &Bytes,
+        usual: impl Future<Output = Result<Bytes>>,
+    ) -> Result<Bytes> {
+        let (sender, began, min_rtt) = (&self.shared.sender, Instant::now(), self.min_rtt());
+        let (puts, polls) = {
+            let monitor = sender.monitor();
+            let is_throttling =
+                monitor.is_throttling(Direction::Writes) || monitor.is_throttling(Direction::Reads);
+            match is_throttling || sender.is_local() || self.is_fleet_throttled() {
+                true => (0, 0),
+                false => monitor.race_allowance.extra_requests(body.len(), min_rtt),
+            }
+        };
+        let held = tokio::select! {
+            biased;
+            held = usual => held,
+            Some(()) = Box::pin(self.send_extra_requests(key, body, puts, polls)), if puts > 0 => {
+                sender.monitor().answered(RequestClass::TideWrite, began, began);
+                Ok(body.clone())
+            }
+        };
+        sender.monitor().race_allowance.record(began.elapsed(), min_rtt);
+        held
+    }
+
+    /// Returns `Some` as soon as a request shows that `key` holds `body`.
+    async fn send_extra_requests(
+        &self,
+        key: ObjectKey,
+        body: &Bytes,
+        puts: usize,
+        polls: u32,
+    ) -> Option<()> {
+        let path = &self.path(key).await.ok()?;
+        let puts =
+            (1..=puts).map(|number| self.put_extra(path, body, number == puts).left_future());
+        let poll = |number| sleep(POLL_INTERVAL * number).then(|()| self.poll(path, body));
+        let polls = (1..=polls).map(|number| poll(number).right_future());
+        let mut requests = FuturesUnordered::from_iter(puts.chain(polls));
+        while requests.next().await?.is_none() {}
+        Some(())
+    }
+
+    async fn put_extra(&self, path: &Path, body: &Bytes, is_spare: bool) -> Option<()> {
+        let sender = &self.shared.sender;
+        sender.count_requests(RequestClass::TideWrite, 1);
+        sender.count_bytes(RequestClass::TideWrite, body.len());
+        let mut options = PutOptions::from(PutMode::Create);
+        if is_spare {
+            options.extensions.insert(SpareUpload);
+        }
+        let put = self.shared.store.put_opts(path, body.clone().into(), options);
+        sender.with_timeout(body.len(), put).await.ok()?.ok().map(drop)
+    }
+
+    async fn poll(&self, path: &Path, body: &Bytes) -> Option<()> {
+        let sender = &self.shared.sender;
+        sender.count_requests(RequestClass::OtherRead, 1);
+        let get = async { self.shared.store.get(path).await?.bytes().await };
+        let held = sender.with_timeout(body.len(), get).await.ok()?.ok()?;
+        sender.count_bytes(RequestClass::OtherRead, held.len());
+        (held == body).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::{Env, Error, Nonce};
+
+    const NEAR: Duration = Duration::from_millis(4);
+
+    #[test]
+    fn only_a_busy_fleet_on_a_link_with_room_races() {
+        let mut allowance = Allowance::default();
+        assert_eq!(allowance.extra_requests(84_000, NEAR), (0, 0));
+        (0..300).for_each(|_| allowance.record(Duration::from_millis(120), NEAR));
+        let by_size = [300, 9_000, 84_000, 1_000_000].map(|it| allowance.extra_requests(it, NEAR));
+        assert_eq!(by_size, [(0, 0), (1, MAX_POLLS), (4, MAX_POLLS), (2, 0)]);
+        assert_eq!(allowance.extra_requests(84_000, Duration::from_millis(76)), (4, 0));
+        (0..5).for_each(|_| allowance.record(Duration::from_millis(400), NEAR));
+        assert_eq!(allowance.extra_requests(84_000, NEAR), (0, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_extra_request_ends_the_race_only_if_the_key_holds_the_same_bytes() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0)).for_database(Nonce(1));
+        let [ours, other] = [1, 2].map(|byte| Bytes::from(vec![byte; 50_000]));
+        for (tide, held, wins) in
+            [(1, None, true), (2, Some(&ours), true), (3, Some(&other), false)]
+        {
+            let key = ObjectKey::Tide(Nonce(1), tide);
+            if let Some(held) = held {
+                bucket.put(key, held.clone()).await.unwrap();
+            }
+            bucket.shared.sender.monitor().race_allowance = Allowance(MAX_ALLOWANCE);
+            let lost = sleep(Duration::from_secs(4)).map(|()| Err(Error::Unreachable("".into())));
+            assert_eq!(bucket.race(key, &ours, lost).await.ok(), wins.then(|| ours.clone()));
+            assert_eq!(bucket.get(key).await.unwrap().as_ref(), held.or(Some(&ours)));
+        }
+    }
+}
