@@ -1081,3 +1081,9 @@ from 1.85 s to 3.45 s, its row was deleted between 2.39 s and 2.60 s, and none o
 Now it is a refusal, so no attempt may ever appear. Only a keyed write with `if_exists` may get it. The row that it names needs a delete that was not refused, that the session had not seen,
 that was sent before the answer, and that was not saved more than a second before the call. Scripted histories break each condition.
 A second reader found this change and the one before it sound.
+
+## What a write has seen of its log, in the benchmark's checker
+
+The checker held that a write had seen each earlier write of its log that had been answered before it was sent. But another replica can get a write in a tide, and answer its resend, before the log's owner
+learns that it is saved. A write has seen only what its own replica showed, and its token (W2). So an answer now counts only if the owner gave it, as in the torture test.
+`a_write_need_not_have_seen_a_segment_of_its_log_that_only_another_replica_had_shown` has both cases. Someone who did not write the change has checked it.

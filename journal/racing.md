@@ -1,0 +1,1 @@
+# Racing the PUTs of tides
