@@ -1,30 +1,38 @@
-//! How soon writes show everywhere, on the simulator's virtual time.
+//! How soon writes show everywhere, on virtual time.
 //!
 //! ```sh
 //! cargo run --profile sim -p tidemark-experiments --example visible -- --writers 30
 //! ```
 //!
-//! This is the real engine, with a third of the replicas in each region. But computing takes no
-//! time, there are no connections and no reads, and the wire is up to an eighth slower than in the
-//! benchmark. So it compares timings whatever else the machine does, and predicts no benchmark.
-//! `journal/racing.md` has the results.
+//! This is the real engine on one bucket, with a third of the replicas in each region. But nothing
+//! waits for a core, and there are no connections and no reads. So it compares timings whatever
+//! else the machine does, and does not replace the benchmark. `journal/racing.md` has the results.
 
-use std::cell::Cell;
+mod link;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use futures::future::{BoxFuture, join_all};
+use object_store::memory::InMemory;
 use parking_lot::Mutex;
-use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::prices::{PER_CROSS_REGION_BYTE, PER_GET, PER_PUT_OR_LIST};
-use tidemark_crdt::{Change, Json, Op, Position, RowKey};
-use tidemark_replica::Hold;
-use tidemark_sim::{Latency, Level, Node, Plan, Region, ReplicaPlan, Request, World, simulate};
-use tokio::time::{Instant, sleep};
+use tidemark_bucket::{Bucket, Env, Host};
+use tidemark_compactor::Compactor;
+use tidemark_crdt::{Batch, Change, Json, Op, Position, RowKey, VersionVector};
+use tidemark_devstore::{Latency, Region};
+use tidemark_lsm::CompactionOptions;
+use tidemark_replica::{Config, Hold, Pull, Replica, RequestOptions};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::link::{BILL, Link};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WARM_UP: Duration = Duration::from_secs(10);
 const DRAIN_TIME: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Parser)]
 struct Flags {
@@ -38,21 +46,34 @@ struct Flags {
     rate: usize,
     #[arg(long, default_value_t = 20)]
     seconds: u64,
-    #[arg(long)]
-    standard: bool,
-    #[arg(long)]
-    mirrors: bool,
-    #[arg(long)]
-    quorum: bool,
+    #[arg(long, default_value = "cloud", value_parser = ["cloud", "harsh", "standard"])]
+    latency: String,
+    /// How much the time to encode a tide varies. It is higher on a busy machine.
+    #[arg(long, default_value_t = 0.3)]
+    encoding_sigma: f64,
     #[arg(long)]
     tide_gap_ms: Option<u64>,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
 }
 
-thread_local! {
-    /// The requests that are billed as PUTs, and as GETs.
-    static REQUESTS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+/// A machine whose wall clock follows the virtual time.
+struct Machine(Instant);
+
+impl Host for Machine {
+    fn wall_clock_ms(&self) -> u64 {
+        1_800_000_000_000 + self.0.elapsed().as_millis() as u64
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
 }
 
 struct Saved {
@@ -62,47 +83,58 @@ struct Saved {
     position: Position,
 }
 
-fn main() {
+type Record<T> = Arc<Mutex<Vec<T>>>;
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() -> anyhow::Result<()> {
     let flags = Flags::parse();
-    let regions = Region::ALL.into_iter().cycle().take(flags.replicas);
-    let plan = Plan {
-        replicas: regions.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).collect(),
-        latency: if flags.standard { Latency::Standard } else { Latency::Cloud },
-        mirrors: flags.mirrors,
-        quorum: flags.quorum,
-        tide_gap: flags.tide_gap_ms.map(Duration::from_millis),
-        compaction: tidemark_lsm::CompactionOptions::COMPACTOR,
-        ..Plan::default()
+    let (env, store) = (Env::new(Arc::new(Machine(Instant::now()))), Arc::new(InMemory::new()));
+    let latency = clap::ValueEnum::from_str(&flags.latency, false).map_err(anyhow::Error::msg)?;
+    let connect = |latency: Latency, region| {
+        let Flags { encoding_sigma, .. } = flags;
+        let link = Link { store: store.clone(), latency, region, encoding_sigma };
+        Bucket::new(Arc::new(link), env.clone())
     };
-    let report = simulate(flags.seed, plan, Level::ERROR, async |world: &World| {
-        measure(world, &flags).await;
-        Ok(())
-    });
-    assert!(report.violation.is_none(), "{report}");
+    tidemark_bucket::init(&connect(latency, Region::HOME), Default::default()).await?;
+    let config = tidemark_compactor::Config {
+        name: "compactor".into(),
+        tide_gap: flags.tide_gap_ms.map(Duration::from_millis),
+        compaction: CompactionOptions::COMPACTOR,
+    };
+    let [gathering, folding] = [(); 2].map(|()| connect(latency, Region::HOME));
+    let _compactor = Compactor::start(gathering, folding, config).await?;
+    let regions = Vec::from_iter(Region::ALL.into_iter().cycle().take(flags.replicas));
+    let start = async |&region: &Region| {
+        let disk = Bucket::local(Arc::new(InMemory::new()), env.clone());
+        let config = Config { hold: Hold::Hot, region: region.to_string(), ..Config::default() };
+        let replica = Replica::start(connect(latency, region), disk, config).await;
+        let replica = replica.expect("nothing fails");
+        replica.ready().await;
+        replica
+    };
+    let replicas = join_all(regions.iter().map(start)).await;
+
+    let (saved, shown) = (Record::default(), Record::default());
+    let rate = flags.rate as f64 / flags.writers as f64;
+    for (replica, region) in replicas.iter().zip(regions).take(flags.writers) {
+        tokio::spawn(run_writer(replica.clone(), region, rate, saved.clone()));
+    }
+    tokio::spawn(run_observer(replicas, shown.clone()));
+    report(flags.seconds, saved, shown).await;
+    std::process::exit(0)
 }
 
-async fn measure(world: &World, flags: &Flags) {
-    sleep(Duration::from_secs(5)).await;
-    world.nodes().for_each(|node| node.lose_requests(count));
-    let (saved, shown) = (Arc::default(), Arc::default());
-    let rate = flags.rate as f64 / flags.writers as f64;
-    let write = |node: &Node| run_writer(world.clone(), node.clone(), rate, Arc::clone(&saved));
-    let _writers =
-        Vec::from_iter(world.replicas[..flags.writers].iter().map(|it| world.spawn(write(it))));
-    let _observer = world.spawn(run_observer(world.clone(), Arc::clone(&shown)));
+async fn report(seconds: u64, saved: Record<Saved>, shown: Record<(VersionVector, Instant)>) {
     sleep(WARM_UP).await;
-
-    REQUESTS.set((0, 0));
-    let (began, bytes_before) = (Instant::now(), cross_region_bytes(world));
-    sleep(Duration::from_secs(flags.seconds)).await;
-    let (measured, (puts, gets)) = (began..Instant::now(), REQUESTS.get());
-    let bytes = cross_region_bytes(world) - bytes_before;
+    let (began, _) = (Instant::now(), BILL.take());
+    sleep(Duration::from_secs(seconds)).await;
+    let (measured, [puts, gets, bytes]) = (began..Instant::now(), BILL.get());
     sleep(DRAIN_TIME).await;
 
     let (mut saved, shown) = (saved.lock(), shown.lock());
     saved.retain(|write| measured.contains(&write.sent));
     let shown_at = |write: &Saved| {
-        let first = shown.partition_point(|(header, _)| !header.vector.includes(write.position));
+        let first = shown.partition_point(|(vector, _)| !vector.includes(write.position));
         shown.get(first).map_or(Instant::now(), |&(_, at)| at)
     };
     let [p50, p99] = percentiles(saved.iter().map(|write| shown_at(write) - write.sent));
@@ -112,7 +144,7 @@ async fn measure(world: &World, flags: &Flags) {
     let dollars = puts as f64 * PER_PUT_OR_LIST
         + gets as f64 * PER_GET
         + bytes as f64 * PER_CROSS_REGION_BYTE;
-    let [puts, gets, megabytes] = [puts, gets, bytes / 1_000_000].map(|it| it / flags.seconds);
+    let [puts, gets, megabytes] = [puts, gets, bytes / 1_000_000].map(|it| it / seconds);
     println!(
         "visible {p50} / {p99} ms, saved p99 {saved_p99:?} ms, ${:.3} a million; \
          {puts} PUTs, {gets} GETs and {megabytes} MB between regions a second",
@@ -121,65 +153,45 @@ async fn measure(world: &World, flags: &Flags) {
 }
 
 /// Sends writes at random times. Their rows make a tide about as large as in the benchmark.
-async fn run_writer(world: World, node: Node, rate: f64, saved: Arc<Mutex<Vec<Saved>>>) {
-    let (mut due, mut in_flight) = (Instant::now(), std::collections::VecDeque::new());
+async fn run_writer(replica: Replica, region: Region, rate: f64, saved: Record<Saved>) {
+    let mut sent = Instant::now();
     loop {
-        let random = || world.rng().below(1 << 40);
-        due += Duration::from_secs_f64(-((random() + 1) as f64 / (1_u64 << 40) as f64).ln() / rate);
-        tokio::time::sleep_until(due).await;
-        let row = RowKey::new("rows", &format!("{:x}", random())).expect("it is a good key");
-        let value = Json::of(&format!("{:x}{:x}{:x}", random(), random(), random()));
-        let change = Change::Set { field: "field".into(), value: value.expect("it is a string") };
-        let (mut client, node, saved) = (world.client(), node.clone(), saved.clone());
-        let write = world.spawn(async move {
-            let answer = client.write(&node, vec![Op { row, change }]).await;
-            let position = answer.expect("nothing fails").position;
-            saved.lock().push(Saved {
-                sent: due,
-                took: due.elapsed(),
-                region: node.region(),
-                position,
-            });
+        sent += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
+        sleep_until(sent).await;
+        let row = RowKey::new("rows", &format!("{:x}", rand::random::<u32>())).expect("a good key");
+        let value = Json::of(&format!("{:x}", rand::random::<u128>())).expect("a string");
+        let op = Op { row, change: Change::Set { field: "field".into(), value } };
+        let (replica, saved) = (replica.clone(), saved.clone());
+        tokio::spawn(async move {
+            let (batch, options) =
+                (Batch::new(vec![op]).expect("a good write"), Default::default());
+            let position =
+                replica.write(batch, false, &options).await.expect("it is saved").position;
+            saved.lock().push(Saved { sent, took: sent.elapsed(), region, position });
         });
-        in_flight.push_back((due, write));
-        while in_flight.pop_front_if(|(sent, _)| sent.elapsed() > 2 * DRAIN_TIME).is_some() {}
     }
 }
 
-/// Notes when the last replica has applied each tide.
-async fn run_observer(world: World, shown: Arc<Mutex<Vec<(Arc<TideHeader>, Instant)>>>) {
-    let mut awaited = std::collections::VecDeque::from([world.newest_tide()]);
-    let mut newest = awaited[0].tide;
+/// Notes, every millisecond, the oldest tide that any replica shows.
+async fn run_observer(replicas: Vec<Replica>, shown: Record<(VersionVector, Instant)>) {
+    let options = RequestOptions { pull: Pull::None, ..RequestOptions::default() };
+    let version = async |it: &Replica| it.read(&[], &options).await.expect("it answers").version;
+    let mut tide = 0;
     loop {
-        let header = world.newest_tide();
-        if std::mem::replace(&mut newest, header.tide) < header.tide {
-            awaited.push_back(header);
+        let mut oldest = None;
+        for replica in &replicas {
+            let mut its = version(replica).await;
+            while its.tide() <= tide {
+                sleep(Duration::from_millis(1)).await;
+                its = version(replica).await;
+            }
+            oldest.take_if(|it: &mut tidemark_replica::Version| it.tide() > its.tide());
+            oldest.get_or_insert(its);
         }
-        let is_shown = |header: &mut Arc<TideHeader>| {
-            world.replicas.iter().all(|replica| replica.tide() >= Some(header.tide))
-        };
-        while let Some(header) = awaited.pop_front_if(is_shown) {
-            shown.lock().push((header, Instant::now()));
-        }
-        sleep(POLL_INTERVAL).await;
+        let oldest = oldest.expect("there are replicas").of_tide();
+        tide = oldest.tide();
+        shown.lock().push((oldest.vector(), Instant::now()));
     }
-}
-
-fn cross_region_bytes(world: &World) -> u64 {
-    let pairs = Region::ALL.into_iter().flat_map(|a| Region::ALL.map(|b| (a, b)));
-    let traffic = pairs.filter(|(a, b)| a != b).map(|(a, b)| world.bucket(a).traffic_from(b));
-    traffic.map(|it| it.bytes_up + it.bytes_down).sum()
-}
-
-/// Counts a request, and does not lose it.
-fn count(request: &Request) -> bool {
-    let (puts, gets) = REQUESTS.get();
-    REQUESTS.set(match request {
-        Request::Put { .. } | Request::List(_) => (puts + 1, gets),
-        Request::Get { .. } => (puts, gets + 1),
-        Request::Delete(_) => (puts, gets),
-    });
-    false
 }
 
 /// The median and the p99, in milliseconds.

@@ -258,6 +258,12 @@ impl CachedSst {
         rows.decode(index.find(first)..index.find(last) + 1).ok()
     }
 
+    /// The block that may have `key`, through the block cache, if the whole object is in memory.
+    pub fn resident_block_of(&self, key: &RowKey) -> Option<Arc<Block>> {
+        let rows = self.resident()?;
+        self.resident_block(&rows, rows.index_in_memory().find(key.as_bytes())).ok()
+    }
+
     fn resident_block(&self, rows: &InMemorySst, number: usize) -> Result<Arc<Block>> {
         let id = (self.sst.key, number);
         if let Some(block) = self.caches.block(id) {

@@ -78,6 +78,9 @@ pub(super) struct PushSchedule {
     busy_pushes: u32,
     /// Whether something was waiting for the next push before that was due.
     is_awaited: bool,
+    /// Whether the gap may be cut short: it is neither set by the operator nor stretched.
+    may_hurry: bool,
+    is_hurried: bool,
     rate: WriteRate,
 }
 
@@ -108,14 +111,25 @@ impl PushSchedule {
     pub fn new(fixed_gap: Option<Duration>) -> Self {
         let origin = Instant::now();
         let rate = WriteRate { per_second: 0.0, updated: origin, gap: Duration::MAX };
+        let (next, back_to_back, busy_pushes, is_awaited, may_hurry, is_hurried) =
+            Default::default();
         Self {
             fixed_gap,
             origin,
-            next: None,
-            back_to_back: 0,
-            busy_pushes: 0,
-            is_awaited: false,
+            next,
+            back_to_back,
+            busy_pushes,
+            is_awaited,
+            may_hurry,
+            is_hurried,
             rate,
+        }
+    }
+
+    /// Makes the next push due `now`, because many writes wait for it.
+    pub fn hurry(&mut self, now: Instant) {
+        if let Some((due, _)) = self.next.as_mut().filter(|_| self.may_hurry) {
+            (*due, self.is_hurried) = (now.min(*due), true);
         }
     }
 
@@ -148,10 +162,14 @@ impl PushSchedule {
         let usual = if conditions.is_short_of_cpu { timing.gap } else { by_rate };
         let gap = self.fixed_gap.unwrap_or(usual).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
+        self.may_hurry = self.fixed_gap.is_none() && gap == usual && !conditions.is_throttled;
+        // After a hurried push, the next is probably hurried too.
+        let is_hurried = std::mem::take(&mut self.is_hurried);
+        let gap = if is_hurried { Duration::from_millis(BURST_GAP_MS.into()) } else { gap };
         SendTiming {
             at_ms: (at - self.origin).as_millis() as u64,
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
-            steady: self.back_to_back >= STEADY_AFTER,
+            steady: self.back_to_back >= STEADY_AFTER && !is_hurried,
             jitter_ms: conditions.jitter.min(timing.max_jitter).as_millis() as u16,
             pressure: conditions.pressure(),
         }
@@ -219,6 +237,23 @@ mod tests {
             }
             assert!(gaps_ms.contains(&gaps[200]), "{per_second}: {gaps:?}");
             assert!(gaps[200..].iter().all(|&gap| gap == gaps[200]), "{per_second}: {gaps:?}");
+        }
+    }
+
+    #[test]
+    fn many_writes_cut_the_gap_short_unless_it_is_fixed_or_stretched() {
+        let stretched = Conditions { min_gap: MAX_STRETCHED_GAP, ..Conditions::default() };
+        let throttled = Conditions { is_throttled: true, ..Conditions::default() };
+        for (fixed_gap, conditions, is_cut_short) in [
+            (None, Conditions::default(), true),
+            (Some(Duration::from_secs(1)), Conditions::default(), false),
+            (None, stretched, false),
+            (None, throttled, false),
+        ] {
+            let (mut schedule, now) = (PushSchedule::new(fixed_gap), Instant::now());
+            schedule.push(now, true, conditions);
+            schedule.hurry(now);
+            assert_eq!(schedule.earliest() == now, is_cut_short);
         }
     }
 

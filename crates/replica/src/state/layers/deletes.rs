@@ -12,10 +12,8 @@ impl Layers {
         let (bytes, mut unseen) = (key.as_bytes(), Vec::new());
         let hash = KeyHash::of(bytes);
         for (_, tide) in self.tides_after(past.seen)?.filter(|(_, it)| it.may_contain(key, hash)) {
-            for block in tide.resident_blocks(bytes, bytes)? {
-                for (_, tombstone) in block.tombstones(|other| other == bytes) {
-                    unseen.extend(tombstone.unseen_by(past).cloned());
-                }
+            for (_, tombstone) in tide.resident_block_of(key)?.tombstones(|other| other == bytes) {
+                unseen.extend(tombstone.unseen_by(past).cloned());
             }
         }
         Some(unseen)
