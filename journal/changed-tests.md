@@ -1087,3 +1087,13 @@ A second reader found this change and the one before it sound.
 The checker held that a write had seen each earlier write of its log that had been answered before it was sent. But another replica can get a write in a tide, and answer its resend, before the log's owner
 learns that it is saved. A write has seen only what its own replica showed, and its token (W2). So an answer now counts only if the owner gave it, as in the torture test.
 `a_write_need_not_have_seen_a_segment_of_its_log_that_only_another_replica_had_shown` has both cases. Someone who did not write the change has checked it.
+## The last answers of conditional writes
+
+At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens
+of them named one row, which takes one change for each trip to the gatherer. In three traces that were read, a write was saved every 0.3 to 1 s throughout.
+So a conditional write now gets 15 s, and one more for each conditional write that was saved meanwhile. A stall or a livelock still fails, and other writes keep their limit.
+
+## One set of tests for all clients
+
+The Python client's tests of calls, failover, sessions, queries, large rows and watches moved to `clients/tests`, and now run with the TypeScript and Rust clients too. The 25 Rust tests that had the same names or steps were deleted.
+What only they had asserted was added: that the index's replica is remembered, that `too_large` and `key_reused` move the session, that a watch moves no other session, and that a read passes a paused replica.

@@ -29,6 +29,7 @@
 
 mod answer;
 mod batches;
+mod budget;
 mod client;
 mod condition;
 mod envelope;

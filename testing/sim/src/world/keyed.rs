@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidemark_crdt::{Batch, LogId, Op, WriteKey};
+use tidemark_crdt::{Batch, Condition, LogId, Op, Precondition, WriteKey};
 use tidemark_replica::{Error, KeyedAnswer, Outcome, Pull, WriteError};
 use tokio::time::{Instant, sleep};
 
@@ -14,6 +14,8 @@ use crate::{Promise, Violation};
 
 /// With no faults, a key whose home is dead gets its answer within this time.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A row takes one conditional change at a time. With no faults, each delays its rivals by less than this.
+const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// With no faults, a compactor that was just started gathers within this time.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -73,10 +75,37 @@ impl World {
         ops: Vec<Op>,
         if_exists: bool,
     ) -> KeyedWrite {
+        self.prepare(client, key, ops, if_exists, Vec::new())
+    }
+
+    /// As [`Self::keyed_write`], for a write that is saved only if `conditions` hold.
+    pub fn conditional_write(
+        &self,
+        client: &Client,
+        key: WriteKey,
+        conditions: Vec<Condition>,
+        ops: Vec<Op>,
+    ) -> KeyedWrite {
+        self.prepare(client, key, ops, false, conditions)
+    }
+
+    fn prepare(
+        &self,
+        client: &Client,
+        key: WriteKey,
+        ops: Vec<Op>,
+        if_exists: bool,
+        conditions: Vec<Condition>,
+    ) -> KeyedWrite {
         let (oracle, asked) = (self.context.oracle.clone(), client.ask(client.write_pull));
         let (pull, token, known) = (client.write_pull, client.token, asked.known.clone());
         let (id, ops) = oracle.lock().send_keyed(key.clone(), ops, if_exists, asked);
-        let batch = Batch::new(ops).expect("scenarios send only good writes");
+        let batch = match conditions.is_empty() {
+            true => Batch::new(ops),
+            false => Batch::new(oracle.lock().add_conditions(id, conditions.clone()))
+                .and_then(|batch| batch.only_if(Precondition::Conditions(conditions))),
+        };
+        let batch = batch.expect("scenarios send only good writes");
         let write = KeyedWrite { oracle, id, key, batch, if_exists, pull, token, known };
         self.context.keyed_writes.lock().push(write.clone());
         write
@@ -86,9 +115,14 @@ impl World {
     pub async fn answers_every_key(&self) -> Result<(), Violation> {
         let (writes, deadline) =
             (self.context.keyed_writes.lock().clone(), Instant::now() + ANSWER_TIMEOUT);
+        let saved_before = self.tally().true_conditions;
         let resend = async |write: &KeyedWrite| {
+            let is_conditional = !write.batch.precondition().conditions().is_empty();
             while !write.is_answered() {
                 let answer = self.client().send(&self.rng().pick(&self.replicas), write).await;
+                let turns =
+                    if is_conditional { self.tally().true_conditions - saved_before } else { 0 };
+                let deadline = deadline + TURN_TIMEOUT * turns as u32;
                 let (id, is_in_time) = (write.id, Instant::now() < deadline);
                 ensure!(is_in_time, Available, "write {id} is still told {answer:?}");
                 sleep(Duration::from_millis(100)).await;
