@@ -40,6 +40,7 @@ pub(crate) struct Fleet {
     pub batches: Batches,
     pub last_vector: LastVector,
     has_asked_for_home: OnceCell<()>,
+    writers: Option<Box<Fleet>>,
     options: Options,
 }
 
@@ -62,6 +63,7 @@ impl Fleet {
         let (health, keys) = (Arc::new(Health::new(replicas.len())), Keys::new(replicas.len()));
         let connections = Connections::new(&replicas, &options)?;
         Ok(Self {
+            writers: crate::writers::fleet_for(&replicas, &options)?.map(Box::new),
             connections,
             replicas,
             budget: RetryBudget::new(),
@@ -73,6 +75,11 @@ impl Fleet {
             has_asked_for_home: OnceCell::new(),
             options,
         })
+    }
+
+    /// The fleet that takes the writes.
+    pub fn for_writes(&self) -> &Self {
+        self.writers.as_deref().unwrap_or(self)
     }
 
     /// The replica at which calls start.
@@ -235,7 +242,7 @@ pub(crate) fn check_token(token: Option<&str>) -> Result<(), Error> {
     Ok(())
 }
 
-fn base_url(text: &str) -> Result<String, Error> {
+pub(crate) fn base_url(text: &str) -> Result<String, Error> {
     // A call's path is appended to the URL, and would be no path after either of these.
     let ends_with_path = !text.contains(['?', '#']);
     match Url::parse(text) {

@@ -47,6 +47,7 @@ mod session;
 mod vectors;
 mod watch;
 mod write;
+mod writers;
 
 pub use tidemark_api::{Code, Pull, Query};
 pub use tidemark_crdt::Json;

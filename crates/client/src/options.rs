@@ -34,6 +34,12 @@ pub struct Options {
     // homes by itself. Turn it on as the shell does, for one write. See
     // journal/bugs/shell_names_wrong_home.md.
     pub single_write: bool,
+    /// The URLs of a few replicas in this region that all its clients send their writes to. Each
+    /// client picks one at random, and writes to its other replicas only while none of these works.
+    // With 30 of 300 replicas writing, a write costs about half as much, and is saved and shown
+    // sooner. Off because a read just after a write then waits for a tide. Turn it on in a large
+    // fleet, where that wait does not matter. See journal/few-writers.md.
+    pub writers: Vec<String>,
 }
 
 impl Default for Options {
@@ -47,6 +53,7 @@ impl Default for Options {
             fail_fast: false,
             http1: false,
             single_write: false,
+            writers: Vec::new(),
         }
     }
 }
@@ -60,6 +67,7 @@ impl fmt::Debug for Options {
             .field("fail_fast", &self.fail_fast)
             .field("http1", &self.http1)
             .field("single_write", &self.single_write)
+            .field("writers", &self.writers)
             .finish_non_exhaustive()
     }
 }

@@ -144,12 +144,13 @@ impl Client {
         let if_exists = if_rows_exist.map_or(IfExists::All(if_exists), IfExists::Rows);
         let is_conditional = only_if.is_some();
         let body = json_body(&Write { ops, if_exists, only_if });
+        let fleet = self.fleet.for_writes();
         if attempts.key.is_none() {
-            self.fleet.prepare_first_key().await;
+            fleet.prepare_first_key().await;
         }
         let attempts = Mutex::new(attempts);
         let lock = || attempts.lock().unwrap_or_else(PoisonError::into_inner);
-        let keys = &self.fleet.keys;
+        let keys = &fleet.keys;
 
         let attempt = |attempt| {
             let Attempt { replica, .. } = attempt;
@@ -175,9 +176,9 @@ impl Client {
         };
         let is_slow = pull == Pull::Strong || is_conditional;
         let expected = if is_slow { ExpectedLatency::Slow } else { ExpectedLatency::Quick };
-        match self.fleet.retry_with(None, expected, attempt, on_failure).await {
+        match fleet.retry_with(None, expected, attempt, on_failure).await {
             Ok((Written { saved, session, replayed, .. }, replica)) => {
-                self.fleet.record_freshness(replica, false);
+                fleet.record_freshness(replica, false);
                 self.session.advance(sent, &session);
                 Ok(Saved { replayed, ..saved })
             }

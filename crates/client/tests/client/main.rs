@@ -9,6 +9,7 @@ mod connections;
 mod failover;
 mod lost_answers;
 mod watch;
+mod writers;
 
 use std::time::Duration;
 
