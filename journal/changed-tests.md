@@ -1087,6 +1087,12 @@ A second reader found this change and the one before it sound.
 The checker held that a write had seen each earlier write of its log that had been answered before it was sent. But another replica can get a write in a tide, and answer its resend, before the log's owner
 learns that it is saved. A write has seen only what its own replica showed, and its token (W2). So an answer now counts only if the owner gave it, as in the torture test.
 `a_write_need_not_have_seen_a_segment_of_its_log_that_only_another_replica_had_shown` has both cases. Someone who did not write the change has checked it.
+## Tides in a mirror
+
+`a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` empties a mirror, waits for the compactor to notice, denies all access, removes the mirror, and expects it to stay empty.
+With early tides, the gatherer may store a tide there in that wait, while the mirror is still listed. The test now empties the mirror again before it allows access, so it still fails at any object that is stored after the removal.
+
+The oracle refused any tide in a mirror. It now takes intact tides, refuses seals and copies, and fails if a tide that no snapshot covers is deleted there. The liveness phase fails if a covered one stays.
 ## The last answers of conditional writes
 
 At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, MirrorManifest};
@@ -10,7 +11,7 @@ use crate::machine::Process;
 use crate::oracle::SharedOracle;
 use crate::store::{Network, NodeLink, Objects, Throttle};
 use crate::{
-    Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
+    Cut, Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
 };
 
 /// Every bucket, and all of the network but the nodes' own links.
@@ -33,6 +34,7 @@ impl Buckets {
                 .into(),
             link: Link::new(format!("the bucket in {}", region.name())).into(),
             oracle: oracle.clone(),
+            is_destroyed: false.into(),
         };
         let pairs = Region::ALL.into_iter().flat_map(|a| Region::ALL.map(|b| (a, b)));
         let link = |(a, b): (Region, Region)| {
@@ -71,6 +73,7 @@ pub struct SimBucket {
     pub(super) network: Arc<Network>,
     link: Arc<Link>,
     oracle: Arc<SharedOracle>,
+    is_destroyed: AtomicBool,
 }
 
 /// What a mirror held at one instant.
@@ -117,14 +120,30 @@ impl SimBucket {
     pub fn damage(&self, key: ObjectKey, damage: Damage) {
         if self.network.is_home() {
             self.oracle.lock().damaged_object(key);
+        } else if self.oracle.lock().is_quorum() {
+            self.oracle.lock().damage_done = true;
         }
+        self.oracle.lock().place_has_forgotten();
         self.network.damage(key, damage);
     }
 
     /// Ends the faults of the bucket and of its link. What it has lost or damaged stays so.
     pub fn heal(&self) {
         self.network.heal();
-        self.link.reconnect();
+        if !self.is_destroyed() {
+            self.link.reconnect();
+        }
+    }
+
+    /// Cuts the bucket off for good. Requests then vanish if it is `silent`, and otherwise fail.
+    pub fn destroy(&self, silent: bool) {
+        tracing::info!("FAULT: the bucket{} is destroyed", self.network.suffix());
+        self.is_destroyed.store(true, Ordering::Relaxed);
+        self.link.cut_off(Cut { silent, ..Cut::BLACK_HOLE });
+    }
+
+    pub(super) fn is_destroyed(&self) -> bool {
+        self.is_destroyed.load(Ordering::Relaxed)
     }
 
     /// What is in the bucket.
@@ -146,6 +165,7 @@ impl SimBucket {
 
     /// Removes an object from a mirror. Here and below, a place of a quorum will do too.
     pub fn lose(&self, key: ObjectKey) {
+        self.oracle.lock().place_has_forgotten();
         self.mirror().lose(key);
     }
 
@@ -157,12 +177,14 @@ impl SimBucket {
     /// Makes a mirror hold what it held at `backup`.
     pub fn roll_back(&self, backup: &BucketBackup) {
         tracing::info!("FAULT: the bucket{} is rolled back", self.network.suffix());
+        self.oracle.lock().place_has_forgotten();
         *self.mirror().objects.lock() = backup.0.clone();
     }
 
     /// Deletes everything in a mirror.
     pub fn empty(&self) {
         tracing::info!("FAULT: the bucket{} is emptied", self.network.suffix());
+        self.oracle.lock().place_has_forgotten();
         *self.mirror().objects.lock() = Objects::default();
     }
 

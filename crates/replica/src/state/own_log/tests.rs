@@ -46,7 +46,7 @@ fn cut_unencoded(log: &mut OwnLog, applied: TideNo) -> CutSegment {
 }
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
-    let (position, bytes) = cut_unencoded(log, applied).encode();
+    let (position, bytes) = cut_unencoded(log, applied).encode(0);
     (position.seq, Segment::decode(ObjectKey::Segment(position), bytes).unwrap())
 }
 

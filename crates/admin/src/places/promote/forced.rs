@@ -1,0 +1,197 @@
+//! Making a new database of what the mirrors have (rule M11 in `docs/protocol.md`).
+//!
+//! The old home and its processes may be alive. So the new database has another id, under which its
+//! files and tides are stored again, and no key that an old process names is one of its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{Entry, History, Manifest, MirrorManifest, Retention, Seal};
+use tidemark_bucket::format::{Tide, TideHeader, TideId, invariants};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
+use tidemark_places::{Places, Root};
+use tokio::time::timeout;
+
+use super::files::{copy_missing, put_slot, sizes_in};
+use super::{ANSWER_TIMEOUT, COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
+use crate::places::examine::unfit;
+use crate::{Progress, Result};
+
+/// An intact tide from a mirror, which may not have counted.
+type EarlyTide = (Arc<TideHeader>, Bytes);
+
+/// A mirror that answers.
+struct Survivor {
+    bucket: Bucket,
+    snapshot: Option<Manifest>,
+}
+
+/// Promotes `target`, whose manifest is `mirror`, since the home is unusable for the reason `why`.
+pub(super) async fn promote(
+    places: &Places,
+    mirror: &MirrorManifest,
+    target: &Target<'_>,
+    why: String,
+    accept_loss: bool,
+    progress: &dyn Progress,
+) -> Result<Promoted> {
+    progress.begin("reading", None);
+    let survivors = find_survivors(places, mirror, target).await;
+    let base = newest_whole_snapshot(&survivors).await?;
+    let base =
+        base.ok_or_else(|| unfit(target.place, format!("{why}, and no mirror is filled")))?;
+    let tides = proven_tides(&base.header, &read_tides(&survivors, &base.header).await?);
+    let last = tides.last().map_or(&base.header, |(header, _)| header);
+    let salvage = Salvage { why, tide: last.tide, time_s: last.clocks.store.time_s };
+    if !accept_loss {
+        return Ok(Promoted::WouldLose(salvage));
+    }
+
+    let manifest = Manifest {
+        database: Nonce(places.env().random()),
+        retention: Retention::default(),
+        // The pins are manifests of the old database.
+        history: History::default(),
+        ..target.manifest_after(base, Vec::new())
+    };
+    let to = &target.bucket.for_database(manifest.database);
+    let sources = Vec::from_iter(survivors.iter().map(|it| &it.bucket));
+    let slots = slots_of(&base.header, tides).map(|(key, bytes)| put_slot(to, key, bytes));
+    futures::try_join!(
+        stream::iter(Vec::from_iter(slots)).buffer_unordered(COPY_CONCURRENCY).try_collect::<()>(),
+        copy_missing(base.files().cloned().collect(), &sources, to, progress),
+    )?;
+    for _ in 0..MAX_ATTEMPTS {
+        let Some(Versioned { revision, .. }) = target.read_mirror().await? else {
+            return Ok(Promoted::AlreadyHome);
+        };
+        if target.publish(&manifest, &revision).await? {
+            return Ok(Promoted::Forced(salvage));
+        }
+    }
+    Err(TOO_SLOW)
+}
+
+/// The mirrors that answer, with `target` first.
+async fn find_survivors(
+    places: &Places,
+    mirror: &MirrorManifest,
+    target: &Target<'_>,
+) -> Vec<Survivor> {
+    let read = async |place| {
+        let bucket = places.connect(place).ok()?.for_database(mirror.database);
+        match timeout(ANSWER_TIMEOUT, Root::read(&bucket)).await.ok()?.ok()? {
+            Root::Mirror(found) if found.value.database == mirror.database => {
+                Some(Survivor { bucket, snapshot: found.value.snapshot })
+            }
+            _ => None,
+        }
+    };
+    let others = mirror.places.mirrors.iter().filter(|&it| it != target.place);
+    let reads = Vec::from_iter([target.place].into_iter().chain(others).map(read));
+    join_all(reads).await.into_iter().flatten().collect()
+}
+
+async fn newest_whole_snapshot(survivors: &[Survivor]) -> Result<Option<&Manifest>> {
+    let listings = survivors.iter().map(|it| sizes_in(&it.bucket));
+    let listings = futures::future::try_join_all(Vec::from_iter(listings)).await?;
+    let is_whole = |manifest: &&Manifest| {
+        manifest
+            .files()
+            .all(|it| listings.iter().any(|sizes| sizes.get(&it.key()) == Some(&it.size())))
+    };
+    let snapshots = survivors.iter().filter_map(|it| it.snapshot.as_ref());
+    Ok(snapshots.filter(is_whole).max_by_key(|it| it.generation))
+}
+
+/// Every intact tide after `base` that a mirror has, by number.
+async fn read_tides(survivors: &[Survivor], base: &TideHeader) -> Result<Vec<EarlyTide>> {
+    let listings = survivors.iter().map(|it| it.bucket.list(Prefix::Tides, usize::MAX));
+    let listings = futures::future::try_join_all(Vec::from_iter(listings)).await?;
+    let mut holders = BTreeMap::<_, Vec<_>>::new();
+    for (survivor, listed) in survivors.iter().zip(listings) {
+        for object in listed {
+            if let ObjectKey::Tide(term, tide) = object.key
+                && tide > base.tide
+            {
+                holders.entry((tide, term)).or_default().push(&survivor.bucket);
+            }
+        }
+    }
+    let reads = holders.iter().map(|(&(tide, term), it)| read_tide(it, TideId { term, tide }));
+    let read = stream::iter(Vec::from_iter(reads)).buffered(COPY_CONCURRENCY);
+    Ok(read.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+async fn read_tide(holders: &[&Bucket], id: TideId) -> Result<Option<EarlyTide>> {
+    for holder in holders {
+        if let Some(bytes) = holder.get(id.key()).await?
+            && let Ok(tide) = Tide::decode(id.key(), bytes.clone())
+        {
+            return Ok(Some((tide.header, bytes)));
+        }
+    }
+    Ok(None)
+}
+
+/// The tides that follow `base` without a gap, and that a later header shows to have counted. Any
+/// other may have lost its slot at home to a seal, and may hold a write that was never saved.
+fn proven_tides(base: &TideHeader, found: &[EarlyTide]) -> Vec<EarlyTide> {
+    let is_proven = |tide: &TideHeader| {
+        let proves =
+            |later: &TideHeader| later.acknowledged >= tide.tide && later.descends_from(tide.id());
+        found.iter().any(|(later, _)| proves(later))
+    };
+    let (mut last, mut chain) = (base, Vec::new());
+    for (tide, bytes) in found {
+        let follows =
+            tide.tide == last.tide + 1 && invariants::check_succession(last, tide).is_ok();
+        if follows && is_proven(tide) {
+            chain.push((tide.clone(), bytes.clone()));
+            last = tide;
+        }
+    }
+    chain
+}
+
+/// The objects that lead to `base` from the terms before it, and on through `tides`.
+fn slots_of(base: &TideHeader, tides: Vec<EarlyTide>) -> impl Iterator<Item = (ObjectKey, Bytes)> {
+    let later = tides.iter().map(|(header, _)| header.id());
+    let ids = Vec::from_iter(base.lineage.iter().copied().chain([base.id()]).chain(later));
+    let seal = |pair: &[TideId]| {
+        let key = TideId { tide: pair[0].tide + 1, ..pair[0] }.key();
+        (pair[0].term != pair[1].term).then(|| (key, Seal { successor: pair[1].term }.encode(key)))
+    };
+    let seals = Vec::from_iter(ids.windows(2).filter_map(seal));
+    tides.into_iter().map(|(header, bytes)| (header.id().key(), bytes)).chain(seals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tide_is_taken_only_if_a_later_one_of_its_chain_acknowledges_it() {
+        let base = TideHeader::first(Nonce(1));
+        let next = |last: &TideHeader, acknowledged| TideHeader {
+            tide: last.tide + 1,
+            acknowledged,
+            ..last.clone()
+        };
+        let taken = |found: &[&TideHeader]| {
+            let found = Vec::from_iter(found.iter().map(|&it| (it.clone().into(), Bytes::new())));
+            Vec::from_iter(proven_tides(&base, &found).iter().map(|(it, _)| (it.term.0, it.tide)))
+        };
+        let second = next(&base, 1);
+        let beaten = next(&second, 1);
+        let successor = second.succeeded_by(Nonce(2), base.gatherer.clone());
+        let last = next(&successor, 3);
+        assert_eq!(taken(&[&second, &beaten]), []);
+        assert_eq!(taken(&[&second, &beaten, &successor]), [(1, 2)]);
+        assert_eq!(taken(&[&second, &beaten, &successor, &last]), [(1, 2), (2, 3)]);
+        assert_eq!(taken(&[&beaten, &successor, &last]), []);
+    }
+}
