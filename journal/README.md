@@ -39,7 +39,11 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 
 | Entry | Kind | Subject |
 |---|---|---|
-| [short-gaps](short-gaps.md) | Decision | The present push gap and tide gap. |
+| [racing](racing.md) | Decision | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
+| [few-writers](few-writers.md) | Decision | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
+| [unordered-listings](unordered-listings.md) | Decision | Stores that list in no order. |
+| [past-runs](past-runs.md) | Measurement | The benchmark's runs of earlier builds. |
+| [short-gaps](short-gaps.md) | Decision | The usual push gap, and the tide gap. |
 | [gaps](gaps.md) | Superseded by [in-step](in-step.md), then [short-gaps](short-gaps.md) | The first choice of those gaps, and what each costs. |
 | [in-step](in-step.md) | Superseded by [short-gaps](short-gaps.md) | Timing each push to arrive just before a tide. |
 | [probe-estimator](probe-estimator.md) | Decision | One estimator for when to ask for a log's next slot. |

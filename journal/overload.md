@@ -276,7 +276,7 @@ it takes an odd one. A socket that sets `IP_LOCAL_PORT_RANGE` is given both kind
 | 16,000 to 18,000 | 2,368 µs | 43 µs |
 
 So the pool now sets it. That needs Linux 6.8, and a TCP connector of our own, since `hyper_util`'s takes no such option. It moves the
-limit to the 28,232 ports that there are. [The performance page](../docs/performance.md#earlier-runs) has the runs with one port.
+limit to the 28,232 ports that there are. [The performance page](past-runs.md#earlier-runs) has the runs with one port.
 
 ## Scans that the queue did not see
 

@@ -53,7 +53,7 @@ definition was marked `#[deprecated]`, and the 5,000 warnings gave the exact pla
 
 ## The peak, before and after
 
-The machine and the columns are those of [the performance page](../docs/performance.md#earlier-runs).
+The machine and the columns are those of [the performance page](past-runs.md#earlier-runs).
 
 **At the peak, speed has stayed the same.** These runs are of `scripts/scenarios peak --latency cloud --seconds 40`, with 300 replicas and 400 million rows.
 

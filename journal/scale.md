@@ -88,7 +88,7 @@ was, which made a second, tiny fold just after it.
 ## 1,000 real replicas
 
 The [runs in three sites](three-sites.md#the-whole-peak) had measured their store more than the engine. So these runs have one site, packets of
-60,000 bytes, and the store's simulated delay. The results are on [the performance page](../docs/performance.md#more-replicas-and-more-writes).
+60,000 bytes, and the store's simulated delay. The results are on [the performance page](past-runs.md#more-replicas-and-more-writes).
 The engine was `40a9124`. The virtual machines had 8 cores, and the ten stores 4. Their traffic went through software tunnels, and their speed varied:
 the host took up to 3 cores from some. All used CUBIC.
 

@@ -92,7 +92,7 @@ write waits that much longer for about 20 s after a start or a takeover.
 ## The whole peak
 
 The load and the checking were [spread over the machines](spread-benchmark.md), and packets were 1,500 bytes. The
-results are on [the performance page](../docs/performance.md#on-separate-machines). This section is about the
+results are on [the performance page](past-runs.md#on-separate-machines). This section is about the
 store that they needed, since most of what went wrong was there. One machine sent 1.5 to 2.4 Gbit/s in a few streams,
 but only about 600 Mbit/s to hundreds of connections, and the fleet downloads 3 Gbit/s.
 

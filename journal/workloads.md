@@ -5,7 +5,7 @@ alone may be slow on anything else. So `tidemark-lab trace NAME DIR` writes four
 `bench --trace` replays and checks. `scripts/scenarios NAME` does both.
 
 The target for each is a visible p99 of 1,000 ms and no failure, with 300 replicas at the peak's rates, on
-`cloud`, starting cold. **At that size none met it:** [Performance](../docs/performance.md#earlier-runs) has those runs.
+`cloud`, starting cold. **At that size none met it:** [Performance](past-runs.md#earlier-runs) has those runs.
 Of the smaller runs below, only `cache` met the
 target in all. `social` and `jobs` meet it while the machine has cores to spare, and `results` never met it.
 

@@ -60,6 +60,7 @@ impl Target {
             fail_fast,
             http1: true,
             single_write: true,
+            ..Options::default()
         };
         let client = Client::with_options(url, options)?;
         Ok(match session {
