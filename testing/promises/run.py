@@ -26,6 +26,7 @@ import judge
 import mirrors
 import mixes_conditions  # noqa: F401
 import mixes_history  # noqa: F401
+import mixes_promotion  # noqa: F401
 import mixes_quorum  # noqa: F401
 import quorum
 import rows
@@ -174,9 +175,9 @@ class Run:
             await asyncio.sleep(self.dice.uniform(4, 10))
             await self.verify()
 
-    async def verify(self):
+    async def verify(self, *flags):
         t0 = self.record.now()
-        status, said = await self.cluster.cli("verify", who="us-east.admin")
+        status, said = await self.cluster.cli("verify", *flags, who="us-east.admin")
         self.record.add("verify", t0=t0, t1=self.record.now(), status=status, said=said[-3000:])
         return status == 0
 
@@ -233,9 +234,7 @@ class Run:
             await asyncio.sleep(1)
         began = self.record.now()
         while self.settings["keep"] <= 5 and not self.mix.history:
-            stats = [await store.call("GET", "/_store/stats") for store in c.deciding()]
-            objects = max(it.json()["objects"] for it in stats)
-            objects -= len(await listed(c.store, "restored", "/b/"))
+            objects = max([len(await listed(*place)) for place in mirrors.in_use(c)])
             self.record.add("bucket", t=self.record.now(), objects=objects)
             if objects <= most_objects(self.settings) or self.record.now() - began > 45:
                 break
@@ -339,7 +338,8 @@ def one(args):
 
 def every(args):
     worst = 0
-    for name in [n for n in MIXES if n not in ("ten-minutes", "sampler", "upgrade")] + ["contract"]:
+    apart = ("ten-minutes", "site-ten-minutes", "sampler", "upgrade")
+    for name in [n for n in MIXES if n not in apart] + ["contract"]:
         out = ["--out", f"{args.out}/{name}-{args.seed}"] if args.out else []
         worst = max(
             worst,
