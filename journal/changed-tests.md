@@ -1085,6 +1085,11 @@ A second reader found this change and the one before it sound.
 ## A watch whose position was swept
 
 `a_listener_whose_position_was_swept_gets_a_reset` waited only until the snapshot had the missed tide. That tide stays in the bucket for 2 s more, and a watch now resumes from it. The test now also waits until the tide is swept, and expects the same reset.
+## What a write has seen of its log, in the benchmark's checker
+
+The checker held that a write had seen each earlier write of its log that had been answered before it was sent. But another replica can get a write in a tide, and answer its resend, before the log's owner
+learns that it is saved. A write has seen only what its own replica showed, and its token (W2). So an answer now counts only if the owner gave it, as in the torture test.
+`a_write_need_not_have_seen_a_segment_of_its_log_that_only_another_replica_had_shown` has both cases. Someone who did not write the change has checked it.
 ## Tides in a mirror
 
 `a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_again` empties a mirror, waits for the compactor to notice, denies all access, removes the mirror, and expects it to stay empty.
