@@ -1,0 +1,202 @@
+//! How soon writes show everywhere, on virtual time.
+//!
+//! ```sh
+//! cargo run --profile sim -p tidemark-experiments --example visible -- --writers 30
+//! ```
+//!
+//! This is the real engine on one bucket, with a third of the replicas in each region. But nothing
+//! waits for a core, and there are no connections and no reads. So it compares timings whatever
+//! else the machine does, and does not replace the benchmark. `journal/racing.md` has the results.
+
+mod link;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::Parser;
+use futures::future::{BoxFuture, join_all};
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use tidemark_bucket::prices::{PER_CROSS_REGION_BYTE, PER_GET, PER_PUT_OR_LIST};
+use tidemark_bucket::{Bucket, Env, Host};
+use tidemark_compactor::Compactor;
+use tidemark_crdt::{Batch, Change, Json, Op, Position, RowKey, VersionVector};
+use tidemark_devstore::{Latency, Region};
+use tidemark_lsm::CompactionOptions;
+use tidemark_replica::{Config, Hold, Pull, Replica, RequestOptions};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::link::{BILL, Link};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const WARM_UP: Duration = Duration::from_secs(10);
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Parser)]
+struct Flags {
+    #[arg(long, default_value_t = 300)]
+    replicas: usize,
+    /// How many of the replicas take writes.
+    #[arg(long, default_value_t = 300)]
+    writers: usize,
+    /// Writes a second, in all.
+    #[arg(long, default_value_t = 30_000)]
+    rate: usize,
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    #[arg(long, default_value = "cloud", value_parser = ["cloud", "harsh", "standard"])]
+    latency: String,
+    /// How much the time to encode a tide varies. It is higher on a busy machine.
+    #[arg(long, default_value_t = 0.3)]
+    encoding_sigma: f64,
+    #[arg(long)]
+    tide_gap_ms: Option<u64>,
+}
+
+/// A machine whose wall clock follows the virtual time.
+struct Machine(Instant);
+
+impl Host for Machine {
+    fn wall_clock_ms(&self) -> u64 {
+        1_800_000_000_000 + self.0.elapsed().as_millis() as u64
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+}
+
+struct Saved {
+    sent: Instant,
+    took: Duration,
+    region: Region,
+    position: Position,
+}
+
+type Record<T> = Arc<Mutex<Vec<T>>>;
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() -> anyhow::Result<()> {
+    let flags = Flags::parse();
+    let (env, store) = (Env::new(Arc::new(Machine(Instant::now()))), Arc::new(InMemory::new()));
+    let latency = clap::ValueEnum::from_str(&flags.latency, false).map_err(anyhow::Error::msg)?;
+    let connect = |latency: Latency, region| {
+        let Flags { encoding_sigma, .. } = flags;
+        let link = Link { store: store.clone(), latency, region, encoding_sigma };
+        Bucket::new(Arc::new(link), env.clone())
+    };
+    tidemark_bucket::init(&connect(latency, Region::HOME), Default::default()).await?;
+    let config = tidemark_compactor::Config {
+        name: "compactor".into(),
+        tide_gap: flags.tide_gap_ms.map(Duration::from_millis),
+        compaction: CompactionOptions::COMPACTOR,
+    };
+    let [gathering, folding] = [(); 2].map(|()| connect(latency, Region::HOME));
+    let _compactor = Compactor::start(gathering, folding, config).await?;
+    let regions = Vec::from_iter(Region::ALL.into_iter().cycle().take(flags.replicas));
+    let start = async |&region: &Region| {
+        let disk = Bucket::local(Arc::new(InMemory::new()), env.clone());
+        let config = Config { hold: Hold::Hot, region: region.to_string(), ..Config::default() };
+        let replica = Replica::start(connect(latency, region), disk, config).await;
+        let replica = replica.expect("nothing fails");
+        replica.ready().await;
+        replica
+    };
+    let replicas = join_all(regions.iter().map(start)).await;
+
+    let (saved, shown) = (Record::default(), Record::default());
+    let rate = flags.rate as f64 / flags.writers as f64;
+    for (replica, region) in replicas.iter().zip(regions).take(flags.writers) {
+        tokio::spawn(run_writer(replica.clone(), region, rate, saved.clone()));
+    }
+    tokio::spawn(run_observer(replicas, shown.clone()));
+    report(flags.seconds, saved, shown).await;
+    std::process::exit(0)
+}
+
+async fn report(seconds: u64, saved: Record<Saved>, shown: Record<(VersionVector, Instant)>) {
+    sleep(WARM_UP).await;
+    let (began, _) = (Instant::now(), BILL.take());
+    sleep(Duration::from_secs(seconds)).await;
+    let (measured, [puts, gets, bytes]) = (began..Instant::now(), BILL.get());
+    sleep(DRAIN_TIME).await;
+
+    let (mut saved, shown) = (saved.lock(), shown.lock());
+    saved.retain(|write| measured.contains(&write.sent));
+    let shown_at = |write: &Saved| {
+        let first = shown.partition_point(|(vector, _)| !vector.includes(write.position));
+        shown.get(first).map_or(Instant::now(), |&(_, at)| at)
+    };
+    let [p50, p99] = percentiles(saved.iter().map(|write| shown_at(write) - write.sent));
+    let saved_p99 = Region::ALL.map(|region| {
+        percentiles(saved.iter().filter(|it| it.region == region).map(|it| it.took))[1]
+    });
+    let dollars = puts as f64 * PER_PUT_OR_LIST
+        + gets as f64 * PER_GET
+        + bytes as f64 * PER_CROSS_REGION_BYTE;
+    let [puts, gets, megabytes] = [puts, gets, bytes / 1_000_000].map(|it| it / seconds);
+    println!(
+        "visible {p50} / {p99} ms, saved p99 {saved_p99:?} ms, ${:.3} a million; \
+         {puts} PUTs, {gets} GETs and {megabytes} MB between regions a second",
+        dollars / saved.len() as f64 * 1e6
+    );
+}
+
+/// Sends writes at random times. Their rows make a tide about as large as in the benchmark.
+async fn run_writer(replica: Replica, region: Region, rate: f64, saved: Record<Saved>) {
+    let mut sent = Instant::now();
+    loop {
+        sent += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
+        sleep_until(sent).await;
+        let row = RowKey::new("rows", &format!("{:x}", rand::random::<u32>())).expect("a good key");
+        let value = Json::of(&format!("{:x}", rand::random::<u128>())).expect("a string");
+        let op = Op { row, change: Change::Set { field: "field".into(), value } };
+        let (replica, saved) = (replica.clone(), saved.clone());
+        tokio::spawn(async move {
+            let (batch, options) =
+                (Batch::new(vec![op]).expect("a good write"), Default::default());
+            let position =
+                replica.write(batch, false, &options).await.expect("it is saved").position;
+            saved.lock().push(Saved { sent, took: sent.elapsed(), region, position });
+        });
+    }
+}
+
+/// Notes, every millisecond, the oldest tide that any replica shows.
+async fn run_observer(replicas: Vec<Replica>, shown: Record<(VersionVector, Instant)>) {
+    let options = RequestOptions { pull: Pull::None, ..RequestOptions::default() };
+    let version = async |it: &Replica| it.read(&[], &options).await.expect("it answers").version;
+    let mut tide = 0;
+    loop {
+        let mut oldest = None;
+        for replica in &replicas {
+            let mut its = version(replica).await;
+            while its.tide() <= tide {
+                sleep(Duration::from_millis(1)).await;
+                its = version(replica).await;
+            }
+            oldest.take_if(|it: &mut tidemark_replica::Version| it.tide() > its.tide());
+            oldest.get_or_insert(its);
+        }
+        let oldest = oldest.expect("there are replicas").of_tide();
+        tide = oldest.tide();
+        shown.lock().push((oldest.vector(), Instant::now()));
+    }
+}
+
+/// The median and the p99, in milliseconds.
+fn percentiles(times: impl Iterator<Item = Duration>) -> [u128; 2] {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    [50, 99].map(|percent| times[times.len() * percent / 100].as_millis())
+}
