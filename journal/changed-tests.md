@@ -1108,5 +1108,6 @@ So a conditional write now gets 15 s, and one more for each conditional write th
 
 ## One set of tests for all clients
 
-The Python client's tests of calls, failover, sessions, queries, large rows and watches, and the Rust tests of batches, moved to `clients/tests`, and now run with every client. The 28 Rust tests that had the same names or steps were deleted.
+The Python client's tests of calls, failover, sessions, queries, large rows and watches, and the Rust tests of batches and writers, moved to `clients/tests`, and now run with every client. The 30 Rust tests that had the same names or steps were deleted.
 What only they had asserted was added: that the index's replica is remembered, that `too_large` and `key_reused` move the session, that a watch moves no other session, and that a read passes a paused replica.
+The test of writers now begins with one more write, since a busy machine can make a client give up asking for its home.

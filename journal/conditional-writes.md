@@ -52,7 +52,10 @@ Two hundred calls cannot tell those two apart. By the larger sample, the target 
 ### In the benchmark
 
 `bench --conditional SHARE` gives that share of the writes a condition that holds. Its first version drew from all writes, a tenth of which go to a few hubs. With 6 replicas, 600 writes a second
-and a share of 0.05, 26 attempts were refused as `contended`, and one write took 16 s to show. Now only writes to cold rows are drawn. The peak has not been run with it.
+and a share of 0.05, 26 attempts were refused as `contended`, and one write took 16 s to show. Now only writes to cold rows are drawn. The same run then had no failure and no wrong answer, and its 454 conditional writes were saved in 528 ms at the median,
+against 356 ms for the other writes to cold rows. That was at a load of about 150.
+
+Two targets have not been measured: that the peak's visible p99 does not move with a share of 0.01, and that 300 replicas which race for one row are answered in 2 s. The program's case `race` is for the second, and has never been run.
 
 ## In the simulator
 

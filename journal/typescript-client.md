@@ -15,6 +15,8 @@ A dispatch board runs in a browser, and there was no client for one. The Python 
 A browser may send a request again by itself when a reused connection closes. The clients make a new key once every attempt is known to be refused. Together those could count a write twice: the first copy is stored, and its repeat is refused.
 So with `fetch` a write keeps its key after any transient failure. It then names no home, since a key that moves to another replica would wait seconds for that. This was reasoned, and not seen in a browser.
 
+A warm `get`, one at a time, took 340 µs of the client's CPU with `node:http`, 760 with `fetch`, and 150 in Python. Each is the mean of 3,000 calls on a busy machine. The client has not been profiled.
+
 ## Integers
 
 A counter is always a `bigint`. "A `number` while it fits" would give a program that works until one row passes 2^53. A register's integer is a `bigint` only beyond that, since most registers hold small numbers that programs compute with.
@@ -26,7 +28,7 @@ Node.js 20 cannot show a reviver a number's text. So an answer with 16 digits in
 |---|---|
 | Cases as data, with a runner in each language | Each runner would need clusters, faults and proxies. |
 | A fake server | It would not show a paused process, or a real token. |
-| **The Python tests, with a driver for each other language** | Chosen. The tests were there, and 28 Rust tests were deleted. |
+| **The Python tests, with a driver for each other language** | Chosen. The tests were there, and 30 Rust tests were deleted. |
 
 The 212 tests took 128 s in ten processes, at a load of about 65 on 32 cores.
 

@@ -2,19 +2,19 @@
 
 import pytest
 from cluster import Cluster
-from remote import CLIENTS
 
 from tidemark import Client, RowId
 
 S1 = RowId("shipments", "S1")
 
 
-@pytest.mark.parametrize("connect", [it for it in CLIENTS if it != "rust"], indirect=True)
 def test_a_session_reads_its_writes_while_the_writers_fail_one_after_the_other(
     cluster: Cluster, connect: type[Client]
 ) -> None:
     own, *writers = cluster.start(3)
     db = connect(own, writers=writers)
+    # By its second write at the latest, a client names its writer as the home of its keys.
+    db.write([RowId("shipments", "other").incr("scans")])
     own_log, logs = db.status()["log"], []
     for count, killed in enumerate([None, None, 1, 2], 1):
         if killed is not None:
@@ -24,6 +24,6 @@ def test_a_session_reads_its_writes_while_the_writers_fail_one_after_the_other(
         assert row is not None
         assert row.counters == {"scans": count}
     assert own_log not in logs[:3]
-    assert len(set(logs[:2]) - {0}) == 1, "a client keeps its writer"
+    assert logs[0] == logs[1] != 0, "a client keeps its writer"
     with pytest.raises(ValueError, match="not a URL"):
         connect(own, writers=["replica-7"])

@@ -8,7 +8,6 @@ mod connections;
 mod failover;
 mod lost_answers;
 mod watch;
-mod writers;
 
 use std::time::Duration;
 

@@ -21,6 +21,7 @@ struct Call {
     call: String,
     on: usize,
     replicas: Vec<String>,
+    writers: Vec<String>,
     token: Option<String>,
     tls_ca: Option<String>,
     timeout: Option<f64>,
@@ -163,6 +164,7 @@ impl Call {
             retry_for: self.retry_for.map_or(default.retry_for, Duration::from_secs_f64),
             fail_fast: self.fail_fast,
             http1: self.http1,
+            writers: self.writers.clone(),
             ..default
         }
     }
