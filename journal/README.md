@@ -22,6 +22,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [pasts](pasts.md) | Decision | A write's past is a session token, so that waiting changes nothing. |
 | [format-4](format-4.md) | Decision | An upgrade that rewrites only the manifest. |
 | [takeover](takeover.md) | Decision | Replacing a dead gatherer quickly, and letting a slow one finish. |
+| [one-detector](one-detector.md) | Decision | A failure detector without I/O, and one count of false takeovers. |
+| [quorum-manifest](quorum-manifest.md) | Decision | Consensus on the manifest of three places, a takeover in three round trips, and healing. |
 | [strong-reads](strong-reads.md) | Decision | The drain, a read barrier over all logs. |
 | [sweeping](sweeping.md) | Decision | Garbage collection that is safe when a DELETE takes effect late. |
 | [keyed-writes](keyed-writes.md) | Decision | Writes that take effect once: receipts, proposals and homes. |

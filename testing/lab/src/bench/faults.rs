@@ -133,8 +133,9 @@ impl Fault {
             let is_bucket = matches!(target, Target::Bucket(_) | Target::AllBuckets);
             ensure!(is_bucket, "{kind} is a fault of a bucket, and not of {target}");
         }
+        let has_other_copy = places == Places::Quorum && buckets.len() == 1;
         ensure!(
-            !matches!(kind, Wipe | Rollback) || !buckets.contains(&Region::UsEast),
+            !matches!(kind, Wipe | Rollback) || !buckets.contains(&Region::UsEast) || has_other_copy,
             "the bucket in us-east cannot be wiped or rolled back: it has the only copy of the data"
         );
         Ok(())

@@ -68,7 +68,7 @@ use crate::cluster::Cluster;
 /// Runs the benchmark, writes its report and prints a summary. Fails if the cluster misbehaved.
 pub async fn run(options: &Options) -> Result<()> {
     let trace = options.trace.as_deref().map(Trace::survey).transpose()?;
-    options.fault.iter().try_for_each(|fault| fault.check(options.cluster.places))?;
+    options.fault.iter().try_for_each(|fault| fault.check(options.cluster.places()))?;
     let mut cluster = None;
     if options.cluster.fleet.is_none() {
         cluster = Some(Cluster::new(options.config(trace.as_ref()))?);

@@ -115,9 +115,10 @@ async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<
 }
 
 /// Whether a fault of `target` leaves the replicas of `region` without a bucket to save to: it hits
-/// every bucket, or their link to the home.
+/// every bucket, or their link to the only one that takes writes.
 fn strands(target: &Target, places: Places, region: Region) -> bool {
     match *target {
+        Target::Link(..) if places == Places::Quorum => false,
         Target::Link(Region::UsEast, far) | Target::Link(far, Region::UsEast) => far == region,
         _ => target.buckets(places) == places.regions(),
     }

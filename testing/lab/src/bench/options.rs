@@ -91,7 +91,12 @@ pub struct ClusterOptions {
     pub compactors: usize,
     /// How many regions have a bucket. With three, every second compactor is in london.
     #[arg(long, value_enum, default_value_t, conflicts_with = "fleet")]
-    pub places: Places,
+    places: Places,
+    /// Make the three buckets a quorum, so that any site can fail.
+    // This measures a database that outlives a region. Off because one bucket is the usual setup.
+    // Turn it on with faults of a site. See journal/quorum-manifest.md.
+    #[arg(long, conflicts_with_all = ["fleet", "places", "reuse"])]
+    quorum: bool,
     /// Passed to the stores.
     #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "harsh", "express", "none"])]
     pub latency: String,
@@ -205,6 +210,10 @@ impl Options {
 }
 
 impl ClusterOptions {
+    pub fn places(&self) -> Places {
+        if self.quorum { Places::Quorum } else { self.places }
+    }
+
     pub fn config(&self, replicas: usize) -> ClusterConfig {
         let mut replica = extras(&self.replica_args);
         replica.args.extend(flags([
@@ -218,7 +227,7 @@ impl ClusterOptions {
             work: self.work.clone(),
             replicas,
             compactors: self.compactors,
-            places: self.places,
+            places: self.places(),
             latency: self.latency.clone(),
             partition: self.partition.clone(),
             init: Extras::args(self.init_args()),

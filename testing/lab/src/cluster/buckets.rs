@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use object_store::ObjectStore;
 use object_store::path::Path;
 
-use super::{Cluster, ExternalBucket, Node, Region, StoreControl};
+use super::{Cluster, ExternalBucket, Node, Places, Region, StoreControl};
 
 impl Cluster {
     /// The database's URL, as `--bucket` takes it.
@@ -56,7 +56,7 @@ impl Cluster {
 
     /// Adds the mirrors to the database, if the cluster has any, and waits until they are filled.
     pub async fn add_mirrors(&self) -> Result<()> {
-        if self.config.places.mirrors().is_empty() {
+        if self.config.places != Places::Three {
             return Ok(());
         }
         self.set_places(self.config.places.regions()).await
@@ -66,8 +66,13 @@ impl Cluster {
     pub async fn set_places(&self, regions: &[Region]) -> Result<()> {
         let mut command = self.command("places");
         self.point_at_buckets(command.arg("set"), "local.places");
-        command.args(regions.iter().map(|&it| format!("{it}={}", self.bucket_url_in(it))));
+        command.args(regions.iter().map(|&it| self.place_in(it)));
         super::process::succeed(command).await.map(drop)
+    }
+
+    /// The name and the URL of the place in `region`, as commands take them.
+    pub(super) fn place_in(&self, region: Region) -> String {
+        format!("{region}={}", self.bucket_url_in(region))
     }
 
     /// The home bucket and the database's prefix in it, reached as a tool reaches it.
@@ -89,9 +94,12 @@ impl Cluster {
         Ok(object_store::parse_url_opts(&self.bucket_url_in(region).parse()?, options)?)
     }
 
-    /// Names the home bucket, and gives access to every bucket.
+    /// Names the home bucket or a quorum's places, and gives access to every bucket.
     pub(super) fn point_at_buckets(&self, command: &mut Command, access_key: &str) {
-        command.args(["--bucket", self.bucket_url()]);
+        command.arg("--bucket").arg(match self.config.places {
+            Places::Quorum => Region::ALL.map(|region| self.place_in(region)).join(","),
+            Places::One | Places::Three => self.bucket_url().into(),
+        });
         command.envs(self.access_to(Region::UsEast, access_key));
         if self.store().is_ok() {
             command.env("NO_PROXY", "*");

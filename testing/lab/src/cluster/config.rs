@@ -108,6 +108,9 @@ pub enum Places {
     /// That bucket, and a mirror in each other region.
     #[value(name = "3")]
     Three,
+    /// Three buckets, of which any two are a quorum. The benchmark's `--quorum` chooses it.
+    #[value(skip)]
+    Quorum,
 }
 
 impl Places {
@@ -115,11 +118,11 @@ impl Places {
     pub fn regions(self) -> &'static [Region] {
         match self {
             Places::One => &[Region::UsEast],
-            Places::Three => &Region::ALL,
+            Places::Three | Places::Quorum => &Region::ALL,
         }
     }
 
-    /// The regions that have a mirror.
+    /// The regions that have a mirror, or a quorum's other places.
     pub fn mirrors(self) -> &'static [Region] {
         &self.regions()[1..]
     }
@@ -228,7 +231,7 @@ impl ClusterConfig {
     /// Where a node is. With three places, every second compactor is in London.
     pub fn region_of(&self, node: Node) -> Region {
         match node {
-            Node::Compactor(index) if self.places == Places::Three => Region::ALL[index % 2],
+            Node::Compactor(index) if self.places != Places::One => Region::ALL[index % 2],
             _ => node.region(),
         }
     }

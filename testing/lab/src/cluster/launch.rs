@@ -58,6 +58,10 @@ impl Cluster {
     /// Creates the database.
     pub async fn init(&self) -> Result<()> {
         let mut command = self.tool("init");
+        if self.config.places == Places::Quorum {
+            command.args(Region::ALL.map(|it| format!("--place={}", self.place_in(it))));
+            command.arg("--experimental");
+        }
         command.args(&self.config.init.args).envs(self.config.init.env.iter().cloned());
         succeed(command).await.map(drop)
     }

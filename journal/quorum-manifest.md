@@ -1,0 +1,80 @@
+# The manifest of a quorum, and its takeover
+
+With one bucket, the store decides every race: one compare-and-swap picks the manifest, and one create-if-absent picks a tide or a seal.
+With [three places](../docs/protocol/quorum-manifest.md) of which any one may be gone, nothing does. A tide can win in one place and a seal in another, while the third is silent.
+So one object has to be decided by consensus, and everything else has to follow from it. That object is the manifest.
+
+## The register
+
+| Option | Why not |
+|---|---|
+| Ballots for every slot of the tides | Each tide would need a second round trip whenever anything is in doubt. |
+| A leader with a lease | Safety would rest on a timer. |
+| A small register for the terms alone | Votes would be smaller. But readers would poll two objects, and a takeover could not check the snapshot in the same swap. |
+| **CASPaxos on the whole manifest** | Chosen. A swap costs four round trips, and a compactor makes at most one a second. |
+
+About a hundred callers read or swap the manifest through a `Bucket`. Each client of a quorum holds the register, so none of them changed.
+A takeover keeps the generation, as it does in one bucket, and a snapshot takes over whatever terms it finds. So neither makes the other fail for good, and no claim's timer starts again.
+
+### A false silence forked the manifest
+
+The first random runs found two forks in 500 seeds (`quorum` 309 and 363), although only London forgot its vote and no place was down.
+A place counts as silent if it is later than the others by 300 ms and its own round trip. But a promise that meets a changed vote is a failed PUT, a GET and a second PUT, and so is a
+publication. Sydney was therefore called silent, which made the one pair of faults that a quorum does not survive out of a single fault. The model could not show this, since it has no time.
+
+A promise is now a kind of request of its own, with a margin of 2.5 s. A place that has answered nothing since a failed GET is still not waited for, so the loss of a region costs no more.
+A place that serves reads and hangs on writes now delays a swap by that margin. Sending each of the three requests as a round of its own was the other option. It would not have covered a large vote on a new connection.
+
+## Adoption
+
+The design stored an adopted tide in the new term's log. Then two tides could have one number in one history, a header's term was no longer its log, and checksums, which depend on the key, needed a second term.
+A term has one writer, so the key of a tide's copy can only ever get that tide's bytes. Storing it there needs no new field, and leaves lineage, tokens and sweeping as they were.
+
+## Sweeping
+
+The design listed all places together, and deleted no key that held a seal anywhere. That guards against deleting one key everywhere. A sweeper that judges each place by that place's own listing never does so:
+it may delete the third place's tide from a sealed slot, which is as if that tide had never landed. So each place runs the unchanged sweeper, and a slow place delays no other.
+What remains is a repeated DELETE that lands after a seal was healed into that slot. It undoes the healing until the next listing.
+
+A seal is healed only if both other places hold it. One that only a single place holds never ended a log, or is being deleted by its owner, and spreading it would keep it for ever.
+
+## Round trips
+
+The simulator, with the latencies of `cloud`, when US-East is destroyed and a compactor in London takes over. One trace, in ms after the loss:
+
+| | |
+|---|--:|
+| London finds US-East silent | 400 |
+| Two probes through Sydney have found no tide, and it starts to prepare | 800 |
+| It has read the votes and the last slot, and sends the seal and the promise | 1,160 |
+| It sends the manifest to be accepted | 1,480 |
+| The manifest is chosen, and it gathers | 1,850 |
+
+In order, the steps would take six round trips of about 300 ms before the first tide: the last slot, the seal, the votes, the promise, the acceptance and the publication. Each adopted tide would add two. Three remain.
+The promise may come before the seal, because an acceptance succeeds only if no other swap was chosen in between. The model draws both orders.
+
+Two more could go, and were not tried. A standby could read the votes after each manifest, and could store its first tide before its term is chosen.
+
+## Getting the work back
+
+A replica is asked to stop, because a seal rarely wins a slot in a busy log. In a quorum one seal in any place stops the gatherer, and adoption takes care of the rest. So the preferred compactor simply seals.
+
+| From the old gatherer's stop until the new one starts | One trace each, ms |
+|---|--:|
+| Rounds of one and then four seals, with the promise beside them | 620 |
+| Twelve seals at once, while a snapshot's swap conflicts with the promise | 690 |
+| **The promise first, and then twelve seals at once** | 330 |
+
+A gatherer whose own place had come back first just stopped, and waited for its own timeout. In an idle fleet that left 2.2 to 3.7 s without tides, and strong reads timed out (`quorum` 28 and 227). It now seals its own term at once.
+
+## The model
+
+[`testing/models/quorum`](../testing/models/quorum/cases.py) checks every state of a log, a takeover and three swaps, and 5,000 random schedules of the whole for each of seven kinds of fault. Extending it showed these rules:
+
+- A damaged object is no answer. Taking it for a seal loses a saved write (`damage_is_seal`).
+- A slot ahead shows freshness only if it is truly absent, and the reader gets the tide before it in that same term (`seal_is_absence`, `absence_in_any_term`).
+- A tide that was fetched early is proven by a later manifest only if its own term holds that number (`keep_unapplied`).
+- A check that an applied tide is still there must look at its copy if a manifest that is read *afterwards* shows a later term. Otherwise it raises a false alarm.
+- A place must accept a ballot that it has never promised. One that answers reads and not writes would otherwise end every swap.
+
+One switch could not be made to fail in 20,000 schedules: leaving the old seals unhealed after a move. Only the small models show why healing is needed (`no_heal`). The model has no damaged votes, and no timers.
