@@ -66,6 +66,12 @@ A replica is asked to stop, because a seal rarely wins a slot in a busy log. In 
 | **The promise first, and then twelve seals at once** | 330 |
 
 A gatherer whose own place had come back first just stopped, and waited for its own timeout. In an idle fleet that left 2.2 to 3.7 s without tides, and strong reads timed out (`quorum` 28 and 227). It now seals its own term at once.
+A gatherer whose home was silent also stopped, so that a compactor beside another bucket could go first. But that one may be dead, and the fault may just have ended (`quorum` 301). Now it moves too, and says in its headers that it is far from its home.
+
+## Swaps that compete
+
+At first a swap that met an unfinished promise, or was outbid, slept for 1.2 s, and a swap whose condition had failed still promised and chose. With five processes that all mark a new database as opened, the losers kept outbidding
+the first takeover, and gathering began 4.7 s after their start. Now a swap polls the votes until its rival has finished, and gives up with no promise if they show a chosen manifest that it cannot follow.
 
 ## The model
 

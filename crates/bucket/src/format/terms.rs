@@ -84,6 +84,8 @@ pub struct Placement {
     pub version: u32,
     /// The place of that list that is nearest to the gatherer.
     pub home: usize,
+    /// Whether the gatherer is in another region than that home, because its own place was silent.
+    pub is_displaced: bool,
     /// Each earlier version that a live log may have, oldest first, with the first log that is too
     /// new to have it. A log has the version of the term that admitted it.
     pub older_logs: Vec<(u32, LogId)>,

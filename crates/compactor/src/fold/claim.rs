@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{Features, Manifest};
 use tidemark_bucket::{Error, Nonce, Versioned};
+use tidemark_places::Kind;
 use tokio::time::{Instant, sleep};
 
 use super::FoldTask;
 
 /// Added to twice `snapshot_every`, so that a short interval still leaves time for slow requests.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+/// In a quorum a swap may also have to wait for a takeover, or find out that a place is silent.
+const QUORUM_MARGIN: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
 impl FoldTask {
@@ -47,7 +50,9 @@ impl FoldTask {
                     vacant_since =
                         manifest.value.is_vacant().then(|| vacant_since.unwrap_or(since));
                     let is_quiet = asked - vacant_since.unwrap_or(since)
-                        >= takeover_timeout(&manifest.value) + extra_wait;
+                        >= takeover_timeout(&manifest.value)
+                            + extra_wait
+                            + self.head_start_of_others();
                     if asked >= not_before && is_quiet {
                         let next = next_epoch(&manifest.value, &self.name, since.elapsed());
                         let claim = Manifest { claim: nonce, ..next };
@@ -68,6 +73,12 @@ impl FoldTask {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// A compactor whose own place is silent lets the others claim first.
+    fn head_start_of_others(&self) -> Duration {
+        let is_silent = self.main_places.quorum().is_some_and(|it| it.own().is_silent(Kind::Read));
+        if is_silent { QUORUM_MARGIN } else { Duration::ZERO }
     }
 
     /// The sweeper may act on a manifest only once that manifest has a second copy.
@@ -97,6 +108,7 @@ pub(super) fn takeover_timeout(manifest: &Manifest) -> Duration {
     if manifest.is_vacant() {
         Duration::ZERO
     } else {
-        2 * manifest.settings.snapshot_every + TIMEOUT_MARGIN
+        let margin = if manifest.places.is_quorum() { QUORUM_MARGIN } else { Duration::ZERO };
+        2 * manifest.settings.snapshot_every + TIMEOUT_MARGIN + margin
     }
 }

@@ -24,7 +24,7 @@ const READ_SILENCE: Duration = Duration::from_secs(2);
 /// After this long it stops, since it could not even learn that it has been replaced. That is
 /// longer than the timeout of a request, so that slow answers never end a term.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
-/// A gatherer stops once its home has been silent for this long.
+/// A gatherer moves once its home has been silent for this long.
 const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(1);
 /// A tide that is not stored after this long is overdue.
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
@@ -197,8 +197,7 @@ impl Fitness {
         let misplaced_for = self.misplaced_since.map(|it| self.now - it.max(self.running_since));
         if misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
         {
-            // If its own place is silent, a compactor beside another should go first.
-            let (why, goes_on) = ("another place is a better home", seen.is_displaced);
+            let (why, goes_on) = ("another place is a better home", true);
             Verdict::Stop(Ending { why, is_false_takeover: false, has_failed: false, goes_on })
         } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
             Ending::voluntary("a compactor asked for a handover", false)

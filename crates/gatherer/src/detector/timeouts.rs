@@ -90,11 +90,12 @@ impl Standing {
     }
 
     /// Whether this process ranks as a compactor, and should take the place of another because its
-    /// home comes earlier in the list. The other first finishes its backlog.
+    /// home comes earlier in the list, or the other is displaced. The other first finishes its backlog.
     pub fn has_preferred_home(self, at: &Progress) -> bool {
         let header = &at.header;
         let is_settled = at.term == header.term && header.takeovers_since(header.caught_up) == 0;
-        let is_preferred = !self.is_displaced && self.home < header.placement.home;
+        let is_preferred = !self.is_displaced
+            && (self.home < header.placement.home || header.placement.is_displaced);
         self.rank() == Role::Compactor && !self.wants_handover(at) && is_settled && is_preferred
     }
 

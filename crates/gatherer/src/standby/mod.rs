@@ -120,7 +120,8 @@ impl Standby {
             let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
             watch = Watch::default();
             if ending.goes_on {
-                next = Some(Takeover::without_waiting(End::at(self.progress.borrow().clone())));
+                let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
+                next = Some(Takeover::without_waiting(End::at(Progress { term, ..last })));
             }
             if ending.has_failed {
                 self.stay_out.begin();
@@ -191,6 +192,11 @@ impl Standby {
         self.config.gatherer.role == Role::Compactor
     }
 
+    /// Whether the home is not this process's own place.
+    pub fn is_displaced(&self) -> bool {
+        self.places.own_index() != self.in_region.own_index()
+    }
+
     /// See [`Standing::rank`].
     pub fn rank(&self) -> Role {
         self.standing().rank()
@@ -202,7 +208,7 @@ impl Standby {
             stays_out: self.stay_out.is_in_force(),
             jitter: self.jitter,
             home: self.places.own_index(),
-            is_displaced: self.places.own_index() != self.in_region.own_index(),
+            is_displaced: self.is_displaced(),
             majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
                 quorum.nearest(Kind::TideWrite)[Quorum::MAJORITY - 1].distance()
             }),

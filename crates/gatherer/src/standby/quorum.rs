@@ -97,7 +97,8 @@ impl Standby {
             Role::Replica => 1,
         };
         let votes = end.prepared.votes.take();
-        let promising = promise(quorum, votes, priority);
+        let bid = Bid { quorum, priority, old };
+        let promising = bid.promise(votes);
         // A promise holds only while no other swap is chosen, so it need not follow the seals. But
         // they stop a live gatherer, and then wait until any conflict over the promise is settled.
         let (sealed, promised) = if end.prepared.is_gatherer_alive {
@@ -117,8 +118,7 @@ impl Standby {
         }
         let version = self.places.version();
         let term = Term { id: term, first: end.after.header.tide + 1, version, home };
-        let chosen = choose(quorum, promised, priority, |found| found.with_term(old, term)).await?;
-        let Some(chosen) = chosen else { return Ok(None) };
+        let chosen = bid.choose(promised, term).await?;
         if chosen.terms.last() != Some(&term) {
             return quorum.publish(&chosen).await.map(|()| None);
         }
@@ -174,37 +174,53 @@ async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
     quorum.store_in_two(Kind::TideWrite, put).await
 }
 
-async fn promise(quorum: &Quorum, votes: Option<Votes>, priority: u8) -> Result<Option<Promise>> {
-    let votes = match votes {
-        Some(votes) => votes,
-        None => quorum.read_votes().await?,
-    };
-    quorum.promise(votes, priority).await
+/// An attempt to end the term `old` in the manifest.
+struct Bid<'a> {
+    quorum: &'a Quorum,
+    priority: u8,
+    old: Nonce,
 }
 
-/// Returns a manifest that is chosen after `change` was proposed, unless rivals keep winning.
-async fn choose(
-    quorum: &Quorum,
-    mut promised: Result<Option<Promise>>,
-    priority: u8,
-    change: impl Fn(&Manifest) -> Option<Manifest>,
-) -> Result<Option<Arc<Manifest>>> {
-    let mut has_proposed = false;
-    for _ in 0..MAX_SWAP_ATTEMPTS {
-        if let Some(promise) = promised? {
-            has_proposed = true;
-            if let Some(chosen) = quorum.choose(promise, &change).await? {
-                return Ok(Some(chosen));
-            }
-        }
-        // A standby that knows of another term must not delay the winner's swaps.
-        let known = quorum.nearby_manifest().await?;
-        if change(&known).is_none() {
-            return Ok(has_proposed.then_some(known));
-        }
-        promised = promise(quorum, None, priority).await;
+impl Bid<'_> {
+    fn is_open(&self, manifest: &Manifest) -> bool {
+        manifest.terms.last().is_some_and(|last| last.id == self.old)
     }
-    Ok(None)
+
+    async fn promise(&self, votes: Option<Votes>) -> Result<Option<Promise>> {
+        let votes = match votes {
+            Some(votes) => votes,
+            None => self.quorum.read_votes().await?,
+        };
+        // The votes may also be older than the term, which has then been chosen since.
+        let known = self.known().terms.takeovers;
+        let can_follow = |it: &Manifest| self.is_open(it) || it.terms.takeovers < known;
+        self.quorum.promise(votes, self.priority, can_follow).await
+    }
+
+    /// Proposes `term`, and returns the newest manifest that is then known to be chosen.
+    async fn choose(
+        &self,
+        mut promised: Result<Option<Promise>>,
+        term: Term,
+    ) -> Result<Arc<Manifest>> {
+        for _ in 0..MAX_SWAP_ATTEMPTS {
+            if let Some(promise) = promised? {
+                let change = |found: &Manifest| found.with_term(self.old, term);
+                if let Some(chosen) = self.quorum.choose(promise, change).await? {
+                    return Ok(chosen);
+                }
+            }
+            if !self.is_open(&self.known()) {
+                break;
+            }
+            promised = self.promise(None).await;
+        }
+        Ok(self.known())
+    }
+
+    fn known(&self) -> Arc<Manifest> {
+        self.quorum.own().bucket().known_manifest().expect("the manifest has been opened").0
+    }
 }
 
 async fn publish(quorum: Quorum, manifest: Arc<Manifest>) {

@@ -135,7 +135,9 @@ impl Fault {
         }
         let has_other_copy = places == Places::Quorum && buckets.len() == 1;
         ensure!(
-            !matches!(kind, Wipe | Rollback) || !buckets.contains(&Region::UsEast) || has_other_copy,
+            !matches!(kind, Wipe | Rollback)
+                || !buckets.contains(&Region::UsEast)
+                || has_other_copy,
             "the bucket in us-east cannot be wiped or rolled back: it has the only copy of the data"
         );
         Ok(())

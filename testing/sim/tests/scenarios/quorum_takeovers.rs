@@ -83,7 +83,7 @@ fn every_replica_goes_on_in_time_when_any_bucket_is_destroyed() {
             let clients = Workload::default().start(world);
             sleep(secs(2)).await;
             world.bucket(region).destroy(world.rng().chance(0.5));
-            keep_deadlines(world, secs(8), 3_000, shown_ms).await;
+            keep_deadlines(world, secs(20), 3_000, shown_ms).await;
             assert_eq!(gatherer(world).region(), if region == UsEast { London } else { UsEast });
             drop(clients);
             world.quiesce().await

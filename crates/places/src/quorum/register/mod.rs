@@ -25,16 +25,17 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_bucket::format::{Ballot, Manifest, Vote};
 use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result};
+use tokio::time::{Instant, timeout};
 
 use self::rules::Request;
 use self::votes::Held;
 use super::{Answers, Kind, Place, Quorum};
 
-/// The wait for a rival's swap. It is time for two round trips to the other side of the world, on
-/// new connections.
-const RIVAL_WAIT: Backoff = Backoff::from_millis(1200);
-/// The wait before the caller tries again after a rival of less importance has outbid it.
-const RETRY_WAIT: Backoff = Backoff::from_millis(20);
+/// The longest wait for a rival's swap. It is time for a few round trips to the other side of the
+/// world, on new connections.
+const RIVAL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The pause before another look at a rival's swap, and after being outbid.
+const RIVAL_BACKOFF: Backoff = Backoff::from_millis(100);
 /// A ballot's priority, unless it is a takeover's.
 const USUAL_PRIORITY: u8 = 0;
 /// The most that the nearest place's manifest is waited for, besides a round trip.
@@ -76,7 +77,7 @@ impl Quorum {
     pub async fn nearby_manifest(&self) -> Result<Arc<Manifest>> {
         let nearest = self.nearest(Kind::Read)[0];
         let read = nearest.bucket().published_manifest();
-        match tokio::time::timeout(NEARBY_PATIENCE + nearest.distance(), read).await {
+        match timeout(NEARBY_PATIENCE + nearest.distance(), read).await {
             Ok(Ok(Some(_))) => self.known_manifest(),
             _ => self.read_manifests().await,
         }
@@ -107,21 +108,24 @@ impl Quorum {
         self.read_votes().await?.newest(self.own().bucket()).map(drop)
     }
 
-    /// Step 2. Returns `None`, after a pause, if another swap is in the way.
-    pub async fn promise(&self, mut votes: Votes, priority: u8) -> Result<Option<Promise>> {
-        if let Some(rival) = rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)
-        {
-            RIVAL_WAIT.wait(self.env()).await;
-            votes = self.read_votes().await?;
-            if rules::unfinished(votes.intact()) != Some(rival) {
-                return Ok(None);
-            }
+    /// Step 2. Returns `None` if this swap is outbid, or if the votes already show a chosen manifest
+    /// that it cannot `follow`. That one is then published, and no rival is disturbed.
+    pub async fn promise(
+        &self,
+        votes: Votes,
+        priority: u8,
+        can_follow: impl Fn(&Manifest) -> bool,
+    ) -> Result<Option<Promise>> {
+        let mut votes = self.wait_for_turn(votes, priority).await?;
+        if let Some(chosen) = rules::chosen(votes.intact()).filter(|it| !can_follow(it)) {
+            self.own().bucket().learn_manifest(chosen)?;
+            return self.publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
         let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
         votes.held = self.send(&votes, Request::Promise(ballot), is_lost).await?;
         if is_lost(&votes.held) {
-            return self.give_way(ballot, &votes).map(Ok).await;
+            return Ok(self.give_way().await);
         }
         let found = votes.newest(self.own().bucket())?;
         Ok(Some(Promise { ballot, found, votes }))
@@ -133,7 +137,7 @@ impl Quorum {
     /// Returns `None`, after a pause, if this swap was outbid. Its change may be chosen all the same.
     pub async fn choose(
         &self,
-        Promise { ballot, found, mut votes }: Promise,
+        Promise { ballot, found, votes }: Promise,
         change: impl FnOnce(&Manifest) -> Option<Manifest>,
     ) -> Result<Option<Arc<Manifest>>> {
         let new = change(&found).map_or(found, Arc::new);
@@ -142,8 +146,7 @@ impl Quorum {
             |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= Self::MAJORITY;
         let answers = self.send(&votes, request.clone(), is_chosen).await?;
         if !is_chosen(&answers) {
-            votes.held = answers;
-            return self.give_way(ballot, &votes).map(Ok).await;
+            return Ok(self.give_way().await);
         }
         self.own().bucket().learn_manifest(&new)?;
         for (index, damaged) in votes.held.into_pairs().filter(|(_, it)| it.vote.is_none()) {
@@ -177,18 +180,36 @@ impl Quorum {
         self.ask_until(kind, send, suffice).await
     }
 
-    async fn give_way<T>(&self, lost: Ballot, votes: &Votes) -> Option<T> {
+    /// Returns later votes if another swap, of at least this `priority`, is between its steps.
+    async fn wait_for_turn(&self, mut votes: Votes, priority: u8) -> Result<Votes> {
+        let mut awaited = None::<(Ballot, Instant)>;
+        while let Some(rival) =
+            rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)
+        {
+            awaited.take_if(|(ballot, _)| *ballot != rival);
+            let deadline = || (rival, Instant::now() + self.env().jittered(RIVAL_TIMEOUT));
+            if Instant::now() >= awaited.get_or_insert_with(deadline).1 {
+                break;
+            }
+            RIVAL_BACKOFF.wait(self.env()).await;
+            votes = self.read_votes().await?;
+        }
+        Ok(votes)
+    }
+
+    async fn give_way<T>(&self) -> Option<T> {
         metrics::counter!("tidemark_swaps_outbid_total").increment(1);
-        let goes_first =
-            rules::unfinished(votes.intact()).is_none_or(|it| it.priority < lost.priority);
-        if goes_first { RETRY_WAIT } else { RIVAL_WAIT }.wait(self.env()).await;
+        RIVAL_BACKOFF.wait(self.env()).await;
         None
     }
 
     /// All four steps, for a manifest that replaces the generation before its own.
     async fn swap(&self, new: Manifest) -> Result<Option<Arc<Manifest>>> {
         let votes = self.read_votes().await?;
-        let Some(promise) = self.promise(votes, USUAL_PRIORITY).await? else { return Ok(None) };
+        let can_follow = |chosen: &Manifest| chosen.generation < new.generation;
+        let Some(promise) = self.promise(votes, USUAL_PRIORITY, can_follow).await? else {
+            return Ok(None);
+        };
         let mut is_ours = false;
         let change =
             |found: &Manifest| rules::next_generation(found, new).inspect(|_| is_ours = true);

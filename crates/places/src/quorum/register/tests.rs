@@ -78,7 +78,8 @@ async fn rivals_that_each_miss_another_place_all_finish_and_lose_no_change() {
 async fn a_swap_whose_condition_fails_publishes_what_a_dead_winner_has_chosen() {
     let database = Database::new().await;
     let winner = database.connect("c").await;
-    let promise = winner.promise(winner.read_votes().await.unwrap(), 0).await.unwrap().unwrap();
+    let promise =
+        winner.promise(winner.read_votes().await.unwrap(), 0, |_| true).await.unwrap().unwrap();
     let change =
         |it: &Manifest| Some(Manifest { generation: 1, compactor: "w".into(), ..it.clone() });
     winner.choose(promise, change).await.unwrap().unwrap();
@@ -90,7 +91,8 @@ async fn a_snapshot_keeps_the_takeover_that_came_after_it_was_made() {
     let database = Database::new().await;
     let (compactor, standby) = (database.connect("").await, database.connect("").await);
     let old = compactor.own().bucket().manifest().await.unwrap();
-    let promise = standby.promise(standby.read_votes().await.unwrap(), 1).await.unwrap().unwrap();
+    let promise =
+        standby.promise(standby.read_votes().await.unwrap(), 1, |_| true).await.unwrap().unwrap();
     let term = Term { id: Nonce(3), first: 2, version: 0, home: 0 };
     standby.choose(promise, |it| it.with_term(Nonce(2), term)).await.unwrap().unwrap();
     let new = Manifest::clone(&old.value);
@@ -137,6 +139,6 @@ async fn a_promise_that_needs_several_round_trips_does_not_make_its_place_silent
     let stale = late.read_votes().await.unwrap();
     append(&database.connect("b").await, 'x').await;
     late.own().bucket().delete(&[VOTE]).await.unwrap();
-    let promise = late.promise(stale, 1).await.unwrap().unwrap();
+    let promise = late.promise(stale, 1, |_| true).await.unwrap().unwrap();
     assert_eq!(promise.found.compactor, "x");
 }
