@@ -73,6 +73,9 @@ A gatherer whose home was silent also stopped, so that a compactor beside anothe
 At first a swap that met an unfinished promise, or was outbid, slept for 1.2 s, and a swap whose condition had failed still promised and chose. With five processes that all mark a new database as opened, the losers kept outbidding
 the first takeover, and gathering began 4.7 s after their start. Now a swap polls the votes until its rival has finished, and gives up with no promise if they show a chosen manifest that it cannot follow.
 
+In `quorum` 319 five swaps delayed a takeover by 6.5 s. The losers' requests went on in the background, and each promise that they raised in Sydney cost the winner two more round trips there.
+By then a snapshot's swap had stopped waiting, and outbid it. A loser now stops at its next conflict, a standby that finds a seal reads the votes again, and other swaps wait 2 s longer for a takeover.
+
 ## The model
 
 [`testing/models/quorum`](../testing/models/quorum/cases.py) checks every state of a log, a takeover and three swaps, and 5,000 random schedules of the whole for each of seven kinds of fault. Extending it showed these rules:

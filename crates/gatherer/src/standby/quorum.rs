@@ -60,14 +60,17 @@ impl Standby {
         let find = async {
             let (silent_after, mut end, mut unproven) = (at.header.tide, End::at(at), Vec::new());
             let read = |key| quorum.read_slot(key);
-            walk(&mut end.after, 1, read, |id, bytes| unproven.push((id, bytes))).await.ok()?;
+            let keep = |id, bytes| unproven.push((id, bytes));
+            let is_sealed = walk(&mut end.after, 1, read, keep).await.ok()?;
             end.prepared.unproven = unproven;
             // Otherwise this process's reader is only late.
-            (end.after.header.acknowledged <= silent_after).then_some(end)
+            (end.after.header.acknowledged <= silent_after).then_some((end, is_sealed))
         };
-        let (mut end, votes) = futures::join!(find, self.read_votes_early());
-        end.as_mut()?.prepared.votes = votes;
-        end
+        let (found, votes) = futures::join!(find, self.read_votes_early());
+        let (mut end, is_sealed) = found?;
+        // Another standby has come first, and these votes may not show its promise yet.
+        end.prepared.votes = votes.filter(|_| !is_sealed);
+        Some(end)
     }
 
     /// The end of a term whose gatherer is alive is found only by sealing.
@@ -127,13 +130,14 @@ impl Standby {
 }
 
 /// Moves `after` over each tide that a `request` finds in any place, and gives that `to_adopt`. At
-/// first it asks for `width` slots at once, and for one more with each tide.
+/// first it asks for `width` slots at once, and for one more with each tide. Returns whether the
+/// slot after the last has a seal.
 async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
     after: &mut Progress,
     mut width: usize,
     request: impl Fn(ObjectKey) -> F,
     mut to_adopt: impl FnMut(TideId, Bytes),
-) -> Result<()> {
+) -> Result<bool> {
     let mut requests = FuturesOrdered::new();
     loop {
         let next = TideId { term: after.term, tide: after.header.tide + 1 };
@@ -149,7 +153,8 @@ async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
                 to_adopt(next, bytes);
             }
             Verdict::Damaged(error) => return Err(error),
-            Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => return Ok(()),
+            Verdict::Free => return Ok(false),
+            Verdict::PartlySealed | Verdict::Sealed => return Ok(true),
         }
         width = MAX_SLOTS_AT_ONCE.min(width + 1);
     }

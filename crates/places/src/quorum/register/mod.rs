@@ -34,6 +34,8 @@ use super::{Answers, Kind, Place, Quorum};
 /// The longest wait for a rival's swap. It is time for a few round trips to the other side of the
 /// world, on new connections.
 const RIVAL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Any other swap waits this much longer for a takeover, since the tides have stopped meanwhile.
+const TAKEOVER_HEAD_START: Duration = Duration::from_secs(2);
 /// The pause before another look at a rival's swap, and after being outbid.
 const RIVAL_BACKOFF: Backoff = Backoff::from_millis(100);
 /// A ballot's priority, unless it is a takeover's.
@@ -171,10 +173,13 @@ impl Quorum {
         request: Request,
         suffice: impl Fn(&Answers<Held>) -> bool,
     ) -> Result<Answers<Held>> {
+        // A loser that went on raising its promise would make the winner's requests conflict.
+        let waiting = Arc::new(());
         let send = |place: Place| {
             let (last_seen, request) = (votes.held.get(place.index()).cloned(), request.clone());
-            let key = votes.key;
-            async move { Held::apply(place.bucket(), key, last_seen, &request).await }
+            let (key, waiting) = (votes.key, Arc::downgrade(&waiting));
+            let is_wanted = move || waiting.strong_count() > 0;
+            async move { Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await }
         };
         let kind = if matches!(request, Request::Promise(_)) { Kind::Promise } else { Kind::Write };
         self.ask_until(kind, send, suffice).await
@@ -187,7 +192,9 @@ impl Quorum {
             rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)
         {
             awaited.take_if(|(ballot, _)| *ballot != rival);
-            let deadline = || (rival, Instant::now() + self.env().jittered(RIVAL_TIMEOUT));
+            let yields = priority == USUAL_PRIORITY && rival.priority > priority;
+            let limit = RIVAL_TIMEOUT + TAKEOVER_HEAD_START * u32::from(yields);
+            let deadline = || (rival, Instant::now() + limit + self.env().jittered(limit / 4));
             if Instant::now() >= awaited.get_or_insert_with(deadline).1 {
                 break;
             }

@@ -36,19 +36,22 @@ impl Held {
         }
     }
 
-    /// Returns what the place holds once it has granted `request`, or cannot.
+    /// Returns what the place holds once it has granted `request`, or cannot. After a conflict, it
+    /// goes on only while the request `is_wanted`.
     pub async fn apply(
         bucket: &Bucket,
         key: ObjectKey,
         mut last_seen: Option<Self>,
         request: &Request,
+        is_wanted: impl Fn() -> bool,
     ) -> Result<Self> {
-        for _ in 0..MAX_ATTEMPTS {
+        for attempt in 0..MAX_ATTEMPTS {
             let held = match last_seen.take() {
                 Some(held) => held,
                 None => Self::read(bucket, key).await?,
             };
-            let Some(vote) = held.vote.as_ref().and_then(|it| request.apply_to(it)) else {
+            let vote = held.vote.as_ref().filter(|_| attempt == 0 || is_wanted());
+            let Some(vote) = vote.and_then(|it| request.apply_to(it)) else {
                 return Ok(held);
             };
             // A failure may be a conflict with an earlier attempt, which the next read shows.
