@@ -94,7 +94,8 @@ impl PlaceHealer {
 
     async fn copy(&self, sweep: &SweepTask, file: File) -> Result<File> {
         let (key, mut failure) = (file.key(), None);
-        let is_named = || sweep.bucket.named_file(&sweep.manifest(), key).is_some();
+        let names_it = |manifest: &Manifest| sweep.bucket.named_file(manifest, key).is_some();
+        let is_named = || sweep.bucket.known_manifest().is_some_and(|(known, _)| names_it(&known));
         let others = self.quorum.nearest(Kind::FileRead).into_iter();
         for source in others.filter(|it| it.index() != self.place.index()) {
             if !is_named() {
@@ -113,6 +114,8 @@ impl PlaceHealer {
         match failure {
             _ if !is_named() => Ok(file),
             Some(error) => Err(error),
+            // This epoch may have ended long ago, and a later one has swept the file.
+            None if !names_it(&sweep.bucket.manifest().await?.value) => Ok(file),
             None => Err(Error::lost(key)).inspect_err(Error::raise_alarm),
         }
     }

@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Cut, Node, Region, Workload, World};
+use tidemark_sim::{Cut, Node, Region, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::quorum_takeovers::{quorum, settle};
@@ -81,6 +81,25 @@ fn a_place_that_missed_a_seal_gets_it_and_a_paused_gatherer_stays_fenced_after_a
         assert!(world.bucket(UsEast).objects().contains(&fence));
         old.resume();
         sleep(secs(5)).await;
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_compactor_that_was_replaced_long_ago_takes_no_swept_file_for_lost() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let clients = Workload::default().start(world);
+        sleep(secs(8)).await;
+        let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
+        let old = world.compactors.iter().find(is_compacting).unwrap();
+        // It goes on listing, and learns of no later manifest from the votes.
+        old.lose_requests(|it| {
+            matches!(it, Request::Get { key: ObjectKey::Vote(_), .. } | Request::Put { .. })
+        });
+        sleep(secs(40)).await;
+        assert_eq!(world.alarms(), 0);
+        drop(clients);
         world.quiesce().await
     });
 }
