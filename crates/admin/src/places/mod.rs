@@ -21,6 +21,7 @@ use tidemark_places::{Places, Root};
 
 pub use self::check::{MirrorReport, check_mirrors};
 pub use self::create::create_quorum;
+pub(crate) use self::examine::enclosing_place;
 use self::examine::{Examined, examine, unfit};
 pub use self::promote::{Promoted, Salvage, find_place, promote};
 use crate::change::change_manifest;
