@@ -76,6 +76,12 @@ the first takeover, and gathering began 4.7 s after their start. Now a swap poll
 In `quorum` 319 five swaps delayed a takeover by 6.5 s. The losers' requests went on in the background, and each promise that they raised in Sydney cost the winner two more round trips there.
 By then a snapshot's swap had stopped waiting, and outbid it. A loser now stops at its next conflict, a standby that finds a seal reads the votes again, and other swaps wait 2 s longer for a takeover.
 
+That was not enough for 24 replicas with no compactor. Each had read the votes before the others' promises landed, and won its own place. They displaced each other for 4 s. Now such a swap first tries one
+compare-and-swap in the first place of the list, and gives way if that fails.
+
+The first version found the old term's last tides by reading, and sealed only the slot after them. A review found that an adopted tide's slot could then stay free in two places, so that a reader there believed itself current for up to 1.3 s.
+The model always seals those slots. The code now does so together with the copies.
+
 ## The model
 
 [`testing/models/quorum`](../testing/models/quorum/cases.py) checks every state of a log, a takeover and three swaps, and 5,000 random schedules of the whole for each of seven kinds of fault. Extending it showed these rules:

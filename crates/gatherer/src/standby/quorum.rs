@@ -171,10 +171,16 @@ async fn seal(quorum: &Quorum, End { after, prepared }: &mut End) -> Result<()> 
 }
 
 /// Seals may have won the tide's slot in the other places. Nothing competes for its copy's key.
+///
+/// A place that lacks the tide also gets a seal, or two 404s would tell a reader that it is current.
 async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
     let put = |place: Place| {
         let bytes = bytes.clone();
-        async move { place.bucket().put(id.copy_key(), bytes).await }
+        async move {
+            let (bucket, seal) = (place.bucket(), Seal::FINAL.encode(id.key()));
+            futures::try_join!(bucket.put(id.copy_key(), bytes), bucket.create(id.key(), seal))
+                .map(drop)
+        }
     };
     quorum.store_in_two(Kind::TideWrite, put).await
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::Role;
-use tidemark_bucket::timing::{MAX_FRESH_AGE, RETURN_DELAY};
+use tidemark_bucket::timing::{MAX_AGE_FOR_WRITES, MAX_FRESH_AGE, RETURN_DELAY};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_log::Progress;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -98,13 +98,15 @@ impl Standby {
                 }
             }
             // A quorum's seals always win in the end, so the gatherer need not stop first.
-            let is_nearer = is_current && self.standing().has_preferred_home(&at);
+            let is_following = at.current_at.is_some_and(|it| it.elapsed() < MAX_AGE_FOR_WRITES);
+            let is_nearer = is_following && self.standing().has_preferred_home(&at);
             nearer_since = is_nearer.then(|| nearer_since.unwrap_or_else(Instant::now));
-            if nearer_since.take_if(|since| since.elapsed() >= RETURN_DELAY).is_some()
-                && self.can_read_some_logs(&at).await
-                && can_write(&self.bucket).await
-            {
-                return Some(Takeover::without_waiting(self.moving_end()));
+            let is_due = nearer_since.is_some_and(|since| since.elapsed() >= RETURN_DELAY);
+            if is_due && is_current && Instant::now() >= next_request {
+                next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket).await {
+                    return Some(Takeover::without_waiting(self.moving_end()));
+                }
             }
         }
     }

@@ -51,6 +51,11 @@ impl<T> Answers<T> {
         self.0.into_iter().enumerate().filter_map(|(index, answer)| Some((index, answer?)))
     }
 
+    /// Puts a later `answer` of the place at `index` in place of its last.
+    pub(super) fn replace(&mut self, index: usize, answer: T) {
+        self.0[index] = Some(answer);
+    }
+
     /// How many answers `match`.
     pub fn count(&self, matches: impl Fn(&T) -> bool) -> usize {
         self.iter().filter(|(_, answer)| matches(answer)).count()

@@ -40,6 +40,10 @@ const TAKEOVER_HEAD_START: Duration = Duration::from_secs(2);
 const RIVAL_BACKOFF: Backoff = Backoff::from_millis(100);
 /// A ballot's priority, unless it is a takeover's.
 const USUAL_PRIORITY: u8 = 0;
+/// Hundreds of replicas may make swaps of up to this priority at once.
+const CROWDED_PRIORITY: u8 = 1;
+/// The most that the first place's promise is waited for alone, besides a round trip.
+const FIRST_PROMISE_PATIENCE: Duration = Duration::from_secs(1);
 /// The most that the nearest place's manifest is waited for, besides a round trip.
 const NEARBY_PATIENCE: Duration = Duration::from_millis(300);
 
@@ -124,6 +128,9 @@ impl Quorum {
             return self.publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
+        if priority <= CROWDED_PRIORITY && !self.promise_first(&mut votes, ballot).await {
+            return Ok(self.give_way().await);
+        }
         let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
         votes.held = self.send(&votes, Request::Promise(ballot), is_lost).await?;
         if is_lost(&votes.held) {
@@ -183,6 +190,23 @@ impl Quorum {
         };
         let kind = if matches!(request, Request::Promise(_)) { Kind::Promise } else { Kind::Write };
         self.ask_until(kind, send, suffice).await
+    }
+
+    /// Tries once to promise `ballot` in the first place that has answered. Of all who have read the
+    /// same vote there, one wins, and the others then disturb no other place.
+    async fn promise_first(&self, votes: &mut Votes, ballot: Ballot) -> bool {
+        let is_usable = |&(index, held): &(usize, &Held)| {
+            held.vote.is_some() && !self.places()[index].is_silent(Kind::Promise)
+        };
+        let Some((index, held)) = votes.held.iter().find(is_usable) else { return true };
+        let (place, request) = (&self.places()[index], Request::Promise(ballot));
+        let once = Held::apply(place.bucket(), votes.key, Some(held.clone()), &request, || false);
+        let Ok(Ok(held)) = timeout(FIRST_PROMISE_PATIENCE + place.distance(), once).await else {
+            return true;
+        };
+        let has_won = held.grants(&request);
+        votes.held.replace(index, held);
+        has_won
     }
 
     /// Returns later votes if another swap, of at least this `priority`, is between its steps.

@@ -139,6 +139,6 @@ async fn a_promise_that_needs_several_round_trips_does_not_make_its_place_silent
     let stale = late.read_votes().await.unwrap();
     append(&database.connect("b").await, 'x').await;
     late.own().bucket().delete(&[VOTE]).await.unwrap();
-    let promise = late.promise(stale, 1, |_| true).await.unwrap().unwrap();
+    let promise = late.promise(stale, 2, |_| true).await.unwrap().unwrap();
     assert_eq!(promise.found.compactor, "x");
 }
