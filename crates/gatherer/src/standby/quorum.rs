@@ -60,14 +60,17 @@ impl Standby {
         let find = async {
             let (silent_after, mut end, mut unproven) = (at.header.tide, End::at(at), Vec::new());
             let read = |key| quorum.read_slot(key);
-            walk(&mut end.after, 1, read, |id, bytes| unproven.push((id, bytes))).await.ok()?;
+            let keep = |id, bytes| unproven.push((id, bytes));
+            let is_sealed = walk(&mut end.after, 1, read, keep).await.ok()?;
             end.prepared.unproven = unproven;
             // Otherwise this process's reader is only late.
-            (end.after.header.acknowledged <= silent_after).then_some(end)
+            (end.after.header.acknowledged <= silent_after).then_some((end, is_sealed))
         };
-        let (mut end, votes) = futures::join!(find, self.read_votes_early());
-        end.as_mut()?.prepared.votes = votes;
-        end
+        let (found, votes) = futures::join!(find, self.read_votes_early());
+        let (mut end, is_sealed) = found?;
+        // Another standby has come first, and these votes may not show its promise yet.
+        end.prepared.votes = votes.filter(|_| !is_sealed);
+        Some(end)
     }
 
     /// The end of a term whose gatherer is alive is found only by sealing.
@@ -97,7 +100,8 @@ impl Standby {
             Role::Replica => 1,
         };
         let votes = end.prepared.votes.take();
-        let promising = promise(quorum, votes, priority);
+        let bid = Bid { quorum, priority, old };
+        let promising = bid.promise(votes);
         // A promise holds only while no other swap is chosen, so it need not follow the seals. But
         // they stop a live gatherer, and then wait until any conflict over the promise is settled.
         let (sealed, promised) = if end.prepared.is_gatherer_alive {
@@ -117,8 +121,7 @@ impl Standby {
         }
         let version = self.places.version();
         let term = Term { id: term, first: end.after.header.tide + 1, version, home };
-        let chosen = choose(quorum, promised, priority, |found| found.with_term(old, term)).await?;
-        let Some(chosen) = chosen else { return Ok(None) };
+        let chosen = bid.choose(promised, term).await?;
         if chosen.terms.last() != Some(&term) {
             return quorum.publish(&chosen).await.map(|()| None);
         }
@@ -127,13 +130,14 @@ impl Standby {
 }
 
 /// Moves `after` over each tide that a `request` finds in any place, and gives that `to_adopt`. At
-/// first it asks for `width` slots at once, and for one more with each tide.
+/// first it asks for `width` slots at once, and for one more with each tide. Returns whether the
+/// slot after the last has a seal.
 async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
     after: &mut Progress,
     mut width: usize,
     request: impl Fn(ObjectKey) -> F,
     mut to_adopt: impl FnMut(TideId, Bytes),
-) -> Result<()> {
+) -> Result<bool> {
     let mut requests = FuturesOrdered::new();
     loop {
         let next = TideId { term: after.term, tide: after.header.tide + 1 };
@@ -149,7 +153,8 @@ async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
                 to_adopt(next, bytes);
             }
             Verdict::Damaged(error) => return Err(error),
-            Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => return Ok(()),
+            Verdict::Free => return Ok(false),
+            Verdict::PartlySealed | Verdict::Sealed => return Ok(true),
         }
         width = MAX_SLOTS_AT_ONCE.min(width + 1);
     }
@@ -166,45 +171,67 @@ async fn seal(quorum: &Quorum, End { after, prepared }: &mut End) -> Result<()> 
 }
 
 /// Seals may have won the tide's slot in the other places. Nothing competes for its copy's key.
+///
+/// A place that lacks the tide also gets a seal, or two 404s would tell a reader that it is current.
 async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
     let put = |place: Place| {
         let bytes = bytes.clone();
-        async move { place.bucket().put(id.copy_key(), bytes).await }
+        async move {
+            let (bucket, seal) = (place.bucket(), Seal::FINAL.encode(id.key()));
+            futures::try_join!(bucket.put(id.copy_key(), bytes), bucket.create(id.key(), seal))
+                .map(drop)
+        }
     };
     quorum.store_in_two(Kind::TideWrite, put).await
 }
 
-async fn promise(quorum: &Quorum, votes: Option<Votes>, priority: u8) -> Result<Option<Promise>> {
-    let votes = match votes {
-        Some(votes) => votes,
-        None => quorum.read_votes().await?,
-    };
-    quorum.promise(votes, priority).await
+/// An attempt to end the term `old` in the manifest.
+struct Bid<'a> {
+    quorum: &'a Quorum,
+    priority: u8,
+    old: Nonce,
 }
 
-/// Returns a manifest that is chosen after `change` was proposed, unless rivals keep winning.
-async fn choose(
-    quorum: &Quorum,
-    mut promised: Result<Option<Promise>>,
-    priority: u8,
-    change: impl Fn(&Manifest) -> Option<Manifest>,
-) -> Result<Option<Arc<Manifest>>> {
-    let mut has_proposed = false;
-    for _ in 0..MAX_SWAP_ATTEMPTS {
-        if let Some(promise) = promised? {
-            has_proposed = true;
-            if let Some(chosen) = quorum.choose(promise, &change).await? {
-                return Ok(Some(chosen));
-            }
-        }
-        // A standby that knows of another term must not delay the winner's swaps.
-        let known = quorum.nearby_manifest().await?;
-        if change(&known).is_none() {
-            return Ok(has_proposed.then_some(known));
-        }
-        promised = promise(quorum, None, priority).await;
+impl Bid<'_> {
+    fn is_open(&self, manifest: &Manifest) -> bool {
+        manifest.terms.last().is_some_and(|last| last.id == self.old)
     }
-    Ok(None)
+
+    async fn promise(&self, votes: Option<Votes>) -> Result<Option<Promise>> {
+        let votes = match votes {
+            Some(votes) => votes,
+            None => self.quorum.read_votes().await?,
+        };
+        // The votes may also be older than the term, which has then been chosen since.
+        let known = self.known().terms.takeovers;
+        let can_follow = |it: &Manifest| self.is_open(it) || it.terms.takeovers < known;
+        self.quorum.promise(votes, self.priority, can_follow).await
+    }
+
+    /// Proposes `term`, and returns the newest manifest that is then known to be chosen.
+    async fn choose(
+        &self,
+        mut promised: Result<Option<Promise>>,
+        term: Term,
+    ) -> Result<Arc<Manifest>> {
+        for _ in 0..MAX_SWAP_ATTEMPTS {
+            if let Some(promise) = promised? {
+                let change = |found: &Manifest| found.with_term(self.old, term);
+                if let Some(chosen) = self.quorum.choose(promise, change).await? {
+                    return Ok(chosen);
+                }
+            }
+            if !self.is_open(&self.known()) {
+                break;
+            }
+            promised = self.promise(None).await;
+        }
+        Ok(self.known())
+    }
+
+    fn known(&self) -> Arc<Manifest> {
+        self.quorum.own().bucket().known_manifest().expect("the manifest has been opened").0
+    }
 }
 
 async fn publish(quorum: Quorum, manifest: Arc<Manifest>) {
