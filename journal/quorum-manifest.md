@@ -82,9 +82,32 @@ compare-and-swap in the first place of the list, and gives way if that fails.
 The first version found the old term's last tides by reading, and sealed only the slot after them. A review found that an adopted tide's slot could then stay free in two places, so that a reader there believed itself current for up to 1.3 s.
 The model always seals those slots. The code now does so together with the copies.
 
+## On real processes
+
+`tidemark-lab bench --quorum --latency cloud --replicas 6 --rows 100000 --rate 300 --seconds 55 --replica-niceness 0`, with one fault of 20 s. Each row is one run of a development build, on a machine
+whose 32 cores were all busy with other work. That build lacked the last two changes under "Swaps that compete". Times are in ms, for the replicas that the fault left alive.
+
+| Fault | Saved p99, slowest region | Visible p99 during the fault | Slowest write | Target for the slowest |
+|---|--:|--:|--:|--:|
+| `wipe:site:us-east` | 672 | 3,441 | 3,686 | 6,000 |
+| `cut:site:us-east` | 913 | 4,227 | 4,407 | 6,000 |
+| `wipe:bucket:london` | 502 | 1,163 | 1,447 | 3,000 |
+| `wipe:bucket:sydney` | 578 | 1,532 | 1,786 | 3,000 |
+
+No write was lost, no answer was wrong, and no request to a healthy replica failed. US-East's replicas were current 5.0 and 5.4 s after its return. But the others did notice that return: their visible p99 was then 1,704 and 2,277.
+In the simulator, most of that is a far reader that passes the adopted tides one after another. The peak, and the steady state while a region stays away, were not measured.
+
+An earlier run with 9 replicas, 900 writes a second and the usual lower priority of replicas failed: 1,129 requests to healthy replicas did, nearly all as overloaded. It lost nothing. The busy machine is the likely cause, but that was not shown.
+
+## Planted bugs
+
+[`manifest.bugs`](../testing/sim/planted/manifest.bugs) has 15. Random runs of the kind `quorum` caught seven within eight seeds: `chosen_by_one`, `no_promise`, `any_generation_follows`, `snapshot_drops_terms`, `no_term_check`, `no_fence` and `no_adoption`.
+`swept_before_published`, `seals_not_healed` and `files_not_healed` passed 40 seeds. The runs of `promised_by_two`, `dead_winner_blocks`, `publish_backwards` and `no_snapshot_check` were stopped after a minute with no failure.
+Those seven and `old_epoch_misses_files` have not been tried on the scenarios yet.
+
 ## The model
 
-[`testing/models/quorum`](../testing/models/quorum/cases.py) checks every state of a log, a takeover and three swaps, and 5,000 random schedules of the whole for each of seven kinds of fault. Extending it showed these rules:
+[`testing/models/quorum`](../testing/models/quorum/cases.py) checks every state of a log, a takeover and three swaps, and 5,000 random schedules of the whole for each of seven kinds of fault. The last such run was made before two needless conditions were taken out of the model. Extending it showed these rules:
 
 - A damaged object is no answer. Taking it for a seal loses a saved write (`damage_is_seal`).
 - A slot ahead shows freshness only if it is truly absent, and the reader gets the tide before it in that same term (`seal_is_absence`, `absence_in_any_term`).
