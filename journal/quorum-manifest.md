@@ -102,8 +102,18 @@ An earlier run with 9 replicas, 900 writes a second and the usual lower priority
 ## Planted bugs
 
 [`manifest.bugs`](../testing/sim/planted/manifest.bugs) has 15. Random runs of the kind `quorum` caught seven within eight seeds: `chosen_by_one`, `no_promise`, `any_generation_follows`, `snapshot_drops_terms`, `no_term_check`, `no_fence` and `no_adoption`.
-`swept_before_published`, `seals_not_healed` and `files_not_healed` passed 40 seeds. The runs of `promised_by_two`, `dead_winner_blocks`, `publish_backwards` and `no_snapshot_check` were stopped after a minute with no failure.
-Those seven and `old_epoch_misses_files` have not been tried on the scenarios yet.
+Seven more escaped 40 random runs, or a minute of them, and are caught by these scenarios:
+
+| Bug | Scenario |
+|---|---|
+| `promised_by_two` | `a_promise_waits_for_the_far_place…` |
+| `no_snapshot_check`, `publish_backwards` | `a_standby_that_was_paused_before_its_seal…` |
+| `dead_winner_blocks` | `a_standby_that_dies_at_any_step_of_its_swap…` |
+| `swept_before_published` | `snapshots_and_sweeps_go_on_with_any_place_down…` |
+| `seals_not_healed` | `a_place_that_missed_a_seal_gets_it…` |
+| `files_not_healed` | `a_place_that_was_emptied_is_filled_again…` |
+
+`old_epoch_misses_files` escapes the scenario that was written for it. There the old compactor can still read the manifest, and so probably learns in time that it has been replaced.
 
 ## The model
 
