@@ -93,9 +93,13 @@ fn a_compactor_that_was_replaced_long_ago_takes_no_swept_file_for_lost() {
         sleep(secs(8)).await;
         let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
         let old = world.compactors.iter().find(is_compacting).unwrap();
-        // It goes on listing, and learns of no later manifest from the votes.
+        // It goes on listing, and learns of no later manifest.
         old.lose_requests(|it| {
-            matches!(it, Request::Get { key: ObjectKey::Vote(_), .. } | Request::Put { .. })
+            matches!(
+                it,
+                Request::Get { key: ObjectKey::Vote(_) | ObjectKey::Manifest, .. }
+                    | Request::Put { .. }
+            )
         });
         sleep(secs(40)).await;
         assert_eq!(world.alarms(), 0);
