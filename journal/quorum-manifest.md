@@ -113,7 +113,7 @@ Seven more escaped 40 random runs, or a minute of them, and are caught by these 
 | `seals_not_healed` | `a_place_that_missed_a_seal_gets_it…` |
 | `files_not_healed` | `a_place_that_was_emptied_is_filled_again…` |
 
-`old_epoch_misses_files` escapes the scenario that was written for it. There the old compactor can still read the manifest, and so probably learns in time that it has been replaced.
+`old_epoch_misses_files` at first escaped its scenario, in which the old compactor could still read the manifest. Now it cannot, and `a_compactor_that_was_replaced_long_ago…` catches the bug.
 
 ## The model
 
