@@ -31,6 +31,8 @@ const HEALING_TIME: Duration = Duration::from_secs(40);
 enum Row {
     /// One place is down, slow, throttled or half working, for all processes or for some.
     OneFails,
+    /// The same with no other fault, and all must go on in time.
+    OneFailsInCalm,
     /// Each process misses one place, and not the same one.
     EachMissesOne,
     LinksFail,
@@ -67,9 +69,11 @@ pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
         OneAfterAnother,
         ForgetsDuringOutage,
     ]);
+    let is_calm = matches!(row, OneFails) && SimRng::new(seed).chance(0.4);
+    let row = if is_calm { OneFailsInCalm } else { row };
     let mut plan =
         Plan { quorum: true, mirrors: false, compactors: plan.compactors.max(2), ..plan };
-    if matches!(row, DestroyedInCalm) {
+    if matches!(row, OneFailsInCalm | DestroyedInCalm) {
         let replicas = Region::ALL.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
         plan = Plan { replicas, push_gap: None, tide_gap: None, ..plan };
     }
@@ -96,6 +100,12 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
     match row {
         Row::OneFails => {
             faults.extend([usual_faults(Omit::Nothing), fail(one, BucketFault::KEEPING)]);
+        }
+        Row::OneFailsInCalm => {
+            sleep(WARM_UP).await;
+            faults.push(fail(one, BucketFault::KEEPING));
+            let probes = world.replicas.iter().map(|it| keeps_deadlines(world, it, workload));
+            try_join_all(probes).await?;
         }
         Row::EachMissesOne => {
             faults.push(usual_faults(Omit::Nothing));
