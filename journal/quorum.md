@@ -18,7 +18,7 @@ Options without figures were rejected by reasoning, and were not built.
 | How does a pause not look like silence? | The wait for the last place begins at the second answer, and is two sleeps. | One deadline. After a pause it has passed, while the answer lies in the socket. |
 | How does the gatherer find a log that no longer reaches its place? | Each segment names the places of the next. A quiet log is looked for everywhere. | Probing two places always doubles the gatherer's GETs. A request from the owner among the join requests is lost when the owner dies. |
 | Does a strong read list the logs? | No. A segment that is absent by Q2 was not saved, unless two faults have met. The listing before a seal stays. | Three listings for each idle log, to notice what is not survived anyway |
-| Which clock? | The own place's, or the last to answer if that is 2 s behind. A term at another place begins the store's reading anew. | The own place's always. Its lower bound runs 1% slow, so the timestamps would drift while it does not answer. |
+| Which clock? | The own place's, unless another's bounds are 0.5 s narrower. A term at another place begins the store's reading anew. | The own place's always. Its lower bound runs 1% slow, so the timestamps would drift while it does not answer. |
 
 ## Results
 
@@ -27,7 +27,10 @@ Options without figures were rejected by reasoning, and were not built.
 On real processes, with US-East's bucket, replicas and gatherer destroyed under load, the outside check found no lost write. The others saved within 0.9 s, and every write showed within 2.4 s.
 That was a debug build on a busy machine, with few replicas (`testing/promises/run.py --mix sites-destroyed`).
 
-## A wrong guess
+## Wrong guesses
+
+**The clock was first chosen by the time of the last answer.** In a random run a replica's own place answered 3.3 s late. Its clock so counted as fresh, and a write was stamped 5 s early
+although every clock was right. With one bucket such a replica takes no writes (W7).
 
 **Lateness was judged by the time of the others' answers.** But the place that has an object needs longer than those that lack it: for the download, or for the read after a conflict.
 So the one place that mattered was the likeliest to be left out. Both forks came from that, in the votes. A place that has begun to answer now gets 2.5 s more.

@@ -1,16 +1,16 @@
 //! The store's clock in a quorum (rule Q15 in `docs/protocol.md`).
 //!
 //! Each place has a clock of its own, since the dates of two stores cannot be intersected. A client
-//! tells the time by that of its place. While its place does not answer, it uses the one that does.
+//! tells the time by that of its place. If that place answers late or not at all, the bounds on its
+//! clock widen, and the client uses the narrowest that it has.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use super::Shared;
 use crate::{Bucket, StoreClock};
 
-/// A place's clock gives way to that of another, which has answered this much later.
-const MAX_CLOCK_AGE: Duration = Duration::from_secs(2);
+/// A place's clock gives way to that of another, whose bounds are this much narrower.
+const MAX_EXTRA_WIDTH_MS: u64 = 500;
 
 /// The clients of a quorum's places.
 #[derive(Default)]
@@ -24,11 +24,16 @@ impl Bucket {
 
     /// The clock by which this client tells the time. A store that is not reached by HTTP has none.
     pub(super) fn clock(&self) -> Option<&StoreClock> {
-        let last_read = |it: &Shared| it.sender.monitor().last_read();
-        let is_newer = |peer: &&Arc<Shared>| {
-            last_read(peer) > last_read(&self.shared).map(|own| own + MAX_CLOCK_AGE)
+        let own = self.shared.clock.as_ref();
+        let Some(peers) = self.database.peers.0.get() else { return own };
+        let width_ms = |clock: &StoreClock| {
+            clock.now_ms().map_or(u64::MAX, |it| it.end().saturating_sub(*it.start()))
         };
-        let peers = self.database.peers.0.get().into_iter().flatten();
-        peers.filter(is_newer).max_by_key(|it| last_read(it)).unwrap_or(&self.shared).clock.as_ref()
+        let clocks = peers.iter().filter_map(|peer| peer.clock.as_ref());
+        let best = clocks.min_by_key(|clock| width_ms(clock));
+        let is_better = |best: &&StoreClock| {
+            width_ms(best).saturating_add(MAX_EXTRA_WIDTH_MS) < own.map_or(0, width_ms)
+        };
+        best.filter(is_better).or(own)
     }
 }

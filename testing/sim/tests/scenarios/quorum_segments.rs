@@ -188,6 +188,20 @@ fn a_replica_whose_own_place_is_gone_reads_files_and_tells_the_time_by_another()
 }
 
 #[test]
+fn a_replica_whose_own_place_answers_late_tells_the_time_by_another() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        world.bucket(London).link().delay_answers(millis(3_900), |_| true);
+        for _ in 0..30 {
+            // The oracle checks each timestamp.
+            world.client().write(&regions(world)[1], set("a", "booked")).await.unwrap();
+            sleep(millis(300)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_damaged_file_is_read_from_another_place_and_stored_again() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
