@@ -90,6 +90,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
 | [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |
 | [import](import.md) | Decision | Loading 400 million unsorted rows, all or nothing. |
+| [files](files.md) | Decision | CSV, gzip and DynamoDB's exports, and loading a live database once. |
 | [history](history.md) | Decision | Snapshots, restores, and a watch that resumes from the bucket. |
 | [export](export.md) | Decision | A consistent backup while compaction goes on. |
 | [repair](repair.md) | Decision | What `repair` can restore, and what it refuses to guess. |

@@ -2,12 +2,19 @@
 //! only a replica and a token, and every write has an idempotency key. So each can be interrupted and
 //! run again.
 //!
+//! - [`load`] writes the rows of a file.
 //! - [`revert`] puts rows back to what they were.
+//! - [`delete_prefix`] deletes rows.
 
+mod delete;
+pub mod load;
 mod ops;
 pub mod revert;
+mod scan;
 
 use tidemark_client::WriteError;
+
+pub use self::delete::delete_prefix;
 
 /// Why a command could not finish. What it has written until then stays.
 #[derive(Debug, thiserror::Error)]

@@ -20,6 +20,27 @@ impl Ops {
         self.ops.len() >= limits::OPS || self.size >= MAX_WRITE_SIZE
     }
 
+    /// The writes that make these `changes`.
+    pub fn split(row: &RowId, changes: impl Iterator<Item = Change>) -> Vec<Self> {
+        let mut writes = Vec::new();
+        for change in changes {
+            if writes.last().is_none_or(Self::is_full) {
+                writes.push(Self::default());
+            }
+            writes.last_mut().expect("there is one").push(row, change);
+        }
+        writes
+    }
+
+    pub fn has_room_for(&self, other: &Self) -> bool {
+        self.ops.len() + other.ops.len() <= limits::OPS && self.size + other.size <= MAX_WRITE_SIZE
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.ops.extend(other.ops);
+        self.size += other.size;
+    }
+
     pub fn push(&mut self, row: &RowId, change: Change) {
         let (op, size) = match change {
             Change::Set { field, value } => {

@@ -36,7 +36,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Error, Result};
 
-const HEADER_START: &str = r#"{"tidemark_backup":"#;
+pub(crate) const HEADER_START: &str = r#"{"tidemark_backup":"#;
 const TRAILER_START: &str = r#"{"tidemark_backup_end":"#;
 const VERSION: u32 = 1;
 const MAX_HEADER: u64 = 4096;

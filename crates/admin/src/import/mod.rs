@@ -34,6 +34,7 @@ use std::time::Duration;
 use tidemark_places::Places;
 
 use self::claim::Claim;
+pub use self::parse::parse_row;
 pub use self::warnings::Lines;
 use self::warnings::Warnings;
 use crate::scratch::Scratch;

@@ -13,7 +13,7 @@ use super::grammar::{self, Item, Sink};
 use super::spill::Spill;
 use super::warnings::Warnings;
 use super::{Options, long_line};
-use crate::backup::receipt;
+use crate::backup::{self, receipt};
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
@@ -183,6 +183,15 @@ fn add_lines(
         }
     }
     Ok(())
+}
+
+/// The row on one line of plain JSON Lines, or why that is refused.
+pub fn parse_row(line: &[u8]) -> Result<RowValue, String> {
+    if line.starts_with(backup::HEADER_START.as_bytes()) {
+        return Err("this is a backup, which only `import` takes; export without --to".into());
+    }
+    let (key, fields) = parse(line, false)?;
+    Ok(RowValue { table: key.table().into(), key: key.key().into(), ..fields })
 }
 
 fn parse(line: &[u8], is_backup: bool) -> Result<(RowKey, RowValue), String> {

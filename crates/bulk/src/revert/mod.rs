@@ -14,13 +14,14 @@ use std::pin::pin;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt, TryStreamExt};
-use tidemark_client::{Client, Code, Pull, Row, RowId, Scan, WriteError, WriteOptions};
-use tidemark_crdt::{RowValue, limits};
+use tidemark_client::{Client, Code, Pull, RowId, WriteError, WriteOptions};
+use tidemark_crdt::RowValue;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::difference::{Action, Difference};
 use crate::Error;
 use crate::ops::Ops;
+use crate::scan::{Live, LivePage, scan};
 
 /// A write with a plain key waits for a tide, so many must be in flight.
 const WRITE_CONCURRENCY: usize = 512;
@@ -51,11 +52,6 @@ struct Pair {
     now: Live,
 }
 
-enum Live {
-    Row(Option<Row>),
-    TooLarge,
-}
-
 /// Compares the `earlier` rows, which come in key order, with the live ones, and puts those back if
 /// `options` say so. Each difference is shown before its write is sent. Returns how many rows had
 /// each action.
@@ -65,7 +61,7 @@ pub async fn revert(
     options: &Options,
     mut show: impl FnMut(&Difference) -> io::Result<()>,
 ) -> Result<BTreeMap<Action, u64>, Error> {
-    let mut pairs = pin!(join(earlier, scan(client.clone(), options)));
+    let mut pairs = pin!(join(earlier, scan(client.clone(), &options.table, &options.prefix)));
     let (mut counts, mut writes) = (BTreeMap::new(), FuturesUnordered::new());
     loop {
         let next = match writes.len() {
@@ -136,25 +132,6 @@ async fn put_back(
         difference = left;
     }
     Ok(())
-}
-
-/// A page of live rows, and the session that has seen it.
-type LivePage = (Vec<(String, Live)>, String);
-
-/// The live rows, as of every write that was saved before the call. There is at least one page.
-fn scan(client: Client, options: &Options) -> impl Stream<Item = Result<LivePage, Error>> {
-    let (prefix, limit) = (options.prefix.clone(), Some(limits::ROWS));
-    let first = Scan { prefix, limit, pull: Pull::Strong, ..Scan::default() };
-    stream::try_unfold((client, Some(first)), async |(mut client, scan)| {
-        let Some(scan) = scan else { return Ok(None) };
-        let page = client.page(&options.table, &scan).await?.value;
-        let found = page.rows.into_iter().map(|row| (row.key.clone(), Live::Row(Some(row))));
-        let mut rows = Vec::from_iter(found);
-        rows.extend(page.too_large.into_iter().map(|key| (key, Live::TooLarge)));
-        rows.sort_by(|a, b| a.0.cmp(&b.0));
-        let session = client.session_token().expect("every read gives a session");
-        Ok(Some(((rows, session), (client, page.next.map(|next| scan.continued(next))))))
-    })
 }
 
 /// Each key of either stream, with a session that has seen the live row, or its absence.

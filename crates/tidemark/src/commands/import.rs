@@ -1,15 +1,14 @@
 //! `tidemark import`
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::{HumanBytes, HumanCount};
 use tidemark_admin::import::{Lines, Options, import};
 use tidemark_bucket::Env;
 
+use super::files::FileFlags;
 use crate::flags::{self, BucketFlag};
 use crate::output::{note, say};
 use crate::{bar, process};
@@ -19,11 +18,8 @@ pub struct Args {
     #[command(flatten)]
     bucket: BucketFlag,
 
-    /// A backup from `export --to`, or rows as JSON Lines in any order; - for stdin
-    ///
-    /// A line looks like {"table":"shipments","key":"S1","registers":{"status":"booked"},
-    /// "counters":{"scans":3},"sets":{"tags":["fragile"]}}. Each key may come only once.
-    file: PathBuf,
+    #[command(flatten)]
+    file: FileFlags,
 
     /// Where to sort; needs about as much room as the database [default: the system's]
     #[arg(long, env = "TIDEMARK_TEMP", value_name = "DIR")]
@@ -41,8 +37,7 @@ impl Args {
         options.memory = self.memory.unwrap_or(options.memory);
         // A file is built in memory, so with little memory the files must be smaller.
         options.file_size = options.file_size.min(options.memory / 24);
-        let (input, size) =
-            open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let (input, size) = self.file.open()?;
         let began = Instant::now();
         process::run(options.threads.min(8), async {
             let places = self.bucket.places_for_command(Env::system(1)).await?;
@@ -90,19 +85,6 @@ impl Args {
             Ok(())
         })
     }
-}
-
-/// The input, and its size unless it is a stream.
-fn open(path: &Path) -> io::Result<(Box<dyn Read + Send>, Option<u64>)> {
-    if path == "-" {
-        // A pipe holds 64 KiB by default, and both ends would spend their time waking each other.
-        #[cfg(target_os = "linux")]
-        rustix::pipe::fcntl_setpipe_size(io::stdin(), 1 << 20).ok();
-        return Ok((Box::new(io::stdin()), None));
-    }
-    let file = File::open(path)?;
-    let metadata = file.metadata()?;
-    Ok((Box::new(file), metadata.is_file().then_some(metadata.len())))
 }
 
 fn memory(text: &str) -> Result<usize, String> {

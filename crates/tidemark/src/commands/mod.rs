@@ -9,6 +9,7 @@ mod configure;
 #[cfg(feature = "dev")]
 mod dev;
 mod export;
+mod files;
 mod history;
 mod import;
 mod init;
@@ -51,6 +52,9 @@ pub enum Command {
 
     /// Load rows in bulk into a database on which no replica or compactor has run yet
     Import(import::Args),
+
+    /// Write the rows of a file into a live database. If interrupted, it can be run again
+    Load(files::load::Args),
 
     /// Write every row to stdout or to a backup file, at one version, while the database is in use
     Export(export::Args),
@@ -110,6 +114,7 @@ impl Command {
             Self::Replica(args) => args.run(),
             Self::Compactor(args) => args.run(),
             Self::Import(args) => args.run(),
+            Self::Load(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Snapshot(command) => command.run(),
             Self::Restore(args) => args.run(),

@@ -85,8 +85,10 @@ It prints {\"reset\":true} if it had to skip changes.")]
     #[command(after_help = "Example:\n  tidemark remove shipments S1 tags fragile")]
     Remove(write::Member),
 
-    /// Delete a row
-    #[command(after_help = "Example:\n  tidemark delete shipments S1")]
+    /// Delete a row, or every row under a prefix
+    #[command(after_help = "Examples:
+  tidemark delete shipments S1
+  tidemark delete shipments --prefix 2019/ --yes")]
     Delete(write::Delete),
 
     /// Schedule the deletion of a row

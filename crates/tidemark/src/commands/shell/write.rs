@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use tidemark_bulk::delete_prefix;
 use tidemark_client::{Code, Condition, Error, Json, Op, RowId, WriteError, WriteOptions};
 
 use super::RowArgs;
 use super::target::{Target, UNREACHABLE_ADVICE};
 use crate::flags;
-use crate::output::say;
+use crate::output::{note, say};
 
 #[derive(Debug, clap::Args)]
 pub struct Set {
@@ -87,15 +88,36 @@ impl Member {
 
 #[derive(Debug, clap::Args)]
 pub struct Delete {
-    #[command(flatten)]
-    row: RowArgs,
+    /// The row's table
+    table: String,
+    /// The row's key
+    #[arg(allow_negative_numbers = true, required_unless_present = "prefix")]
+    key: Option<String>,
+    /// In place of one key, count the rows whose keys start with this, and delete them with --yes
+    #[arg(long, env = "TIDEMARK_PREFIX", allow_hyphen_values = true)]
+    #[arg(conflicts_with_all = ["key", "if_exists", "conditions", "idempotency_key"])]
+    prefix: Option<String>,
+    /// Delete the rows that --prefix names
+    // Off so that the operator sees their number first. See journal/files.md.
+    #[arg(long, env = "TIDEMARK_YES")]
+    yes: bool,
     #[command(flatten)]
     write: WriteFlags,
 }
 
 impl Delete {
     pub async fn run(self) -> Result<()> {
-        self.write.save(self.row.id(), self.row.id().delete()).await
+        let Some(prefix) = self.prefix else {
+            let row = RowId::new(self.table, self.key.expect("it is required without a prefix"));
+            return self.write.save(row.clone(), row.delete()).await;
+        };
+        let client = self.write.target.bulk_client()?;
+        let rows = delete_prefix(&client, &self.table, &prefix, self.yes).await?;
+        say!(r#"{{"rows":{rows},"deleted":{}}}"#, self.yes);
+        if !self.yes {
+            note!("Nothing was deleted. Add --yes to delete these rows.");
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,84 @@
+//! `tidemark load`, and the flags for reading a file that it shares with `import`.
+
+pub mod load;
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use tidemark_formats::{Format, Input, Layout};
+
+#[derive(Debug, clap::Args)]
+pub struct FileFlags {
+    /// The rows, in any order and each key only once. The file may be gzipped
+    ///
+    /// Without --table, a line looks like {"table":"shipments","key":"S1",
+    /// "registers":{"status":"booked"},"counters":{"scans":3},"sets":{"tags":["fragile"]}}.
+    /// `import` also takes a backup from `export --to`, and - for stdin.
+    pub file: PathBuf,
+
+    /// What the file holds. With --table, `jsonl` is one plain object a line
+    #[arg(long, env = "TIDEMARK_FORMAT", default_value = "jsonl")]
+    format: FormatName,
+
+    /// The table for the file's records
+    #[arg(long, env = "TIDEMARK_TABLE", requires = "key")]
+    table: Option<String>,
+
+    /// The column with each row's key. If this is repeated, the values are joined with /
+    #[arg(long, env = "TIDEMARK_KEY", value_name = "FIELD", requires = "table")]
+    key: Vec<String>,
+
+    /// A column that is a counter. It may be repeated
+    #[arg(long, env = "TIDEMARK_COUNTER", value_name = "FIELD", requires = "table")]
+    counter: Vec<String>,
+
+    /// A column that is a set. It may be repeated
+    #[arg(long, env = "TIDEMARK_SET", value_name = "FIELD", requires = "table")]
+    set: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum FormatName {
+    Jsonl,
+    Csv,
+    Dynamodb,
+}
+
+impl FileFlags {
+    /// The rows as JSON Lines, and the size of those if it is known.
+    pub fn open(&self) -> Result<(Input, Option<u64>)> {
+        let format = self.format()?;
+        let opened = open(&self.file).and_then(|(input, size)| {
+            let (lines, is_unchanged) = tidemark_formats::open(input, &format)?;
+            Ok((lines, size.filter(|_| is_unchanged)))
+        });
+        opened.with_context(|| format!("cannot read {}", self.file.display()))
+    }
+
+    fn format(&self) -> Result<Format> {
+        let layout =
+            |table| Layout::new(table, self.key.clone(), self.counter.clone(), self.set.clone());
+        Ok(match (self.format, self.table.clone().map(layout).transpose()?) {
+            (FormatName::Jsonl, None) => Format::Rows,
+            (FormatName::Jsonl, Some(layout)) => Format::Objects(layout),
+            (FormatName::Csv, Some(layout)) => Format::Csv(layout),
+            (FormatName::Dynamodb, Some(layout)) => Format::DynamoDb(layout),
+            (_, None) => bail!("this format needs --table, and --key with the key's column"),
+        })
+    }
+}
+
+/// The input, and its size unless it is a stream.
+fn open(path: &Path) -> io::Result<(Input, Option<u64>)> {
+    if path == "-" {
+        // A pipe holds 64 KiB by default, and both ends would spend their time waking each other.
+        #[cfg(target_os = "linux")]
+        rustix::pipe::fcntl_setpipe_size(io::stdin(), 1 << 20).ok();
+        return Ok((Box::new(io::stdin()), None));
+    }
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    Ok((Box::new(file), metadata.is_file().then_some(metadata.len())))
+}
