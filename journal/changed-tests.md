@@ -1105,3 +1105,8 @@ So a conditional write now gets 15 s, and one more for each conditional write th
 
 The Python client's tests of calls, failover, sessions, queries, large rows and watches moved to `clients/tests`, and now run with the TypeScript and Rust clients too. The 25 Rust tests that had the same names or steps were deleted.
 What only they had asserted was added: that the index's replica is remembered, that `too_large` and `key_reused` move the session, that a watch moves no other session, and that a read passes a paused replica.
+
+## Giving up the history at the end of a random run
+
+The last step of the kind `history` sets `history` to 0 and drops every snapshot. With a manifest every 300 ms, the command lost all its 20 swaps in one run, and said so, as it should.
+After that answer, and only then, the step now stops the processes, gives up the history, and starts them again. The bucket must still end with the live rows alone.

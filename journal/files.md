@@ -18,6 +18,17 @@ a file may end them with CR alone. It would also take the end of the file for a 
 | All operations so far | The same for files that begin alike. And a file whose bad line was corrected has been half written. |
 | **The whole file, and the write's number** | The file is read twice. That first pass also finds bad lines and repeated keys before anything is written. |
 
+## Measured
+
+One run each, with a debug build on a machine whose load was four times its cores. The CSV had four columns, and went through one replica.
+
+| Rows | `load` took | Its CPU and memory | The replica's CPU |
+|---|---|---|---|
+| 50,000 | 3.6 s | 1.3 s, 94 MiB | 0.9 s |
+| 500,000 | 20.6 s | 10.6 s, 112 MiB | 11.7 s |
+
+That is 24,000 rows a second, and **the target is 100,000.** A release build was not measured.
+
 ## Not done
 
 The export to Parquet, and bucket URLs for `--to` and `import`.

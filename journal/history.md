@@ -76,3 +76,19 @@ A round fetches the lists of many tides, merges them on a background thread, and
 stopped reading would then have held its share of a common budget, and a few such clients would have stopped all others.
 
 A watch used to end when it was 15 s behind, which every watch that catches up is. Now it ends only if it has not come closer in that time.
+
+A round of old tides may take two minutes, and not 10 s as any other listing. With the machine's load at five times its cores, the watches of the first measurement ended early. The likely cause, which was not
+confirmed, is that a round took more than 10 s on the background threads. A client that resumed would have begun the same round again.
+
+## Measured
+
+[`history_speed.py`](../experiments/history_speed.py) ran once for each row, with a **debug build**, a local store 80 ms away, and a load of 60 to 190 on 32 cores. So the times are upper bounds.
+
+| | Took | CPU | In proportion |
+|---|---|---|---|
+| A restore of 20 million rows (766 MiB), with 900,000 changes to fold | 13.7 s | 7.8 s, and 488 MiB of memory | 4.6 minutes for 400 million rows and 10 minutes of the peak. The target is 5. |
+| Eight shards without rows catch up on 1.8 million changes, from packs | 24.1 s | 9.7 s in the replica | 24 minutes for an hour of the peak. **The target is 10.** |
+| The same from the tides that `keep` has left | 27.3 s | 16.2 s | 27 minutes |
+
+Each changed key came exactly once. The changes had come at 30,000 a second, but in writes of 1,000. Meanwhile a cached read's median went from 1.3 to 1.7 ms and stayed at 1.4 ms, and its p99 from 5 to 21 and 17 ms.
+A restore just before the next hourly pin folds six times as many changes as that proportion has. That was not measured.
