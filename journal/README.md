@@ -25,6 +25,8 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 | [strong-reads](strong-reads.md) | Decision | The drain, a read barrier over all logs. |
 | [sweeping](sweeping.md) | Decision | Garbage collection that is safe when a DELETE takes effect late. |
 | [keyed-writes](keyed-writes.md) | Decision | Writes that take effect once: receipts, proposals and homes. |
+| [conditional-writes](conditional-writes.md) | Decision | Linearizable conditions on top of proposals, and how slow one row is. |
+| [typescript-client](typescript-client.md) | Decision | A client for browsers, one set of tests for all clients, and the budget for retries. |
 | [plain-keys](plain-keys.md) | Decision | Any string as an idempotency key. |
 | [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
 | [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
@@ -39,7 +41,11 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 
 | Entry | Kind | Subject |
 |---|---|---|
-| [short-gaps](short-gaps.md) | Decision | The present push gap and tide gap. |
+| [racing](racing.md) | Decision | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
+| [few-writers](few-writers.md) | Decision | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
+| [unordered-listings](unordered-listings.md) | Decision | Stores that list in no order. |
+| [past-runs](past-runs.md) | Measurement | The benchmark's runs of earlier builds. |
+| [short-gaps](short-gaps.md) | Decision | The usual push gap, and the tide gap. |
 | [gaps](gaps.md) | Superseded by [in-step](in-step.md), then [short-gaps](short-gaps.md) | The first choice of those gaps, and what each costs. |
 | [in-step](in-step.md) | Superseded by [short-gaps](short-gaps.md) | Timing each push to arrive just before a tide. |
 | [probe-estimator](probe-estimator.md) | Decision | One estimator for when to ask for a log's next slot. |
@@ -81,6 +87,7 @@ To understand the design, start with [the sealed log](sealed-log.md), [gathering
 
 | Entry | Kind | Subject |
 |---|---|---|
+| [fast-reads-and-writes](fast-reads-and-writes.md) | Decision | Kept JSON, known vectors, batched reads, one record of own writes, and the lock. Two rates missed their targets. |
 | [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
 | [access](access.md) | Decision | Tokens with limits, revoking them, and the audit log. |

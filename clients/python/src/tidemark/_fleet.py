@@ -32,6 +32,7 @@ from ._index_hosts import IndexHosts
 from ._keys import Attempts, Keys
 from ._model import Answer, Saved
 from ._session import Session, check_token
+from ._vectors import NO_VECTOR, complete
 
 T = TypeVar("T")
 
@@ -99,14 +100,23 @@ class Fleet:
         timeout: float,
         retry_for: float | None,
         fail_fast: bool,
+        writers: str | Sequence[str] = (),
     ) -> None:
         urls = [replicas] if isinstance(replicas, str) else replicas
         if not urls:
             raise ValueError("name at least one replica")
         self.origins = [Origin(url) for url in urls]
+        self.all_origins = list(self.origins)
+        # Writes then fail over and keep their keys by the usual rules, among replicas of their own.
+        self._for_writes: Fleet | None = None
+        if writers:
+            order = _in_order_of_use([writers] if isinstance(writers, str) else writers, urls)
+            self._for_writes = Fleet(order, token, timeout, retry_for, fail_fast)
+            self.all_origins += self._for_writes.origins
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
         self._budget = RetryBudget()
+        self._vector = NO_VECTOR
         self._index_hosts = IndexHosts()
         self._has_asked_for_home = False
         self._timeout = timeout
@@ -122,12 +132,15 @@ class Fleet:
 
         It starts at the replica `first`, or else at the nearest one that works.
         """
+        if call.is_write and self._for_writes:
+            return (yield from self._for_writes.plan(call, session))
         limit = self.retry_for - min(TIMER_SLACK, self.retry_for / 10)
         deadline, sent = time.monotonic() + (limit or math.inf), session.token
         if call.index is not None:
             first = self._index_hosts.get(call.index)
         result, received, index = yield from self._retry(call, session, sent, first, deadline)
-        self._note_freshness(index, result)
+        if not call.is_batch:
+            self._note_freshness(index, result)
         asked, source, count = {index}, index, len(self.origins)
         while isinstance(result, Answer) and result.stale and call.params["pull"] == "recent":
             first = self._health.take_alternative(asked)
@@ -175,10 +188,15 @@ class Fleet:
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
             key = attempts.key_for(None if call.is_conditional else index) if attempts else None
+            known = self._vector
+            if call.is_read:
+                call.headers["Tidemark-Known-Vector"] = known.id
             reply = yield self._request(self.origins[index], call, token, key, timeout, deadline)
             assert reply is not None
             try:
                 if isinstance(reply, Response) and reply.is_success:
+                    if call.is_read:
+                        reply.json["version"], self._vector = complete(reply.json["version"], known)
                     result, received = call.decode(reply)
                     if attempts:
                         self._keys.learn(index, reply.json)
@@ -198,7 +216,8 @@ class Fleet:
             has_clock = "clock" in failure.problem
             is_misdated = attempts and attempts.failed(failure.code, failure.refused, has_clock)
             error = failure.as_error(attempts, self.origins[index].url)
-            if not error.is_transient and not is_misdated:
+            is_behind_batch = call.is_batch and failure.code == "behind_session"
+            if is_behind_batch or not (error.is_transient or is_misdated):
                 raise error
             yield from self._avoid_if_at_fault(index, failure, deadline)
 
@@ -311,6 +330,12 @@ class Fleet:
         data = origin.encode(call.target(timeout), headers, call.body)
         connect_deadline = now + min(CONNECT_TIMEOUT, timeout)
         return Request(origin, data, connect_deadline, head_deadline, body_deadline, call.is_stream)
+
+
+def _in_order_of_use(writers: Sequence[str], replicas: Sequence[str]) -> list[str]:
+    """The writers in a random order, which spreads the clients over them, and then the others."""
+    urls = [*random.sample(writers, len(writers)), *replicas]
+    return list(dict.fromkeys(Origin(url).url for url in urls))
 
 
 def _failure(reply: Reply) -> Failure:

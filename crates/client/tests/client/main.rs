@@ -3,12 +3,12 @@
 //! They run the `tidemark` program that was built with the workspace, so run `cargo build` first
 //! when testing this crate alone.
 
-mod batches;
 mod calls;
 mod connections;
 mod failover;
 mod lost_answers;
 mod watch;
+mod writers;
 
 use std::time::Duration;
 

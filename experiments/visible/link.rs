@@ -1,0 +1,129 @@
+//! A bucket in memory, with the delays of the local store's profiles, and a count of its bill.
+
+use std::cell::Cell;
+use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
+use tidemark_bucket::ObjectKey;
+use tidemark_devstore::{Latency, Region};
+use tokio::time::sleep;
+
+thread_local! {
+    /// The requests that are billed as PUTs, those billed as GETs, and the bytes between regions.
+    pub static BILL: Cell<[u64; 3]> = const { Cell::new([0; 3]) };
+}
+
+#[derive(Clone, Debug)]
+pub struct Link {
+    pub store: Arc<InMemory>,
+    pub latency: Latency,
+    pub region: Region,
+    /// The sigma of the time that the gatherer needs to encode a tide, whose median is 11 ms.
+    pub encoding_sigma: f64,
+}
+
+impl Link {
+    fn bill(&self, puts: u64, gets: u64, bytes: u64) {
+        let ([all_puts, all_gets, all_bytes], is_far) = (BILL.get(), self.region != Region::HOME);
+        BILL.set([all_puts + puts, all_gets + gets, all_bytes + bytes * u64::from(is_far)]);
+    }
+
+    fn one_way(&self) -> Duration {
+        self.latency.round_trip(self.region, Region::HOME) / 2
+    }
+
+    /// Draws a service time. The result gives it for a median and a sigma.
+    fn service_time(&self) -> impl Fn(f64, f64) -> Duration + use<> {
+        let (normal, has_any) =
+            (rand::rng().sample(StandardNormal), self.latency != Latency::Standard);
+        move |median_ms, sigma| lognormal(median_ms, sigma, normal) * u32::from(has_any)
+    }
+}
+
+fn lognormal(median_ms: f64, sigma: f64, normal: f64) -> Duration {
+    Duration::from_secs_f64(median_ms / 1e3 * (sigma * normal).exp())
+}
+
+impl fmt::Display for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.region.fmt(f)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Link {
+    async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
+        let draw = self.service_time();
+        let time = |is_found| if is_found { draw(26.0, 0.51) } else { draw(10.0, 0.41) };
+        let until_effect = time(self.store.head(at).await.is_ok()).mul_f64(rand::random());
+        sleep(self.one_way() + until_effect).await;
+        let has_body = !options.head;
+        let answer = self.store.get_opts(at, options).await;
+        let bytes = answer.as_ref().map_or(0, |it| it.range.end - it.range.start);
+        self.bill(0, 1, bytes * u64::from(has_body));
+        sleep(time(answer.is_ok()).saturating_sub(until_effect) + self.one_way()).await;
+        answer
+    }
+
+    async fn put_opts(&self, at: &Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
+        let size = body.content_length() as u64;
+        self.bill(1, 0, size);
+        // Computing takes no virtual time, so all PUTs of a tide's copy wait for its encoding here.
+        if let Some((_, ObjectKey::TideCopy(tide, _))) = ObjectKey::parse_stored(at.as_ref()) {
+            let seed = BuildHasherDefault::<DefaultHasher>::default().hash_one(tide);
+            let normal = SmallRng::seed_from_u64(seed).sample(StandardNormal);
+            sleep(lognormal(11.0, self.encoding_sigma, normal)).await;
+        }
+        let time = self.service_time()(60.0 + 20.0 * size as f64 / f64::from(1 << 20), 0.29);
+        let share = if self.latency == Latency::Harsh { 1.0 } else { rand::random() };
+        let (store, at, one_way) = (self.store.clone(), at.clone(), self.one_way());
+        // A PUT takes effect even if its caller stops waiting.
+        let put = sleep(one_way + time.mul_f64(share));
+        let put = tokio::spawn(put.then(async move |()| store.put_opts(&at, body, opts).await));
+        sleep(2 * one_way + time).await;
+        put.await.expect("it does not panic")
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.bill(1, 0, 0);
+        let (store, prefix) = (self.store.clone(), prefix.cloned());
+        let delay = sleep(2 * self.one_way() + self.service_time()(26.0, 0.51));
+        delay.map(move |()| store.list(prefix.as_ref())).flatten_stream().boxed()
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.store.delete_stream(paths)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.store.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("Tidemark stores each object with one request")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("Tidemark copies nothing")
+    }
+}
