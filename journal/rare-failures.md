@@ -312,3 +312,6 @@ The search then went on to 10,000 seeds of each of the ten kinds. Of all 100,000
 | 6 | The slowest clock was too far ahead: the three above, `clocks` 2010006932 and 2010009118, `keyed-mixed` 2010008185 | Five have a clock before 1970. In the last, every machine's clock and one `Date` were wrong. |
 | 2 | A write was stamped ahead of the true time: `clocks` 2010006668 by 599 s, and 2010008488 by 3.5 s | The first had one wrong `Date` on a machine that was 55 s behind. The second had slow answers. |
 | 1 | A replica did not show a write: `restore` 2010006980 | It followed a takeover of 8 s. |
+
+One strong read that timed out after the faults has been traced since: `history` 3 with three places. Every compactor was dead, a replica in Sydney gathered, and two dead logs were not yet retired.
+A drain then took 2.8 s. The read's request seems to have just missed one, and the next ended after its 5 s. No request for the history was involved.
