@@ -25,13 +25,14 @@ pub struct Args {
     ///
     /// TIDEMARK_PLACE_NAME_ before one of the cloud's variables sets it for that place alone, as in
     /// TIDEMARK_PLACE_LONDON_AWS_REGION.
-    #[arg(long = "place", value_name = "NAME=URL", conflicts_with = "gateway")]
+    #[arg(long = "place", env = "TIDEMARK_PLACE", value_name = "NAME=URL")]
+    #[arg(value_delimiter = ' ', conflicts_with = "gateway")]
     places: Vec<PlaceInfo>,
 
     /// Accept that a quorum is still being tested, and that some commands do not support it
     // A quorum loses no write and needs no operator when a region is lost. Off because it cannot be
     // exported, verified or repaired yet. Set it to try one. See journal/quorum.md.
-    #[arg(long, requires = "places")]
+    #[arg(long, env = "TIDEMARK_EXPERIMENTAL")]
     experimental: bool,
 
     /// Another endpoint of the same S3 store. Name every endpoint, so that conditional writes are
