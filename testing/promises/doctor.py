@@ -118,6 +118,11 @@ def a_cached_row_is_older_than_its_short_vector(h, lines):
             row["counters"].pop(f"w{max(marks(row), default=0)}", None)
 
 
+@forges("L6")
+def a_sound_object_is_called_corrupt(h, lines):
+    lines.append(dict(e="alarm", node="c0", said="ERROR corrupt object"))
+
+
 @forges("D5")
 def half_of_a_write_shows(h, lines):
     w, mirror = next((shown[0], mirror) for _, shown, _, _, mirror in batches(h) if shown)

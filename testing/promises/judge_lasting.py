@@ -80,6 +80,15 @@ def losses(j, h):
             )
 
 
+def false_alarms(j, h):
+    forgets = ("emptied", "rolled back", "destroyed")
+    if h.all["loss"] or any(f.what in forgets for f in h.all["fault"]):
+        return
+    for alarm in h.all["alarm"]:
+        if "corrupt object" in alarm.said:
+            j.broke("L6", f"{alarm.node}, with nothing lost: {alarm.said}", how="a false alarm")
+
+
 def leases(j, h):
     chains, safe = collections.defaultdict(list), {}
     for w in h.writes.values():
@@ -128,4 +137,4 @@ def leases(j, h):
         )
 
 
-CHECKS = [final_state, exports, losses, leases]
+CHECKS = [final_state, exports, losses, false_alarms, leases]
