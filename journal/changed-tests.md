@@ -1105,3 +1105,20 @@ So a conditional write now gets 15 s, and one more for each conditional write th
 
 The Python client's tests of calls, failover, sessions, queries, large rows and watches moved to `clients/tests`, and now run with the TypeScript and Rust clients too. The 25 Rust tests that had the same names or steps were deleted.
 What only they had asserted was added: that the index's replica is remembered, that `too_large` and `key_reused` move the session, that a watch moves no other session, and that a read passes a paused replica.
+
+## The outside check, and what its author checked of the entries above
+
+| Entry | Verdict of someone who did not write it |
+|---|---|
+| The benchmark's `Write::saw`, for a write that another replica answered | Right: a write has seen what its own replica showed, and its token. |
+| Tides in a mirror | As strict. In `a_reader_goes_around…`, the latency gets 10 s more to recover, which no document promises. |
+| The last answers of conditional writes | Looser, but only for the new kind, and only while writes are being saved. |
+| One set of tests for all clients | Each deleted test has a counterpart. Two assertions had been lost, and were reported: that `Debug` hides the token, and that a long decimal is kept. |
+| A watch whose position was swept | As strict. The old test did not set up its case. |
+
+`testing/promises` itself changed in these ways. Nobody else has checked them.
+
+- Every mix has four more readers, which use short vectors. An alarm for a corrupt object now fails a run in which nothing was lost.
+- The bound on objects holds for each place, and counts the database's prefix in place of the whole store.
+- With a quorum, a fault of the gatherer's own bucket counts as a takeover, so a keyed write or a strong read may time out. Runs without a quorum are judged as before.
+- `split-views` at first lacked that rule, and waited 8 s before its first kill. It now waits 11 s, so that the deadlines of the first 15 s are judged. Its failure in seed 8363 stands, since replicas also refused plain writes.
