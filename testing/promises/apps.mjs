@@ -1,13 +1,13 @@
-// One TypeScript client for apps.py: `node apps.mjs ENTRY RETRY_FOR_MS URL...`. Each line of input is
+// One TypeScript client for apps.py: `node apps.mjs ENTRY OPTIONS URL...`. Each line of input is
 // a call. Calls run side by side, and each answer is a line with its call's number.
 
 import process from "node:process";
 import { createInterface } from "node:readline";
 
-const [entry, retryForMs, ...urls] = process.argv.slice(2);
+const [entry, settings, ...urls] = process.argv.slice(2);
 const tidemark = await import(entry);
 const { Client, RowId, TidemarkError, stringifyJson } = tidemark;
-const db = new Client(urls, { retryForMs: Number(retryForMs) });
+const db = new Client(urls, JSON.parse(settings));
 const OUTCOMES = { WriteRefused: "refused", WriteUnknown: "unknown", KeyExpired: "expired" };
 let watch;
 

@@ -34,10 +34,10 @@ def plain(value):
 class Python:
     """A `Client` or an `AsyncClient`. Several tasks share it."""
 
-    def __init__(self, apps, kind, urls, retry_for):
+    def __init__(self, apps, kind, urls, retry_for, **options):
         self.kind, self.threads = kind, apps.threads
         self.db = (tidemark.AsyncClient if kind == "asyncio" else tidemark.Client)(
-            urls, retry_for=retry_for
+            urls, retry_for=retry_for, **options
         )
 
     def call(self, method, *args, **options):
@@ -76,7 +76,7 @@ class Verbs:
 
     kind = "verbs"
 
-    def __init__(self, apps, kind, urls, retry_for):
+    def __init__(self, apps, kind, urls, retry_for, **options):
         self.cluster, self.token, self.flags = (
             apps.cluster,
             None,
@@ -127,8 +127,10 @@ class Apps:
             self.cluster.replicas[:REPLICAS], 3
         )
         urls = [f"http://127.0.0.1:{node.port}" for node in nodes]
+        writers = [f"http://127.0.0.1:{node.port}" for node in self.cluster.replicas[:2]]
+        options = {"writers": writers} if self.load.mix.crowds and name[-1] in "02" else {}
         client = {"verbs": Verbs, "typescript": TypeScript}.get(kind, Python)(
-            self, kind, urls, retry_for
+            self, kind, urls, retry_for, **options
         )
         client.about = dict(
             session=name, client=kind, nodes=[node.name for node in nodes], retry_for=retry_for

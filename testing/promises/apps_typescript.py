@@ -13,10 +13,10 @@ ENTRY = os.environ.get("TYPESCRIPT_CLIENT") or HERE + "/../../clients/typescript
 
 
 class TypeScript:
-    def __init__(self, apps, kind, urls, retry_for):
+    def __init__(self, apps, kind, urls, retry_for, **options):
         self.record, self.numbers, self.waiting = apps.record, itertools.count(), {}
         self.requests = asyncio.Queue()
-        apps.load.spawn(self.serve(str(retry_for * 1000), *urls))
+        apps.load.spawn(self.serve(json.dumps(options | {"retryForMs": retry_for * 1000}), *urls))
 
     async def serve(self, *args):
         pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, preexec_fn=die_with_parent)

@@ -722,7 +722,7 @@ async def clients(run, c, dice):
 
 @mix(apps=True, crowds=True, sessions=20, settings=(DEFAULT, SHORT | {"remember": 3600}))
 async def crowds(run, c, dice):
-    """As `clients`, with the TypeScript client too, and with reads in bursts."""
+    """As `clients`, with the TypeScript client too, reads in bursts, and the option `writers`."""
     await clients(run, c, dice)
 
 
