@@ -1,7 +1,7 @@
 # Checking the quorum, conditional writes and the history from outside
 
 Someone who wrote none of that code extended [the check of the promises](../testing/promises/README.md) from the designs and the manual, and ran it on real processes.
-That made 121 runs, with 529,765 saved writes and 2,183,865 reads. Nearly all builds were debug builds, on a shared machine with 32 cores.
+That made 122 runs, with 533,549 saved writes and 2,201,949 reads. Nearly all builds were debug builds, on a shared machine with 32 cores.
 Apart from what `repair-gap` and `rollback` destroy on purpose, no run lost, doubled or revived a saved write.
 
 ## What was found
@@ -62,6 +62,6 @@ These scripts are not in the repository. They found only what is listed above.
 | `e662f553` | 69 to 127 | `crowds` 8350, `storm` 8351 (queries, conditions), `crowds` 8371 | `crowds` 8352 could not be made; `crowds` 8353 could not be made |
 | `ff61bf6b` | 80 to 194 | `flapping` 8402, `split-views` 8403, `lost-objects` 8401, `promotion` 8404, `limping-gatherer` 8408, `regain` 8406, `early-tides` 8407, `rollback` 8405, `forced-promotion` 8409, `promotion` 8410, `survivors` 8411, `lost-objects` 8412, `limping-gatherer` 8422 (quorum), `throttled-takeover` 8413, `slow-links` 8414, `restart-ungathered` 8415, `needless-repairs` 8416, `late-twice` 8417, `store-outage` 8419, `no-list` 8420, `bad-mirrors` 8423 | `long-pause` 8421 (quorum): L6 |
 | `1389489a` | 136 to 160 | `crowds` 8501, `contested` 8503, `promotion` 8506, `snapshots` 8505 (mirrors), `storm` 8504 (queries), `lost-objects` 8507 | `past` 8314: H1 |
-| `c358247b` | 136 to 139 | `long-pause` 8512 (quorum), `split-views` 8513, `sites-destroyed` 8511 (conditions) |  |
+| `c358247b` | 136 to 142 | `long-pause` 8512 (quorum), `split-views` 8513, `sites-destroyed` 8511 (conditions), `forgetful-place` 8515 |  |
 
 `upgrade` began with the released program, and used the released Python client.
