@@ -11,6 +11,7 @@ use shuttle::{check_dfs, thread};
 use tidemark_bucket::format::{SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Bucket, Env, Nonce};
 use tidemark_crdt::{Span, TideNo};
+use tidemark_places::Places;
 
 use self::source::TideBuffer;
 
@@ -21,7 +22,10 @@ fn header(tide: TideNo) -> Arc<TideHeader> {
 /// The snapshot ends at tide 3, and the tide reader is still on its way from tide 1 to tide 5.
 #[test]
 fn a_batch_holds_no_tide_that_is_in_the_snapshot() {
-    let unused = Bucket::local(Arc::new(object_store::memory::InMemory::new()), Env::system(1));
+    let unused = Places::from(Bucket::local(
+        Arc::new(object_store::memory::InMemory::new()),
+        Env::system(1),
+    ));
     let interleaving = move || {
         let recent = TideBuffer::new(&header(1));
         let backlog = recent.clone();
