@@ -88,6 +88,21 @@ fn each_region_downloads_tides_from_its_own_place_and_is_never_stale() {
     });
 }
 
+#[test]
+fn nothing_shows_while_only_the_home_stores_tides() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        [London, Sydney].into_iter().for_each(|it| world.bucket(it).link().impair(no_tides()));
+        for name in ["a", "b"] {
+            world.client().write(&world.replicas[0], set(name, "booked")).await.unwrap();
+            sleep(secs(1)).await;
+        }
+        assert!(!shows(world, &world.replicas[0], "a").await);
+        world.heal();
+        world.converge().await
+    });
+}
+
 /// Lets the gatherer store a tide with the row `a` only in Sydney, and kills it. The standby is paused.
 async fn leave_tide_in_sydney(world: &World) -> (TideId, &Node) {
     let old = gatherer(world);
