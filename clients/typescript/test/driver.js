@@ -49,15 +49,17 @@ async function allRows(given, read) {
 }
 
 const calls = {
-  connect(_, { replicas, token, tls_ca: tlsCa, fail_fast: failFast, timeout, retry_for }) {
+  connect(_, { replicas, token, tls_ca: tlsCa, fail_fast: failFast, timeout, retry_for, writers }) {
     const times = { timeoutMs: ms(timeout), retryForMs: ms(retry_for) };
-    return keep(new Client(replicas, { token, tlsCa, failFast, ...times }));
+    return keep(new Client(replicas, { token, tlsCa, failFast, writers, ...times }));
   },
   session: (db, { token }) => keep(db.session(token)),
   session_token: (db) => db.sessionToken,
   write,
   write_at_once: (db, { writes }) =>
     Promise.all(writes.map((given) => outcome(() => write(db.session(), given)))),
+  get_at_once: (_, { sessions, ids }) =>
+    Promise.all(sessions.map((on, at) => outcome(() => answer(handles[on].get(id(ids[at])))))),
   get: (db, given) => answer(db.get(id(given), given)),
   read: (db, given) => answer(db.read(given.ids.map(id), given)),
   fields: (db, given) => answer(db.fields(id(given), given)),
