@@ -92,12 +92,14 @@ fn each_region_downloads_tides_from_its_own_place_and_is_never_stale() {
 fn nothing_shows_while_only_the_home_stores_tides() {
     run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
         settle(world).await?;
+        let [us_east, london, _] = regions(world);
         [London, Sydney].into_iter().for_each(|it| world.bucket(it).link().impair(no_tides()));
         for name in ["a", "b"] {
-            world.client().write(&world.replicas[0], set(name, "booked")).await.unwrap();
+            world.client().write(london, set(name, "booked")).await.unwrap();
             sleep(secs(1)).await;
         }
-        assert!(!shows(world, &world.replicas[0], "a").await);
+        let read = world.client().read(us_east, vec![key("a")], Pull::None).await.unwrap();
+        assert!(read.value[0].is_none());
         world.heal();
         world.converge().await
     });

@@ -1,5 +1,7 @@
 //! Writes that wait at a replica, while other clients delete or overwrite their rows.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Change, Json, Op};
 use tidemark_replica::{Error, Outcome, Pull, Saved, WriteError};
@@ -191,9 +193,11 @@ fn a_write_needs_no_segment_and_no_right_clock_to_know_what_its_token_covers() {
     }
 }
 
-/// The tides reach Sydney late and together, when the drain is long over.
+/// The tides reach Sydney late, when the drain is long over. Mostly they come together, so the strong
+/// read brings the delete. If it ends between them, the write and the delete are concurrent.
 #[test]
 fn a_strong_write_undoes_no_later_delete_however_late_it_gets_the_tides() {
+    let refusals = AtomicUsize::new(0);
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, london, sydney] = regions(world);
@@ -208,9 +212,16 @@ fn a_strong_write_undoes_no_later_delete_however_late_it_gets_the_tides() {
             sydney.reconnect();
         };
         let answer = futures::join!(client.send(sydney, &write), later).0;
-        assert_older_is_refused(world, answer.result).await;
+        if answer.result.is_ok() {
+            assert_newer_has_won(world).await;
+            assert_eq!(sydney.replica_status().unwrap().overruled_writes, 1);
+        } else {
+            assert_older_is_refused(world, answer.result).await;
+            refusals.fetch_add(1, Ordering::Relaxed);
+        }
         Ok(())
     });
+    assert!(refusals.into_inner() >= 3, "too few of the strong reads bring the delete");
 }
 
 #[test]
