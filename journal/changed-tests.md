@@ -1095,6 +1095,13 @@ Someone else has checked the change of the scenario, and found it as strict.
 
 `a_reader_goes_around_its_own_place_and_comes_back` at first compared latencies 5 s after the fault, and failed once by 7 ms. The estimates that time the probes remember longer than that.
 It now checks directly that the next 10 s of tides come from the reader's own place, and compares the latencies after that, with the same limit.
+
+## A strong write and a later delete
+
+`a_strong_write_undoes_no_later_delete_however_late_it_gets_the_tides` always expected `row_deleted`. But its drain ends before the delete is sent, so the read brings the delete only if the late tides are applied together.
+In 2 of 16 seeds they are not. In the one that was traced, the read ended at tide 61 and the delete was in tide 68. The write was then saved as concurrent, and the delete overruled it, as W8 allows.
+The scenario now checks that outcome too, and at least three of its six seeds must still end in the refusal. `promises.md` said that a delete *during the pull* causes a refusal, which no replica can know. It now says what W8 says.
+
 ## The last answers of conditional writes
 
 At the end of a random run, each keyed write that has no answer is sent again, all at once, and must get one within 15 s. In 10 of the first 260 runs of the new kind `conditions`, that failed: dozens

@@ -383,3 +383,15 @@ check fails. So other checks may catch a bug too. The scenarios were chosen by t
 | `mirror_keeps_later_epochs` | `mirrors::the_mirrors_follow_a_home_that_is_restored_from_a_backup` |
 | `home_not_restored_from_mirror` | `mirrors::a_file_that_the_home_loses_with_its_twin_comes_back_from_a_mirror` |
 | `one_bucket_twice` | `changing_places::a_bad_list_changes_nothing` |
+| `mirror_proves_tide` | `early_tides::a_tide_in_both_mirrors_does_not_count_if_a_seal_has_won_at_home` |
+| `mirror_404_trusted` | `early_tides::a_mirror_that_fails_delays_few_tides_and_only_in_its_region` |
+| `tide_waits_for_mirrors` | `early_tides::tides_are_read_in_their_region_and_show_no_later_than_with_one_bucket` |
+| `early_tides_not_swept` | `early_tides::the_tides_in_a_mirror_are_swept` |
+| `one_place_proves_tide` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
+| `seal_proves_tide` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
+| `any_later_tide_proves` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
+| `any_later_term_proves` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
+| `adopted_copy_not_read` | `quorum_tides::an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone` |
+| `own_manifest_verifies_404` | `quorum_tides::a_reader_whose_tides_were_swept_resyncs_although_its_own_place_has_an_old_manifest` |
+| `two_404s_are_all` | `quorum_tides::a_reader_finds_tides_that_its_two_nearest_places_lack_or_have_damaged` |
+| `tide_stored_in_one` | `quorum_tides::nothing_shows_while_only_the_home_stores_tides` |

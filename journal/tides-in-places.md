@@ -64,3 +64,6 @@ The manifest then needs only each term's first tide.
 - **A place was avoided only after two slow probes,** each over a second long. An idle replica in Sydney refused writes 2.4 s after it lost its link to the home. A place that leaves a probe unanswered is now avoided at once, and the third place gets a GET in place of a HEAD.
 - **A lock was held while a second call took it,** in one tuple. It was committed before any quorum could run, and stopped every reader.
 - **Far replicas that all restart** missed their ten seconds in 3 of 60 seeds after the split, and one of those is in the test. We found no difference in the logic, and did not measure the rate before. A far reader now begins with a window of 8 in place of 1, which saves two round trips. Then none of the 60 failed.
+- **Two faults were found only by reading the code again.** A standby sealed no slot that it had passed by reading, although the model does, so two 404s could make a reader current just after a takeover.
+  And a mirror's root is checked only once, so a gatherer that survives a forced promotion leaves [garbage in the new home](../docs/known-issues.md#without-a-test-yet).
+- **Of 12 planted bugs, the scenarios caught 11.** `tide_stored_in_one` needed a new one, in which only the home stores tides.
