@@ -147,6 +147,8 @@ fn an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone() {
         standby.resume();
         expect(world, secs(5), "a takeover", || world.newest_tide().term != adopted.term).await?;
         assert!(world.newest_tide().descends_from(adopted));
+        // Two 404s for this slot would tell a reader that it is current.
+        assert!(has(world, UsEast, adopted.key()) || has(world, London, adopted.key()));
         let world = &world.destroy_region(Sydney);
         london.resume();
         times_to_show(world, us_east, london, 1).await;

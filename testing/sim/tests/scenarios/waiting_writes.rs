@@ -213,7 +213,8 @@ fn a_strong_write_undoes_no_later_delete_however_late_it_gets_the_tides() {
         };
         let answer = futures::join!(client.send(sydney, &write), later).0;
         if answer.result.is_ok() {
-            assert_newer_has_won(world).await;
+            assert_eq!(status(world, "deleted").await, None);
+            assert_eq!(status(world, "other").await.as_deref(), Some("older"));
             assert_eq!(sydney.replica_status().unwrap().overruled_writes, 1);
         } else {
             assert_older_is_refused(world, answer.result).await;
