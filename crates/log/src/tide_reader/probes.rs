@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{SendTiming, TideId};
+use tidemark_bucket::format::{Manifest, SendTiming, TideId};
 use tidemark_bucket::timing::MAX_FRESH_AGE;
 use tokio::time::Instant;
 
@@ -54,6 +54,14 @@ impl TideReader {
     ) {
         // A throttled reader calibrates rarely, and would wait seconds for a 404.
         if !self.freshness.is_verified() && self.bucket.limits_reads() {
+            self.cursor.tail.find_end();
+        }
+        // In a quorum, a witness that lacks old tides can make the reader take them for new ones, and
+        // read them at the pace at which they were written. The snapshot shows that it is behind.
+        let covers_head = |manifest: &Manifest| manifest.header.tide >= self.cursor.head().tide;
+        if self.loss_watch.is_none()
+            && self.bucket.known_manifest().is_some_and(|(manifest, _)| covers_head(&manifest))
+        {
             self.cursor.tail.find_end();
         }
         // Tides that are not steady get no calibration probes. If a tide still comes at every tick,
