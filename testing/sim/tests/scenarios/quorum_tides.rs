@@ -88,6 +88,23 @@ fn each_region_downloads_tides_from_its_own_place_and_is_never_stale() {
     });
 }
 
+#[test]
+fn nothing_shows_while_only_the_home_stores_tides() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let [us_east, london, _] = regions(world);
+        [London, Sydney].into_iter().for_each(|it| world.bucket(it).link().impair(no_tides()));
+        for name in ["a", "b"] {
+            world.client().write(london, set(name, "booked")).await.unwrap();
+            sleep(secs(1)).await;
+        }
+        let read = world.client().read(us_east, vec![key("a")], Pull::None).await.unwrap();
+        assert!(read.value[0].is_none());
+        world.heal();
+        world.converge().await
+    });
+}
+
 /// Lets the gatherer store a tide with the row `a` only in Sydney, and kills it. The standby is paused.
 async fn leave_tide_in_sydney(world: &World) -> (TideId, &Node) {
     let old = gatherer(world);
@@ -130,6 +147,8 @@ fn an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone() {
         standby.resume();
         expect(world, secs(5), "a takeover", || world.newest_tide().term != adopted.term).await?;
         assert!(world.newest_tide().descends_from(adopted));
+        // Two 404s for this slot would tell a reader that it is current.
+        assert!(has(world, UsEast, adopted.key()) || has(world, London, adopted.key()));
         let world = &world.destroy_region(Sydney);
         london.resume();
         times_to_show(world, us_east, london, 1).await;
