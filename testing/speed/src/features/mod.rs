@@ -1,7 +1,7 @@
 //! The time of one call of each feature, through each interface, on small and large inputs.
 //!
 //! `data` makes new rows for every run, and `cases` the calls with their right answers. Each
-//! interface has a driver that makes a [`Call`](call::Call) as its users would. A time includes the
+//! interface has a driver that makes a [`Call`] as its users would. A time includes the
 //! decoding of the answer, and for the shell the start of its process.
 
 mod call;
