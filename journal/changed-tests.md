@@ -1129,6 +1129,7 @@ What only they had asserted was added: that the index's replica is remembered, t
 | A watch whose position was swept | As strict. The old test did not set up its case. |
 | A strong write and a later delete | It allows one more outcome, in which the delete stands and the write counts as overruled. That keeps the promise. |
 | Giving up the history at the end of a random run | **Not as strict.** It avoids a command's failure, which is now a known issue. |
+| Other seeds for `every_kept_version…` with mirrors | **Rejected.** A seed that fails must stay, if need be as a test that is expected to fail. |
 
 `testing/promises` itself changed in these ways. Nobody else has checked them.
 

@@ -1,7 +1,7 @@
 # Checking the quorum, conditional writes and the history from outside
 
 Someone who wrote none of that code extended [the check of the promises](../testing/promises/README.md) from the designs and the manual, and ran it on real processes.
-That made 122 runs, with 533,549 saved writes and 2,201,949 reads. Nearly all builds were debug builds, on a shared machine with 32 cores.
+That made 127 runs, with 555,862 saved writes and 2,300,265 reads. Nearly all builds were debug builds, on a shared machine with 32 cores.
 Apart from what `repair-gap` and `rollback` destroy on purpose, no run lost, doubled or revived a saved write.
 
 ## What was found
@@ -22,6 +22,18 @@ Apart from what `repair-gap` and `rollback` destroy on purpose, no run lost, dou
 
 The simulator's `restore` 2010006980 ("does not show write") is lateness. Every compactor dies, and the only replica, in Sydney, has just had its log sealed.
 With a wait of 10.5 s the run still fails, and with 11 s all of it passes. That write was never answered as saved.
+
+## What the loss of a region costs
+
+These are the worst times at `c358247b`, with 9 replicas and a light load, on a machine with a load of about 130.
+
+| Fault | Longest time with no saved write at a remaining replica | Until a write shows there |
+|---|--:|--:|
+| Each region in turn is destroyed (`sites-destroyed` 8511) | 1.1 s | 3.5 s |
+| Each is cut off or goes dark (`site-returns` 8519) | 0.9 s | 3.5 s |
+| Each process misses one bucket (`split-views` 8513) | 0.9 s | 4.1 s |
+
+Before the merge, US-East was cut off for ten minutes. It was current 5.5 s after its return, and saved again after 7.1 s.
 
 ## Mistakes of the check
 
@@ -62,6 +74,6 @@ These scripts are not in the repository. They found only what is listed above.
 | `e662f553` | 69 to 127 | `crowds` 8350, `storm` 8351 (queries, conditions), `crowds` 8371 | `crowds` 8352 could not be made; `crowds` 8353 could not be made |
 | `ff61bf6b` | 80 to 194 | `flapping` 8402, `split-views` 8403, `lost-objects` 8401, `promotion` 8404, `limping-gatherer` 8408, `regain` 8406, `early-tides` 8407, `rollback` 8405, `forced-promotion` 8409, `promotion` 8410, `survivors` 8411, `lost-objects` 8412, `limping-gatherer` 8422 (quorum), `throttled-takeover` 8413, `slow-links` 8414, `restart-ungathered` 8415, `needless-repairs` 8416, `late-twice` 8417, `store-outage` 8419, `no-list` 8420, `bad-mirrors` 8423 | `long-pause` 8421 (quorum): L6 |
 | `1389489a` | 136 to 160 | `crowds` 8501, `contested` 8503, `promotion` 8506, `snapshots` 8505 (mirrors), `storm` 8504 (queries), `lost-objects` 8507 | `past` 8314: H1 |
-| `c358247b` | 136 to 142 | `long-pause` 8512 (quorum), `split-views` 8513, `sites-destroyed` 8511 (conditions), `forgetful-place` 8515 |  |
+| `c358247b` | 89 to 142 | `long-pause` 8512 (quorum), `split-views` 8513, `sites-destroyed` 8511 (conditions), `forgetful-place` 8515, `upgrade` 8516, `site-stays-away` 8514 (conditions), `keyed-takeover` 8518 (conditions), `bad-places` 8517, `site-returns` 8519 |  |
 
 `upgrade` began with the released program, and used the released Python client.
