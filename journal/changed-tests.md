@@ -1105,7 +1105,7 @@ It now checks directly that the next 10 s of tides come from the reader's own pl
 
 `a_strong_write_undoes_no_later_delete_however_late_it_gets_the_tides` always expected `row_deleted`. But its drain ends before the delete is sent, so the read brings the delete only if the late tides are applied together.
 In 2 of 16 seeds they are not. In the one that was traced, the read ended at tide 61 and the delete was in tide 68. The write was then saved as concurrent, and the delete overruled it, as W8 allows.
-The scenario now checks that outcome too, and at least three of its six seeds must still end in the refusal. `promises.md` said that a delete *during the pull* causes a refusal, which no replica can know. It now says what W8 says.
+The scenario now accepts that outcome if the row stays deleted and the write is counted as overruled. The write may then win over the later value, as a strong write may. At least three of its six seeds must still end in the refusal. `promises.md` said that a delete *during the pull* causes a refusal, which no replica can know. It now says what W8 says.
 
 ## The last answers of conditional writes
 
