@@ -1144,3 +1144,7 @@ The test of writers now begins with one more write, since a busy machine can mak
 
 The last step of the kind `history` sets `history` to 0 and drops every snapshot. With a manifest every 300 ms, the command lost all its 20 swaps in one run, and said so, as it should.
 After that answer, and only then, the step now stops the processes, gives up the history, and starts them again. The bucket must still end with the live rows alone.
+
+## One seed of the history's random runs
+
+With mirrors, seed 3 fails by [a late strong read](rare-failures.md), which is not fixed. It is now a test of its own, which is expected to fail with exactly that timeout. The other seven must pass.
