@@ -13,3 +13,16 @@ PUTs cost logs ÷ gap, whatever the rate. So a fleet can be both cheaper and qui
 ## A read after a write
 
 The first design sent a session's reads to its writer for a second. But the row may be cold there, and the writer's answer names its newest segment, so the next local read waits all the same. Reads therefore stay where they are.
+
+These are the times in ms from `experiments/read_after_write`, in one run on a machine that was busy with other work:
+
+| The write goes to | The read goes to | Read p50 / p99 in us-east | London | Sydney |
+|---|---|---|---|---|
+| The client's replica | The same | 1 / 22 | 1 / 7 | 1 / 7 |
+| **A writer** | **The client's replica** | 149 / 403 | 146 / 484 | 180 / 313 |
+| A writer | The same | 1 / 13 | 1 / 7 | 1 / 5 |
+
+## What it gains
+
+On virtual time, with 30 replicas that take 1,000 writes a second each, the shorter gaps cut the p99 of saving by about 85 ms. The p99 of showing hardly moved, from 611 to 607.
+In one short run of 300 real replicas, 30 writers cost $0.64 for a million writes, where all writing cost $0.91 to $1.00. But that machine was short of CPU, and the writers refused 2,053 writes.

@@ -483,3 +483,29 @@ and 459 to 467 ms with 3. That was on a quiet host, so the two cannot be compare
 - **A mass start is slow where fresh memory is slow**: 6 to 37 s on the shared host, against 2 s on the
   quiet machine. [Nearly all of that](stalls.md#fresh-memory) is the kernel zeroing pages.
 - `--hold all` at 30,000 writes a second on three replicas took 421 MiB, on an earlier commit.
+
+## The peak before tides were relayed and raced
+
+This is `peak --latency cloud`, for 30 s after a warm-up of 30 s. The machine had 32 virtual AMD EPYC cores and 128 GiB, and ran nothing else. The runs kept 27 to 30 cores busy. Every write had a key.
+No write failed or was lost, and none of the 480,000 answers checked in each run was wrong. Figures in bold miss their target.
+
+| | Target | One bucket, three runs | [Three buckets](../docs/places.md), one run |
+|---|---|---|---|
+| Visible, p50 | | 705 to 950 | 963 |
+| Visible, p99 | 600 | **1,147 to 1,393** | **1,499** |
+| Saved in us-east, p99 | | 461 to 655 | 659 |
+| Saved in London, p99 | | 522 to 717 | 741 |
+| Saved in Sydney, p99 | | 643 to 786 | 823 |
+| Warm read, p99 | | 114 to 285 | 272 |
+| Cold read in Sydney, p50 | | 243 to 257 | 61 |
+| Cold read in Sydney, p99 | 100 with three buckets | 477 to 807 | **856** |
+| Reads refused as `overloaded`, with the warm-up | None | **293 to 1,308** | **1,055** |
+| MB a second between regions | A tenth with three buckets | 330 to 333 | **285** |
+| Dollars for a million writes | 0.80 with three buckets | 0.95 to 0.98 | **0.89** |
+| A replica's cores | | 0.068 to 0.074 | 0.068 |
+| Its memory, MiB | | 158 to 159 | 158 |
+| Its download, MB a second | | 1.18 to 1.19 | 1.18 |
+
+Mirrors cut Sydney's median cold read to a quarter. They do not lower its p99 here, where even a warm read can take over 100 ms, but [they do in a small fleet](../docs/places.md#measured).
+They save only a seventh of the bytes between regions, because every replica still reads the tides from the home. One run cannot tell whether they make writes show later.
+[The journal](cost-of-fixes.md#format-4-and-mirrors-at-full-size) has each run.

@@ -30,6 +30,23 @@ but only ten replicas are in Sydney. Runs differ by about 5 ms. The variants are
 The extra requests cost $0.02 for a million writes. **The polls' gain rests on the profile,** in which a PUT takes effect at a random point of its service time. A store that answers as soon as it has committed, as under `harsh`, gives them nothing.
 Nobody has tried a real store. The experiment has no connections, so the upload windows have only a unit test, and their gain was not measured by itself.
 
+On `harsh`, racing took the p99 from 723 to 663.
+
+## At the full peak
+
+The release before (`385ad45b`) and this work ran in turn on 32 cores, under the same load and store: `peak --latency cloud`, 30 s after a warm-up of 30 s. The new build also had the other changes of that day, up to the merge of this work.
+
+| | Before, three runs | After |
+|---|---|---|
+| Visible, p50 | 1,044, 946, 700 | 803, 1,004, 709 |
+| Visible, p99 | 2,408, 1,458, 1,122 | 1,384, 2,023 (no result), 1,245 |
+| Failed reads | 2,143, 2,583, 374 | 622, 501, 553 |
+| Dollars for a million writes | 0.83, 0.89, 0.99 | 0.94, 0.91, 1.00 |
+| A replica's cores | 0.068, 0.068, 0.069 | 0.068, 0.066, 0.067 |
+| The machine's cores | 28.1, 27.8, 27.9 | 28.1, 27.3, 27.5 |
+
+**No gain can be told from the noise.** The machine is short of CPU: the replicas take 20 cores, the load 4.6, the store 2.1 and the compactors 1.1. So the gain of racing has been seen only on virtual time.
+
 ## What was not taken
 
 | Option | Result |
@@ -47,5 +64,5 @@ Twelve runs of 300 real replicas were meant to choose among these variants. Thei
 ## Signing
 
 `object_store` derives the signing key, parses the URL and formats the date three times for each request. It also panics if the clock is before 1970 just then. [`signer.rs`](../crates/bucket/src/client/signer.rs) keeps all that for a second,
-and a test compares its headers with the library's. In those twelve runs, the one with the library's signing took 19.6 cores for the replicas, and the next 16.9. The host was too busy to call that a measurement.
+and a test compares its headers with the library's. The full peak shows no gain in CPU from it.
 A faster HTTP/2 client for the load, and a path around `s3s` in the local store, were not built: by their profiles they would save about 0.9 and 0.3 of 27 cores.

@@ -36,7 +36,7 @@ pub struct Options {
     pub single_write: bool,
     /// The URLs of a few replicas in this region that all its clients send their writes to. Each
     /// client picks one at random, and writes to its other replicas only while none of these works.
-    // With 30 of 300 replicas writing, a write costs about half as much, and is saved and shown
+    // With 30 of 300 replicas writing, a write costs about a third less, and can be saved
     // sooner. Off because a read just after a write then waits for a tide. Turn it on in a large
     // fleet, where that wait does not matter. See journal/few-writers.md.
     pub writers: Vec<String>,
