@@ -10,6 +10,9 @@ The standby's loop, its waiting, and the two ways to fence are a file each. The 
 Telling the causes apart needed the process's CPU time, which nothing else used. One count now does all three. A successor may therefore send heartbeats for work that its predecessor had no trouble with.
 That costs nothing while it works, and a dead gatherer sends none. In an earlier trial with no count at all, one of 36 scenarios failed.
 
+That went one step too far. A compactor that gave up on an upload also lengthened the standbys' wait, although waiting would not have helped it. With three such compactors a replica took over only 9.3 s after the fault.
+`compactors_whose_large_puts_hang…` still passed at first, and failed once other changes had moved its timing. The count now says how many of its takeovers were of that kind, and the wait leaves those out.
+
 **The reaper's replica no longer stands by.** Its compactor does. A compactor that stayed out could otherwise take over through its own reaper, with the same faults.
 
 The 61 scenarios on takeovers, half-working processes and slowness passed unchanged.

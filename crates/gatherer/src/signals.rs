@@ -114,10 +114,16 @@ async fn send_heartbeat(places: &Places, tide: TideId, silent_since: Instant) {
 }
 
 /// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
-pub(crate) async fn count_false_takeover(places: Places, caught_up: TideNo) -> Result<()> {
+pub(crate) async fn count_false_takeover(
+    places: Places,
+    caught_up: TideNo,
+    has_failed: bool,
+) -> Result<()> {
     let key = ObjectKey::FalseTakeovers(caught_up);
     let count = read(places.home(), key).await?.unwrap_or(0);
-    places.put_signal(key, Signal(count.saturating_add(1)).encode(key)).await
+    places
+        .put_signal(key, Signal(FalseTakeovers::decode(count).encode_next(has_failed)).encode(key))
+        .await
 }
 
 /// A damaged signal counts as absent.
@@ -191,7 +197,7 @@ impl<'a> SignalReader<'a> {
         let [heartbeat, count] = self.keys.map(|key| read(self.bucket, key));
         let (heartbeat, count) = futures::join!(heartbeat, count);
         if let Ok(Some(count)) = count {
-            self.liveness.false_takeovers = FalseTakeovers(count);
+            self.liveness.false_takeovers = FalseTakeovers::decode(count);
         }
         if let Ok(Some(silent_ms)) = heartbeat {
             self.liveness.on_heartbeat(silent_ms, Instant::now());

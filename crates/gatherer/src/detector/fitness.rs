@@ -101,6 +101,8 @@ pub(crate) struct Ending {
     pub is_false_takeover: bool,
     /// Whether it could not read, or could not store a tide.
     pub has_failed: bool,
+    /// Whether that was because an upload had used up its allowance.
+    pub has_given_up: bool,
     /// Whether it should begin the next term itself, at once.
     pub goes_on: bool,
 }
@@ -108,7 +110,13 @@ pub(crate) struct Ending {
 impl Ending {
     /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
     fn voluntary(why: &'static str, has_failed: bool) -> Verdict {
-        Verdict::Stop(Self { why, is_false_takeover: false, has_failed, goes_on: false })
+        Verdict::Stop(Self {
+            why,
+            is_false_takeover: false,
+            has_failed,
+            has_given_up: false,
+            goes_on: false,
+        })
     }
 }
 
@@ -198,7 +206,13 @@ impl Fitness {
         if misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
         {
             let (why, goes_on) = ("another place is a better home", true);
-            Verdict::Stop(Ending { why, is_false_takeover: false, has_failed: false, goes_on })
+            Verdict::Stop(Ending {
+                why,
+                is_false_takeover: false,
+                has_failed: false,
+                has_given_up: false,
+                goes_on,
+            })
         } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
             Ending::voluntary("a compactor asked for a handover", false)
         } else if self.read_silence(seen) > READ_TIMEOUT {
@@ -222,7 +236,13 @@ impl Fitness {
         let is_stuck = self.is_overdue(seen)
             || has_failed(seen.oldest_put) && self.running_since <= seen.last_stored;
         let has_failed = (self.has_offered() || has_given_up || is_stuck) && !self.may_be_shared();
-        Ending { why, is_false_takeover: !self.has_offered(), has_failed, goes_on: false }
+        Ending {
+            why,
+            is_false_takeover: !self.has_offered(),
+            has_failed,
+            has_given_up: has_given_up && has_failed,
+            goes_on: false,
+        }
     }
 
     /// Whether the last tide that was cut is an offer.

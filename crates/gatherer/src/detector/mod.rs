@@ -30,22 +30,37 @@ pub(crate) use self::stay_out::StayOut;
 pub(crate) use self::timeouts::{Liveness, Silence, Standing, stops_at_once};
 
 /// False takeovers double the timeouts this many times at most.
-const MAX_DOUBLINGS: u32 = 7;
+const MAX_DOUBLINGS: u16 = 7;
 
 /// How many gatherers were replaced although they were alive, since a term last read every log to
 /// its end or to its damage.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct FalseTakeovers(pub u32);
+pub(crate) struct FalseTakeovers {
+    all: u16,
+    /// Those that had given up on an upload and stay out. Waiting longer would not have helped them.
+    failed: u16,
+}
 
 impl FalseTakeovers {
+    pub fn decode(signal: u32) -> Self {
+        Self { all: signal as u16, failed: (signal >> 16) as u16 }
+    }
+
+    /// The signal after one more, whose upload `has_failed` or not.
+    pub fn encode_next(self, has_failed: bool) -> u32 {
+        u32::from(self.failed.saturating_add(has_failed.into())) << 16
+            | u32::from(self.all.saturating_add(1))
+    }
+
     /// The time that a gatherer may claim for work that would `usually` get this long.
     pub fn allow(self, usually: Duration) -> Duration {
-        usually * (1 << self.0.min(MAX_DOUBLINGS))
+        usually * (1 << self.all.min(MAX_DOUBLINGS))
     }
 
     /// How long to wait for a sign of life, in place of the `usual` timeout. Heartbeats can be late,
     /// but a dead gatherer must be replaced in time whatever has happened before.
     pub fn lengthen(self, usual: Duration) -> Duration {
-        self.allow(usual).min(usual.max(MAX_DOUBLED_TIMEOUT))
+        let silent = Self { all: self.all.saturating_sub(self.failed), failed: 0 };
+        silent.allow(usual).min(usual.max(MAX_DOUBLED_TIMEOUT))
     }
 }

@@ -127,7 +127,11 @@ impl Standby {
                 self.stay_out.begin();
             }
             if ending.is_false_takeover {
-                let count = count_false_takeover(self.places.clone(), last_stored.caught_up);
+                let count = count_false_takeover(
+                    self.places.clone(),
+                    last_stored.caught_up,
+                    ending.has_given_up,
+                );
                 _counting = Some(self.bucket.env().spawn(count));
             }
         }

@@ -19,7 +19,7 @@ fn healthy(now: Instant) -> Measurements {
         is_displaced: false,
         is_asked_to_stop: false,
         has_caught_up: true,
-        false_takeovers: FalseTakeovers(0),
+        false_takeovers: FalseTakeovers::default(),
     }
 }
 
