@@ -75,7 +75,7 @@ A row that was erased and then written to again looks merely changed, and its er
 A round fetches the lists of many tides, merges them on a background thread, and keeps only that watch's keys, compressed. The first sketch streamed the merge to the client. A client that
 stopped reading would then have held its share of a common budget, and a few such clients would have stopped all others.
 
-A watch used to end when it was 15 s behind, which every watch that catches up is. Now it ends only if it has not come closer in that time.
+A watch used to end when it was 15 s behind, which every watch that catches up is. Now one that was resumed ends only if it has not come closer in that time.
 
 A round of old tides may take two minutes, and not 10 s as any other listing. With the machine's load at five times its cores, the watches of the first measurement ended early. The likely cause, which was not
 confirmed, is that a round took more than 10 s on the background threads. A client that resumed would have begun the same round again.

@@ -18,6 +18,11 @@ impl Selection {
         Ok(Self { start, prefix: prefix.into() })
     }
 
+    /// Whether this is every row.
+    pub(crate) fn is_all(&self) -> bool {
+        self.start.is_none() && self.prefix.is_empty()
+    }
+
     /// A range that has all the rows, and no receipt.
     pub(crate) fn range(&self) -> KeyRange {
         let of_table = |start: &RowKey| KeyRange::with_prefix(start.as_bytes());

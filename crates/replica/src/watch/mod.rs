@@ -53,7 +53,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// a watch that resumed would begin it again.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 /// A watch ends when it has not finished with a tide that the replica applied this long ago,
-/// unless it has come closer meanwhile.
+/// unless it was resumed and has come closer meanwhile.
 const MAX_LAG: Duration = Duration::from_secs(15);
 /// Listing goes first, so that many rows are prefetched at once. But it delays rows that are ready
 /// by only this long, and one more round.
@@ -105,6 +105,7 @@ pub struct Watch {
     pending_tide: Option<(TideNo, Instant)>,
     /// How many tides the watch was behind at that time.
     lag_then: u64,
+    is_resumed: bool,
     ended: bool,
 }
 
@@ -175,6 +176,7 @@ impl Replica {
             listing_since: None,
             pending_tide: None,
             lag_then: 0,
+            is_resumed: resume.is_some(),
             ended: false,
         })
     }
@@ -443,7 +445,8 @@ impl Watch {
         }
         self.pending_tide.take_if(|(pending, _)| *pending <= tide);
         let is_late = self.pending_tide.take_if(|(_, since)| since.elapsed() > MAX_LAG).is_some();
-        if is_late && self.replica.shared.lock().header().tide - tide >= self.lag_then {
+        let is_closer = || self.replica.shared.lock().header().tide - tide < self.lag_then;
+        if is_late && !(self.is_resumed && is_closer()) {
             self.events.push_back(Event::Progress { bookmark: self.delivered });
             self.end(Some("lagging"));
         }
