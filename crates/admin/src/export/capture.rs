@@ -172,10 +172,13 @@ async fn capture_earlier(
     Ok(Version { database, keys, tide, clock_ms, vector, layers, lost, stopped_at })
 }
 
-/// `manifest`, without the files that have nothing to export.
+/// `manifest`, without the files that have nothing to export. An export of every row reads them all,
+/// so that it also reports damaged receipts.
 fn needed_part(manifest: &Manifest, options: &Options, format: Format) -> Manifest {
     let is_needed = |File { meta, .. }: &File| {
-        options.rows.overlaps(meta) || format == Format::Backup && meta.receipts > 0
+        options.rows.is_all()
+            || options.rows.overlaps(meta)
+            || format == Format::Backup && meta.receipts > 0
     };
     let mut part = manifest.clone();
     part.runs.iter_mut().for_each(|run| run.files.retain(is_needed));
