@@ -279,6 +279,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
 | [token_covers_later_delete](token_covers_later_delete.md) | A token seemed to cover a later delete while timestamps were ahead |
 | [token_file_is_misread](token_file_is_misread.md) | A token file was misread |
+| [token_of_short_lived_log_is_doubted](token_of_short_lived_log_is_doubted.md) | A waiting write saw later writes, after the replica of its token had stopped |
 | [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |

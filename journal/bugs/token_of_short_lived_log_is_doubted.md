@@ -1,0 +1,15 @@
+# A write saw later writes, because the log of its token had come and gone
+
+**How it showed.** In a random run of the kind `faults`, a write had seen a tide from 0.7 s after its arrival. Such a write can bring back a row that was deleted while it waited.
+
+**Cause.** Its replica was cut off, and it waited for a token's segment. That log was admitted after the tide of the write's arrival, and retired before its stamp. Neither header had the log's owner,
+so the token's tag could not be confirmed, and the write took the last tide as its past (rule W2).
+
+**Fix** (`replica/src/state/arrival.rs`). A replica remembers the owners of the logs that were retired in the last 30 s, which is as long as a write can wait.
+If a resync skips a log's whole life, the token still cannot be confirmed.
+
+**Tests.** The run, seed 25 of one build, passes with the fix. Other builds have other timing, and there is no scenario yet.
+
+**Cost.** An owner's memory for 30 s, and the decoding of the owners in each tide that retires a log.
+
+**Found by** a random simulation.
