@@ -34,7 +34,7 @@ On `harsh`, racing took the p99 from 723 to 663.
 
 ## At the full peak
 
-The release before (`385ad45b`) and this work ran in turn on 32 cores, under the same load and store: `peak --latency cloud`, 30 s after a warm-up of 30 s. The new build also had the other changes of that day, up to the merge of this work.
+The build before (`385ad45b`) and this work ran in turn on 32 cores, under the same load and store: `peak --latency cloud`, 30 s after a warm-up of 30 s. The new build also had the other changes of that day, up to the merge of this work.
 
 | | Before, three runs | After |
 |---|---|---|

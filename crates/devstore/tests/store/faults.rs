@@ -219,6 +219,7 @@ async fn requests_and_bytes_are_counted_for_each_client() {
         })
     };
     let expected = json!({
+        "latency": "none",
         "requests": {"put": 2, "get": 3, "list": 0, "delete": 1},
         "cross_region_bytes": 10,
         "objects": 1,
