@@ -8,7 +8,7 @@ so the token's tag could not be confirmed, and the write took the last tide as i
 **Fix** (`replica/src/state/arrival.rs`). A replica remembers the owners of the logs that were retired in the last 30 s, which is as long as a write can wait.
 If a resync skips a log's whole life, the token still cannot be confirmed.
 
-**Tests.** The run, seed 25 of one build, passes with the fix. Other builds have other timing, and there is no scenario yet.
+**Tests.** The scenario `a_write_that_waits_for_a_log_which_comes_and_goes_sees_no_later_write`.
 
 **Cost.** An owner's memory for 30 s, and the decoding of the owners in each tide that retires a log.
 

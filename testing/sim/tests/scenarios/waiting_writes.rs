@@ -100,6 +100,39 @@ fn a_write_that_waits_for_its_session_sees_all_that_its_token_covers_and_no_late
     }
 }
 
+/// No tide that Sydney has at the write's arrival, or at its stamp, lists the token's log.
+#[test]
+fn a_write_that_waits_for_a_log_which_comes_and_goes_sees_no_later_write() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        book(world, "deleted").await;
+        us_east.shut_down().await;
+        sleep(secs(1)).await;
+        write_after(world, 0, sydney, set("other", "booked")).await;
+        sydney.cut_off(Cut { reads: true, writes: false, silent: false });
+        us_east.start();
+        while !us_east.is_ready() {
+            sleep(millis(10)).await;
+        }
+        // One tide then has the token's segment, the end of its log, and the later write.
+        world.compactors.iter().for_each(Node::pause);
+        let mut client = world.client();
+        client.write(us_east, delete("unrelated")).await.unwrap();
+        let later = async {
+            write_after(world, 50, london, newer()).await;
+            world.compactors.iter().for_each(Node::resume);
+            sydney.reconnect();
+        };
+        futures::join!(client.write(sydney, older()), later, us_east.shut_down()).0.unwrap();
+
+        us_east.start();
+        all_ready(world).await?;
+        assert_newer_has_won(world).await;
+        Ok(())
+    });
+}
+
 #[test]
 fn a_session_undoes_its_own_writes_even_if_their_clock_was_ahead() {
     run_scenario(Plan::default(), async |world| {
