@@ -1152,5 +1152,13 @@ With mirrors, seed 3 fails by [a late strong read](rare-failures.md), which is n
 ## A strong read with hundreds of dead logs
 
 `a_replaced_bucket_never_forks_silently` began to fail at seed 1, where a strong read timed out after the faults. That run leaves about 190 dead logs, and a drain of them takes 2 s, as it did before (2.3 s).
-With the new timing three reads just miss the first drain, and the second meets the sealing of those logs. The slowest read needs a little over its 5 s.
+With the new timing, the sealing of those logs overlaps the drains, and three reads miss the first one. Two of those take 4.9 s, and the third times out at 5 s.
 The seed still runs, as `a_run_that_leaves_hundreds_of_dead_logs_ends_in_time`, which is expected to fail with exactly that timeout. What that run would check after the read is no longer checked. The other 39 are as before.
+Someone else has read both traces, and found only the missed deadline.
+
+## Two rules of the outside check that are too wide
+
+A second reader found that neither excuses wrong data, but that both should be narrower. They are unchanged so far.
+
+- In a quorum, timeouts are excused for the whole fault of the gatherer's place and 15 s more. Only those around a takeover should be.
+- A refusal of `changes` is accepted after a fault of either compactor. It should take a fault of the gatherer or of the store.

@@ -45,6 +45,8 @@ The build before (`385ad45b`) and this work ran in turn on 32 cores, under the s
 | A replica's cores | 0.068, 0.068, 0.069 | 0.068, 0.066, 0.067 |
 | The machine's cores | 28.1, 27.8, 27.9 | 28.1, 27.3, 27.5 |
 
+These runs, and the short ones of other layouts, predate the last changes to a quorum's takeovers and stamps.
+
 **No gain can be told from the noise.** The machine is short of CPU: the replicas take 20 cores, the load 4.6, the store 2.1 and the compactors 1.1. So the gain of racing has been seen only on virtual time.
 
 ## What was not taken
