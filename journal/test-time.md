@@ -43,3 +43,9 @@ The known bugs took 3 minutes, all of it in one script. They still run last and 
 
 A release build ends with link-time optimisation of the whole program on one core, and the README's command asked for that. The options were a profile without it, or the ordinary
 development profile, which the tests already run real clusters with. The second needs no flag, so the README uses it. What is shipped and measured is unchanged.
+
+## The tests of other stores run alone
+
+The end-to-end test on Azurite failed in two full runs in a row, at load averages of 80 to 100: a session was not caught up in time, and `verify` got no answer in 4 s. No promise about data was broken.
+Azurite's one thread is at 100% while that test's load runs, and the tests of the clients now run beside it with ten processes where they had four. So `testing/acceptance` runs after the other parts. No test changed.
+Whether the racing of PUTs has added to Azurite's load was not measured.
