@@ -1,0 +1,48 @@
+"""While the audit log's file cannot be opened without waiting, SIGHUP revokes no token, and nothing
+says so. Breaks S8, S15 and S16 (docs/access.md: "The change holds from the next request", and "If a
+file is bad ... the log says why, and an alert fires. The other files are still reloaded").
+
+The audit log is a named pipe whose collector has exited, which stands for a network disk that
+hangs. One SIGHUP, such as logrotate's, then waits for ever in `AuditLog::reopen`
+(crates/access/src/audit.rs). `run_reloads` in crates/tidemark/src/server/reload.rs awaits that
+before it takes the next signal. So a token that is revoked afterwards goes on reading,
+`tidemark_reload_errors` stays 0, and no line is logged.
+
+CONTROL=1 leaves the collector running."""
+
+import os
+import signal
+import time
+
+from _access import Collector, ask, replace
+from rig import Rig, op, premise, until, verdict
+
+rig = Rig("none", limit=120)
+rig.init()
+tokens, audit = rig.folder / "tokens", rig.folder / "audit"
+tokens.write_text("admin root\nread leaked table=t prefix=acme/\n")
+collector = Collector(audit)
+rig.compactor("c")
+replica = rig.replica("r", "us-east", f"--token-file={tokens}", f"--audit-log={audit}").ready(60)
+body = {"ops": [op("set", "acme/1", "status", value="booked")]}
+premise(ask(replica, "root", "/v1/write", body)[0] == 200, "a write is saved")
+
+
+def read():
+    return ask(replica, "leaked", "/v1/tables/t/rows/acme%2F1")[0]
+
+
+premise(read() == 200, "the token reads")
+if not os.environ.get("CONTROL"):
+    collector.exit()
+replica.process.send_signal(signal.SIGHUP)
+time.sleep(2)
+
+replace(tokens, "admin root\n")
+replica.process.send_signal(signal.SIGHUP)
+is_revoked = until(lambda: read() == 401, 20)
+errors = replica.metric("tidemark_reload_errors")
+verdict(
+    not is_revoked,
+    f"after its revocation the token's read gets {read()}; tidemark_reload_errors is {errors:.0f}",
+)
