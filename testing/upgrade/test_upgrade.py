@@ -111,10 +111,13 @@ def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None
     urls = fleet.add("replica", 1, "--hold=all") + fleet.add("replica", 1, "--hold=hot")
     for url in urls:
         assert_whole(scan(url, tables(record)), record)
-    for token in [*record["tokens"], ".".join(record["tokens"][-3:])]:
-        answer = call(f"{urls[1]}/v1/tables/hot/rows/0", session=token)
-        assert "row" in answer, answer
-    for token in record["tokens"][:1] + record["tokens"][-4:]:
+    # Of format 3, only the tokens that name no segment are still understood.
+    read = f"{urls[1]}/v1/tables/hot/rows/0"
+    codes = {token: call(read, session=token).get("code") for token in record["tokens"]}
+    assert set(codes.values()) <= ({None} if "past" in record else {None, "invalid"})
+    tokens = [token for token, code in codes.items() if code is None]
+    assert "row" in call(read, session=".".join(tokens[-3:]))
+    for token in tokens[:1] + tokens[-4:]:
         answer = call(f"{urls[1]}/v1/write", {"ops": [op("delete", "any/any")]}, session=token)
         assert "saved" in answer, answer
 
@@ -138,7 +141,7 @@ def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None
 
 
 @pytest.mark.parametrize("name", ["killed", "stopped", "ahead", "restored", "empty"])
-def test_rows_tokens_and_keys_survive_the_upgrade(old: Loader, name: str) -> None:
+def test_rows_and_keys_survive_the_upgrade(old: Loader, name: str) -> None:
     fleet, record = old(f"format-3/{name}")
     fleet.run("upgrade")
     fleet.run("upgrade")

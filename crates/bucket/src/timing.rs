@@ -104,6 +104,8 @@ pub const OFFER_AFTER: Duration = Duration::from_millis(2500);
 
 // Clocks.
 
+/// A store that rounds its `Date` up seems to be this much ahead.
+pub const DATE_ROUNDING_MS: u64 = 1000;
 /// The share by which a sound timer may run fast or slow. A time that must not be too late runs
 /// this much slower than the timer.
 pub const MAX_TIMER_DRIFT: f64 = 0.01;

@@ -58,7 +58,7 @@ pub enum Error {
     /// The write has an `expire`, and the replica cannot tell what time it is.
     #[error(
         "`expire` needs the time, but this replica's clock and the store's or another machine's \
-         are over 15 s apart; use another replica, or have the wrong clock corrected"
+         are over 15 s apart; have the wrong clock corrected"
     )]
     ClocksDisagree,
     /// The replica has not seen all that the session has.

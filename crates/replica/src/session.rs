@@ -15,7 +15,7 @@ use tidemark_crdt::Position;
 use crate::{Error, Replica, RequestOptions};
 
 /// Room for the longest token, before and after Base64.
-const MAX_BYTES: usize = 57;
+const MAX_BYTES: usize = 51;
 const MAX_TEXT: usize = MAX_BYTES / 3 * 4;
 
 /// All that a client has written or been shown, in a few dozen characters.
@@ -23,31 +23,37 @@ const MAX_TEXT: usize = MAX_BYTES / 3 * 4;
 /// One position is enough. A replica answers only once it has all that the old token names, and a
 /// segment of another replica's log reaches it only in a tide, which the new token covers.
 ///
-/// The clients decode these fields, to drop a token that another token covers.
+/// The clients decode these fields, to drop a token that another token covers. They are private
+/// here, since the tag no longer fits once one of them is changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session {
-    pub(crate) database: Nonce,
-    /// The last tide shown.
-    pub(crate) tide: TideId,
-    /// The last segment shown that the tide does not cover. It is in the own log of the replica
-    /// that gave out the token, which need not be the replica that receives it.
-    pub(crate) own_segment: Option<Position>,
-    /// Shows that the owner of that log gave out the tide and the segment together.
-    tag: Option<Tag>,
+    database: Nonce,
+    tide: TideId,
+    /// The tag shows that the owner of the segment's log gave it out together with the tide.
+    segment: Option<(Position, Tag)>,
 }
 
 type Tag = [u8; 4];
 
 impl Session {
-    /// `owner` is the nonce of the log of `own_segment`.
+    /// `own_segment` comes with the nonce of its log.
     pub(crate) fn new(
         database: Nonce,
         tide: TideId,
-        own_segment: Option<Position>,
-        owner: Option<Nonce>,
+        own_segment: Option<(Position, Nonce)>,
     ) -> Self {
-        let tag = own_segment.zip(owner).map(|(segment, owner)| tag(tide, segment, owner));
-        Self { database, tide, own_segment, tag }
+        Self { database, tide, segment: own_segment.map(|(at, owner)| (at, tag(tide, at, owner))) }
+    }
+
+    /// The last tide shown.
+    pub(crate) fn tide(&self) -> TideId {
+        self.tide
+    }
+
+    /// The last segment shown that the tide does not cover. It is in the own log of the replica
+    /// that gave out the token, which need not be the replica that receives it.
+    pub(crate) fn own_segment(&self) -> Option<Position> {
+        self.segment.map(|(at, _)| at)
     }
 
     /// The id of the database that gave out this token.
@@ -58,7 +64,7 @@ impl Session {
     /// Whether the log with the nonce `owner` gave out this token. Only then is its tide known to
     /// include all that its segment has seen of other logs.
     pub(crate) fn is_from(&self, owner: Nonce) -> bool {
-        self.own_segment.is_some_and(|segment| self.tag == Some(tag(self.tide, segment, owner)))
+        self.segment.is_some_and(|(at, given)| given == tag(self.tide, at, owner))
     }
 }
 
@@ -87,12 +93,8 @@ impl Replica {
 impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [0; MAX_BYTES];
-        let fields = (self.database, self.tide, self.own_segment);
-        let mut length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
-        if let Some(tag) = self.tag {
-            bytes[length..][..tag.len()].copy_from_slice(&tag);
-            length += tag.len();
-        }
+        let fields = (self.database, self.tide, self.segment);
+        let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
         let checksum = crc32fast::hash(&bytes[..length]);
         bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
         let mut text = [0; MAX_TEXT];
@@ -109,11 +111,9 @@ impl FromStr for Session {
             let mut bytes = [0; MAX_BYTES];
             let length = URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
             let (fields, checksum) = bytes[..length].split_last_chunk()?;
-            let ((database, tide, own_segment), rest) = postcard::take_from_bytes(fields).ok()?;
-            // A token of format 3 has a longer timestamp there.
-            let tag = rest.try_into().ok();
+            let ((database, tide, segment), rest) = postcard::take_from_bytes(fields).ok()?;
             let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
-            intact.then_some(Self { database, tide, own_segment, tag })
+            (intact && rest.is_empty()).then_some(Self { database, tide, segment })
         };
         let advice =
             "this is not a session token; send the `session` of the latest answer, unchanged";
@@ -132,29 +132,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_longest_token_of_format_3_means_the_same_without_its_timestamp() {
-        let at = Position { log: u32::MAX, seq: u64::MAX };
-        let (database, tide) = (Nonce(u64::MAX), TideId { term: Nonce(u64::MAX), tide: u64::MAX });
-        let mut bytes = postcard::to_stdvec(&(database, tide, Some((at, u64::MAX)))).unwrap();
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let session = Session::new(database, tide, Some(at), None);
-        assert_eq!(URL_SAFE_NO_PAD.encode(bytes).parse(), Ok(session));
-    }
-
-    #[test]
     fn a_tag_fits_only_its_own_tide_segment_and_owner() {
         let (tide, at) = (TideId { term: Nonce(2), tide: 9 }, Position { log: 3, seq: 4 });
-        let session = Session::new(Nonce(1), tide, Some(at), Some(Nonce(7)));
+        let session = Session::new(Nonce(1), tide, Some((at, Nonce(7))));
         assert!(session.is_from(Nonce(7)) && !session.is_from(Nonce(8)));
         assert!(!Session { tide: TideId { tide: 8, ..tide }, ..session }.is_from(Nonce(7)));
-        assert!(!Session { own_segment: Some(at.next()), ..session }.is_from(Nonce(7)));
+        let segment = session.segment.map(|(at, tag)| (at.next(), tag));
+        assert!(!Session { segment, ..session }.is_from(Nonce(7)));
     }
 
     #[test]
     fn a_token_survives_a_round_trip_and_notices_tampering() {
-        let own_segment = Some(Position { log: u32::MAX, seq: u64::MAX });
+        let own_segment = Some((Position { log: u32::MAX, seq: u64::MAX }, Nonce(7)));
         let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };
-        let session = Session::new(Nonce(u64::MAX), tide, own_segment, Some(Nonce(7)));
+        let session = Session::new(Nonce(u64::MAX), tide, own_segment);
         let text = session.to_string();
         assert_eq!(text.parse(), Ok(session));
         for at in 0..text.len() {

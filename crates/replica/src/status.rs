@@ -173,6 +173,7 @@ impl Replica {
 pub(crate) async fn run_ticks(shared: Arc<Shared>) {
     for tick in 0u64.. {
         tokio::time::sleep(TICK_INTERVAL).await;
+        shared.check_for_suspend();
         shared.lock().tick();
         if tick.is_multiple_of(TICKS_PER_METRICS_UPDATE) && !shared.is_reaper {
             publish_metrics(&shared);

@@ -4,6 +4,10 @@
 //! late answer gives wider bounds, and never wrong ones. `Date` has whole seconds, but the
 //! intersection of many answers' bounds is about as narrow as a round trip.
 //!
+//! HTTP does not say how `Date` is rounded, and Amazon S3 rounds that of a success up. The bounds are
+//! on the clock that gives these dates when it is rounded down, so the true time may be up to
+//! [`DATE_ROUNDING_MS`] before them.
+//!
 //! A bound that is too late can delete rows, so neither this machine's timer nor one answer is
 //! trusted to raise it by much. The lower bound never passes the second of the newest date, and a
 //! jump forward counts only once every answer has shown it for a few seconds.
@@ -11,14 +15,16 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::missed_time::MissedTime;
 use super::repeated_date::RepeatedDate;
 use crate::Env;
-use crate::timing::{MAX_TIMER_DRIFT, surely_elapsed};
+use crate::timing::{DATE_ROUNDING_MS, MAX_TIMER_DRIFT, surely_elapsed};
 
 /// An answer that is further ahead of the bounds shows a jump, or has a wrong date.
 const MAX_CORRECTION_MS: u64 = 1000;
@@ -33,6 +39,7 @@ const MAX_WIDTH_MS: u64 = 5000;
 pub struct StoreClock {
     state: Arc<Mutex<Option<State>>>,
     repeated: Arc<Mutex<Option<RepeatedDate>>>,
+    missed: Arc<Mutex<MissedTime>>,
     env: Env,
     skew: Gauge,
 }
@@ -42,7 +49,7 @@ impl StoreClock {
     /// of `env` against it.
     pub fn new(env: Env) -> Self {
         let skew = metrics::gauge!("tidemark_clock_skew_seconds");
-        Self { state: Arc::default(), repeated: Arc::default(), env, skew }
+        Self { state: Arc::default(), repeated: Arc::default(), missed: Arc::default(), env, skew }
     }
 
     /// Records the answer to a request that was sent at `sent`, by [`Env::timer`]. Its `Date` is
@@ -54,9 +61,10 @@ impl StoreClock {
         let new = state.map_or(State::believing(answer), |old| old.after(answer, now));
         *state = Some(new);
         RepeatedDate::record(&mut self.repeated.lock(), answer.date_ms, new.believed.date_ms);
+        self.missed.lock().record(answer.date_ms, (sent, answer.wall_ms), (now, wall_clock_ms));
         drop(state);
 
-        let bounds = new.range_ms(now);
+        let bounds = with_either_rounding(new.range_ms(now));
         let nearest_ms = wall_clock_ms.max(*bounds.start()).min(*bounds.end());
         self.skew.set((wall_clock_ms as f64 - nearest_ms as f64) / 1000.0);
     }
@@ -64,12 +72,17 @@ impl StoreClock {
     /// The lower and upper bounds on the store's clock now, or `None` until an answer has had a
     /// date.
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
-        self.state.lock().map(|state| state.range_ms(self.env.timer()))
+        self.state.lock().map(|state| with_either_rounding(state.range_ms(self.env.timer())))
     }
 
     /// See [`crate::Bucket::store_date_ms`].
     pub(super) fn date_ms(&self) -> Option<u64> {
         self.repeated.lock().map(|repeated| repeated.date_ms)
+    }
+
+    /// See [`crate::Bucket::take_missed_time`].
+    pub(super) fn take_missed_time(&self) -> Duration {
+        self.missed.lock().take()
     }
 
     /// See [`crate::Bucket::corrected_time_ms`].
@@ -88,10 +101,13 @@ impl StoreClock {
         let (earliest_ms, latest_ms) = state.range_ms(now).into_inner();
         // While the dates have jumped, the lower bound may be old although answers are recent.
         let reached_ms = earliest_ms.max(state.during_jump_ms(now, wall_ms).unwrap_or(0));
-        let is_possible =
-            (earliest_ms..=latest_ms.min(reached_ms + MAX_WIDTH_MS)).contains(&wall_ms);
-        Some(if is_possible { wall_ms } else { earliest_ms })
+        let possible = with_either_rounding(earliest_ms..=latest_ms.min(reached_ms + MAX_WIDTH_MS));
+        Some(if possible.contains(&wall_ms) { wall_ms } else { earliest_ms })
     }
+}
+
+fn with_either_rounding(bounds_ms: RangeInclusive<u64>) -> RangeInclusive<u64> {
+    bounds_ms.start().saturating_sub(DATE_ROUNDING_MS)..=*bounds_ms.end()
 }
 
 impl fmt::Debug for StoreClock {
@@ -212,8 +228,6 @@ impl Bounds {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
     use tokio::time::sleep;
 
@@ -244,7 +258,7 @@ mod tests {
             clock.observe(sent, seconds);
             let bounds = clock.now_ms().unwrap();
             assert!(bounds.contains(&self.now_ms()), "{} is not in {bounds:?}", self.now_ms());
-            bounds.end() - bounds.start()
+            bounds.end() - bounds.start() - DATE_ROUNDING_MS
         }
     }
 
@@ -299,7 +313,7 @@ mod tests {
         clock.observe(sent, 1_000);
         clock.observe(Instant::now(), 1_055);
         sleep(Duration::from_millis(2 * 1_900)).await;
-        assert!(*clock.now_ms().unwrap().start() <= 1_001_900 + 1_000);
+        assert!(*clock.now_ms().unwrap().start() + DATE_ROUNDING_MS <= 1_001_900 + 1_000);
     }
 
     #[tokio::test(start_paused = true)]
@@ -312,7 +326,7 @@ mod tests {
         sleep(Duration::from_millis(2 * 1_000)).await;
         clock.observe(Instant::now(), 1_001 + 55);
         sleep(Duration::from_millis(2 * 400)).await;
-        assert!(*clock.now_ms().unwrap().start() <= 1_001_400 + 1_000);
+        assert!(*clock.now_ms().unwrap().start() + DATE_ROUNDING_MS <= 1_001_400 + 1_000);
     }
 
     #[tokio::test(start_paused = true)]
@@ -365,6 +379,18 @@ mod tests {
         let clock = StoreClock::new(Env::system(0));
         clock.observe(Instant::now(), 1_000);
         sleep(Duration::from_secs(86_400)).await;
-        assert_eq!(*clock.now_ms().unwrap().start(), 1_001_000);
+        assert_eq!(*clock.now_ms().unwrap().start() + DATE_ROUNDING_MS, 1_001_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_right_wall_clock_is_believed_however_the_dates_are_rounded() {
+        for rounds_up in [|_| false, |_| true, |answer| answer % 3 == 0] {
+            let (store, clock) = (Store::new(1_000_500), StoreClock::new(Env::system(0)));
+            for answer in 0..200 {
+                clock.observe(Instant::now(), store.now_ms() / 1000 + u64::from(rounds_up(answer)));
+                sleep(Duration::from_millis(70)).await;
+                assert_eq!(clock.correct(store.now_ms(), 0), Some(store.now_ms()));
+            }
+        }
     }
 }

@@ -19,7 +19,7 @@
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `published` has the manifest of one place in a quorum, and `damage` says when that is damaged.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
-//! - `date` and `repeated_date` follow the store's clock, and `clock` checks this machine's. `peers` has those of a quorum.
+//! - `date`, `repeated_date` and `missed_time` follow the store's clock, and `clock` checks this machine's. `peers` has those of a quorum.
 //! - `pins` knows which further files the manifest names through its pins.
 
 mod address;
@@ -39,6 +39,7 @@ mod known_places;
 mod list;
 mod manifest;
 mod manifest_copy;
+mod missed_time;
 mod monitor;
 mod peers;
 mod pins;

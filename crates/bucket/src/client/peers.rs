@@ -5,6 +5,7 @@
 //! clock widen, and the client uses the narrowest that it has.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use super::Shared;
 use crate::{Bucket, StoreClock};
@@ -33,6 +34,16 @@ impl Bucket {
     /// Lets every client of this database tell the time by this one's place.
     pub fn share_clock(&self) {
         self.database.peers.add(&self.shared);
+    }
+
+    /// The time that has passed since the last call on a store's clock, but neither on this machine's
+    /// timer nor on its wall clock.
+    pub fn take_missed_time(&self) -> Duration {
+        let places = self.database.peers.iter().chain([&*self.shared]);
+        places
+            .filter_map(|it| Some(it.clock.as_ref()?.take_missed_time()))
+            .max()
+            .unwrap_or_default()
     }
 
     /// The clock by which this client tells the time. A store that is not reached by HTTP has none.

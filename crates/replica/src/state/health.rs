@@ -86,6 +86,14 @@ impl Health {
         self.resumed_at
     }
 
+    /// Records a suspend that stopped the wall clock too, and that only the store's clock has shown.
+    pub fn record_suspend(&mut self, now: Instant, missed: Duration) {
+        if !missed.is_zero() {
+            tracing::warn!(?missed, "this machine was suspended, or the store's clock has jumped");
+            (self.missed, self.resumed_at) = (self.missed.saturating_add(missed), Some(now));
+        }
+    }
+
     /// Records that the process is running. This must come before every check above.
     pub fn tick(&mut self, now: Instant, wall_ms: u64) {
         let mut since_last = now - std::mem::replace(&mut self.last_tick, now);

@@ -113,7 +113,11 @@ mod tests {
         let began = Instant::now();
         let closed =
             [(0, 1000), (10, 1010), (20, 1020), (21, 21), (31, 31)].map(|(second, store_s)| {
-                let times = Times { wall_ms: (1000 + second) * 1000, store_ms: store_s * 1000 };
+                let times = Times {
+                    wall_ms: (1000 + second) * 1000,
+                    store_ms: store_s * 1000,
+                    others_ms: 0,
+                };
                 keys.close_old_keys(times, &header, began + Duration::from_secs(second));
                 keys.open_from()
             });

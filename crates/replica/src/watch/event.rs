@@ -42,7 +42,7 @@ impl FromStr for Bookmark {
         let parse = || {
             let (tide, session) = text.split_once('.')?;
             let bookmark = Self { tide: tide.parse().ok()?, session: session.parse().ok()? };
-            (bookmark.tide <= bookmark.session.tide.tide).then_some(bookmark)
+            (bookmark.tide <= bookmark.session.tide().tide).then_some(bookmark)
         };
         parse().ok_or_else(|| {
             Error::Invalid("this is not the id of an event; send one unchanged".into())

@@ -42,7 +42,7 @@ use crate::read::{
     Found, TYPICAL_ROW_MEMORY, batch_estimate, read_rows, row_memory, wait_until_fresh,
 };
 use crate::state::State;
-use crate::{Error, Pull, ReadResult, Replica, RequestOptions, Reservation};
+use crate::{Error, Pull, ReadResult, Replica, RequestOptions, Reservation, Session};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY: Backoff = Backoff::from_millis(250);
@@ -330,9 +330,15 @@ impl Watch {
         self.listing_since = None;
     }
 
+    /// A token for what the replica shows now, which includes all that has been delivered.
+    fn current_session(&self) -> Session {
+        let shared = &self.replica.shared;
+        shared.session_at(&shared.lock().version())
+    }
+
     fn reset(&mut self) {
-        self.delivered.session.tide = self.replica.shared.lock().header().id();
-        self.delivered.tide = self.delivered.session.tide.tide;
+        let session = self.current_session();
+        self.delivered = Bookmark { tide: session.tide().tide, session };
         self.delivered_early.clear();
         self.backlog.restart(self.delivered.tide);
         (self.reading_since, self.pending_tide) = (None, None);
@@ -438,8 +444,8 @@ impl Watch {
         assert!(tide >= self.delivered.tide, "a bookmark must not go back");
         self.delivered.tide = tide;
         // The replica on which the client resumes must have this tide, even if it changed no row.
-        if self.delivered.session.tide.tide < tide {
-            self.delivered.session.tide = self.replica.shared.lock().header().id();
+        if self.delivered.session.tide().tide < tide {
+            self.delivered.session = self.current_session();
         }
         if let Some(event) = self.events.back_mut() {
             *event.bookmark_mut() = self.delivered;

@@ -27,7 +27,8 @@ struct Probe {
 }
 
 /// Fails if a write that has just been saved in `log` may have been given up. That takes a request only
-/// if it was stamped so long ago that a repair had the time.
+/// if it was stamped so long ago that a repair had the time, or before a pause, which the timer may
+/// not have counted.
 pub(super) async fn check_not_given_up(
     shared: &Shared,
     log: LogId,
@@ -35,7 +36,9 @@ pub(super) async fn check_not_given_up(
     deadline: Instant,
 ) -> Result<(), WriteError> {
     let saved_at = Instant::now();
-    if saved_at - stamped_at < REPAIR_DELAY {
+    shared.check_for_suspend();
+    let was_paused = shared.lock().resumed_at().is_some_and(|at| at >= stamped_at);
+    if saved_at - stamped_at < REPAIR_DELAY && !was_paused {
         return Ok(());
     }
     let has_report = async {

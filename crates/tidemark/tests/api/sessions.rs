@@ -18,27 +18,27 @@ fn with_segment(token: &str, seq: u64) -> String {
     URL_SAFE_NO_PAD.encode(bytes)
 }
 
-/// The last write arrives before the first, so it wins only if it has seen that.
+/// Nothing shows what such a write has seen. It must not be taken to have seen the later delete.
 #[tokio::test]
-async fn a_write_whose_token_names_a_future_segment_has_seen_all_that_this_has() {
-    let set = |value| json!({"op": "set", "table": "t", "key": "k", "field": "v", "value": value});
+async fn a_write_whose_token_cannot_be_confirmed_is_refused_until_a_tide_has_its_segment() {
     let (cluster, client) = start(2, &[]).await;
     let other = Client::of(&cluster, SECOND);
     let advance = async || client.write(&[crate::set("filler", 1)]).await.ok();
     let start = advance().await;
     let future = start["saved"]["seq"].as_u64().unwrap() + 20;
     let token = with_segment(start["session"].as_str().unwrap(), future);
-    let (forger, last) = (client.with("Tidemark-Session", &token), json!({"ops": [set("last")]}));
-    let mut waiting = forger.begin_post("/v1/write?timeout_ms=60000", last).await;
+    let (forger, late) = (client.with("Tidemark-Session", &token), crate::set("k", "late"));
+    let mut waiting = forger.begin_post("/v1/write?timeout_ms=60000", json!({"ops": [late]})).await;
 
-    let first = other.write(&[set("first")]).await.ok();
-    client.after(&first).write(&[crate::set("filler", 1)]).await.ok();
+    let deleted = other.write(&[json!({"op": "delete", "table": "t", "key": "k"})]).await.ok();
+    client.after(&deleted).write(&[crate::set("filler", 1)]).await.ok();
     while advance().await["saved"]["seq"].as_u64() < Some(future) {}
     waiting.send("}").await;
-    waiting.answer().await.ok();
+    waiting.answer().await.refused(503, "behind_session");
 
-    for replica in [&client, &other] {
+    for replica in [&other, &client] {
         let read = replica.get("/v1/tables/t/rows/k?pull=strong&timeout_ms=60000").await.ok();
-        assert_eq!(read["row"]["registers"]["v"], "last");
+        assert!(read["row"].is_null());
     }
+    forger.write(&[crate::set("k", "again")]).await.ok();
 }

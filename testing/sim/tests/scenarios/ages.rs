@@ -186,3 +186,31 @@ fn nearly_all_answers_are_fresh_while_a_far_gatherer_is_busy() {
     let (answers, stale) = (answers.into_inner(), stale.into_inner());
     assert!(stale <= answers * 3 / 100, "{stale} of {answers} answers are stale");
 }
+
+#[test]
+fn no_answer_is_fresh_for_long_without_a_write_that_was_saved_while_nobody_gathers() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let [_, london, sydney] = regions(world);
+        all_ready(world).await?;
+        world.compactors[0].kill();
+        world.client().write(london, crate::set("S1", "booked")).await.unwrap();
+        let saved = Instant::now();
+        loop {
+            let read =
+                world.client().read(sydney, vec![crate::key("S1")], Pull::None).await.unwrap();
+            if read.value[0].is_some() {
+                break;
+            }
+            assert!(
+                read.stale || saved.elapsed() <= millis(2500),
+                "fresh after {:?}",
+                saved.elapsed()
+            );
+            sleep(millis(20)).await;
+        }
+        assert!(saved.elapsed() > secs(3), "a replica has taken over too soon to show anything");
+        sleep(secs(5)).await;
+        assert!(!world.client().read(sydney, Vec::new(), Pull::Recent).await.unwrap().stale);
+        Ok(())
+    });
+}

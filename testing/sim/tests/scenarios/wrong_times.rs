@@ -141,6 +141,36 @@ fn a_duration_is_refused_after_the_replica_and_the_store_are_set_back_while_one_
     });
 }
 
+#[test]
+fn a_duration_is_refused_while_only_one_machine_has_ever_been_right() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        world.skew_store_clock(-40_000);
+        world.nodes().filter(|it| it.name() != sydney.name()).for_each(|it| it.skew_clock(-40_000));
+        all_ready(world).await?;
+        let lease = Batch::of_checked([CheckedOp::expire("t", "S", 60)].into_iter()).unwrap();
+        assert_eq!(world.client().refusal_of(us_east, lease).await, Some(Error::ClocksDisagree));
+        Ok(())
+    });
+}
+
+/// To the replica, a suspend that stops both of its clocks is a jump of the store's.
+#[test]
+fn a_write_is_refused_just_after_a_pause_that_only_the_stores_clock_shows() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        world.skew_store_clock(60_000);
+        sleep(millis(400)).await;
+        let failure = world.client().write(us_east, set("S1", "late")).await.unwrap_err();
+        assert_eq!(failure.error, Error::NotReady);
+        sleep(secs(2)).await;
+        world.client().write(us_east, set("S1", "loaded")).await.unwrap();
+        Ok(())
+    });
+}
+
 /// A key as a client library makes it, from the hints of `home`.
 fn library_key(home: &Node, name: &str) -> WriteKey {
     let name = format!("{name}@{}", home.home().unwrap());

@@ -88,7 +88,7 @@ mod tests {
     use super::*;
 
     fn at(store_ms: u64) -> Times {
-        Times { wall_ms: 0, store_ms }
+        Times { store_ms, ..Times::default() }
     }
 
     fn order(rank: Rank) -> (Timestamp, u32) {

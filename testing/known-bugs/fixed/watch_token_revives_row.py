@@ -1,24 +1,11 @@
-"""A session that has a watch brings back a row that was deleted while its write waited.
+"""A session that has a watch brings back no row that was deleted while its write waited (P4).
 
-A watch's heartbeat carries a session token, which the libraries put into their session. The replica
-makes that token by moving the tide of an older one forward, and leaves the older one's tag. A write
-whose token has a wrong tag, and which waits for that token's segment, is stamped as having seen
-every tide up to the end of its wait. So it has "seen" a delete that was sent after it had arrived,
-and starts a new row.
-
-Here the gatherer cannot read the bucket for some seconds, so the segment is still in no tide at the
+A watch's heartbeat carries a session token, which the libraries put into their session. Here the
+gatherer cannot read the bucket for some seconds, so the token's segment is still in no tide at the
 next heartbeat. The session's write arrives at a second replica, and the row is then deleted there.
 
-Promises: P4 (deleted rows stay deleted), and "A write that waits" in docs/promises.md (a delete
-wins over it).
-Cause: `Watch::complete` and `Watch::reset` in crates/replica/src/watch/mod.rs change `session.tide`
-and not the tag. `HeldStamp::with_sessions` in crates/replica/src/state/arrival.rs then takes the
-token for a made-up one.
-
 The delete must come in the same tide as that segment, or before it, so up to four databases are
-tried.
-
-CONTROL=1 leaves the watch out.
+tried. CONTROL=1 leaves the watch out.
 """
 
 import os

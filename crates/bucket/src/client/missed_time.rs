@@ -1,0 +1,72 @@
+//! Time that has passed on the store's clock, and on neither clock of this machine. No I/O.
+//!
+//! A virtual machine that is suspended can have its timer and its wall clock stopped together. Only
+//! the store's `Date` then shows the pause. A store whose clock is set forward looks the same.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::timing::DATE_ROUNDING_MS;
+
+/// This machine's timer, and its wall clock in milliseconds.
+type Clocks = (Instant, u64);
+
+#[derive(Default)]
+pub(super) struct MissedTime {
+    /// The newest date that is believed, and when it was asked for.
+    reference: Option<(u64, Clocks)>,
+    /// What the last answer showed to be missed. One answer alone may have a wrong date.
+    suspected_ms: u64,
+    confirmed: Duration,
+}
+
+impl MissedTime {
+    /// Records the date of an answer, with the clocks when its request was `sent`, and `now`.
+    pub fn record(&mut self, date_ms: u64, sent: Clocks, now: Clocks) {
+        let (known_ms, then) = *self.reference.get_or_insert((date_ms, sent));
+        let passed_ms = ((now.0 - then.0).as_millis() as u64).max(now.1.saturating_sub(then.1));
+        // One date may be rounded down and the other up.
+        let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
+        let by_both_ms = missed_ms.min(std::mem::replace(&mut self.suspected_ms, missed_ms));
+        if by_both_ms > 0 {
+            let jump_ms = by_both_ms + 2 * DATE_ROUNDING_MS;
+            self.confirmed += Duration::from_millis(jump_ms);
+            (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
+        } else if missed_ms == 0 && date_ms >= known_ms {
+            self.reference = Some((date_ms, sent));
+        }
+    }
+
+    /// The time that has been missed since the last call.
+    pub fn take(&mut self) -> Duration {
+        std::mem::take(&mut self.confirmed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds that are missed after answers with these dates and wall clocks, in no time.
+    fn missed_s(answers: &[(u64, u64)]) -> u64 {
+        let (mut missed, timer) = (MissedTime::default(), Instant::now());
+        for &(date_s, wall_s) in answers {
+            missed.record(date_s * 1000, (timer, wall_s * 1000), (timer, wall_s * 1000));
+        }
+        missed.take().as_secs()
+    }
+
+    #[test]
+    fn a_pause_that_stopped_both_clocks_is_reported_once() {
+        assert_eq!(missed_s(&[(100, 100), (120, 100), (120, 100), (120, 100), (121, 101)]), 20);
+    }
+
+    #[test]
+    fn rounding_single_wrong_dates_and_what_the_wall_clock_shows_are_no_such_pause() {
+        assert_eq!(missed_s(&[(100, 100), (102, 100), (102, 100)]), 0);
+        assert_eq!(missed_s(&[(100, 100), (900, 100), (100, 100), (900, 100), (100, 100)]), 0);
+        assert_eq!(missed_s(&[(100, 100), (5, 100), (100, 100), (100, 100)]), 0);
+        assert_eq!(missed_s(&[(100, 100), (120, 120), (120, 120)]), 0);
+    }
+}

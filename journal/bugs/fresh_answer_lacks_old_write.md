@@ -1,0 +1,15 @@
+# An answer was fresh although nobody had gathered for seconds
+
+**How it showed.** The gatherer was killed. An answer said `stale: false`, and lacked a write that had been saved 3.6 s before.
+
+**Cause.** The age was the time since the replica had last found no newer tide, whether or not anybody made tides.
+
+**Fix.** The reported age is at least the time by which a tide is overdue. It uses the interval of heartbeat tides, and no new timer. The tides of a new term count only once its first drain is complete.
+
+**Test.** The scenario `no_answer_is_fresh_for_long_without_a_write_that_was_saved_while_nobody_gathers`. The original script now gives 1.3 s.
+
+**Cost.** During a takeover of over 2 s every replica is stale, so the libraries repeat those reads at other replicas. Nothing waits.
+
+**Left.** A gatherer that stores tides but cannot read the logs looks healthy until it gives way. Its tides would have to say so, which changes the format.
+
+**Found by** an independent test of the engine.

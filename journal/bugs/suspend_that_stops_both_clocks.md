@@ -1,0 +1,16 @@
+# A suspend went unnoticed if it stopped the wall clock too
+
+**How it showed.** By reading. After such a suspend a replica would call old rows fresh, and stamp the writes that had waited for it.
+And after any suspend, it would answer "saved" without looking whether `repair` had given the write up, since it looked only after 12 s by its timer.
+
+**Cause.** Only the wall clock could show time that the timer had missed, and the check for `repair` did not even use that.
+
+**Fix.** Two answers in a row whose `Date` has gained over 2 s on both clocks count as a suspend. That is checked before a tide is applied. A write that has waited through any pause looks for a report by `repair`.
+
+**Tests.** The unit tests of `missed_time.rs`, and the scenario `a_write_is_refused_just_after_a_pause_that_only_the_stores_clock_shows`. The look for a report has no test of its own, since the simulator cannot stop one machine's timer.
+
+**Cost.** A store whose clock is set forward has writes refused for 0.75 s.
+
+**Left.** For one round trip after such a suspend nothing can show it, unless every read waited for the store.
+
+**Found by** a review of the project's own records.
