@@ -1,16 +1,13 @@
 //! The audit log: which token wrote which rows, as JSON Lines.
 //!
-//! It is a write-ahead log. A write goes on only once its `attempt` line is in the file, so killing
-//! the process cannot hide a write. A second line has the outcome.
-//!
-//! A thread of its own writes the file, so that a slow disk stops neither reads nor tides.
+//! It is a write-ahead log. A write goes on only once its `attempt` line is on the disk, so neither a
+//! crash nor a loss of power can hide a write. A second line has the outcome.
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -18,10 +15,11 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{Code, Outcome};
 use tidemark_crdt::{Change, Op, Position};
-use tidemark_http::{Budget, Permit, Problem};
+use tidemark_http::{Budget, Problem};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use crate::audit_writer::{Health, Job, count_failure, run_jobs};
 use crate::tokens::Grant;
 
 /// The most bytes of lines that may wait for the disk.
@@ -32,12 +30,7 @@ pub struct AuditLog {
     path: PathBuf,
     jobs: mpsc::Sender<Job>,
     queued: Budget,
-}
-
-enum Job {
-    /// The sender is told once the line is in the file.
-    Append(Vec<u8>, Permit, oneshot::Sender<()>),
-    Switch(File),
+    health: Arc<Health>,
 }
 
 /// A write whose outcome is logged when this is dropped. That is `unknown` unless it was set, since
@@ -80,8 +73,17 @@ impl AuditLog {
     /// Appends to the file at `path`, which is created if need be.
     pub fn open(path: &Path) -> Result<Self> {
         let (file, (jobs, queue)) = (open_file(path)?, mpsc::channel());
-        std::thread::Builder::new().name("audit".into()).spawn(|| run_jobs(file, queue))?;
-        Ok(Self { path: path.into(), jobs, queued: Budget::new(MAX_QUEUED_SIZE) })
+        let health = Arc::<Health>::default();
+        let reported = health.clone();
+        std::thread::Builder::new()
+            .name("audit".into())
+            .spawn(move || run_jobs(file, &queue, &reported))?;
+        Ok(Self { path: path.into(), jobs, queued: Budget::new(MAX_QUEUED_SIZE), health })
+    }
+
+    /// Fails while the file hangs, or its last line could not be written.
+    pub fn check(&self) -> Result<(), Problem> {
+        if self.health.is_failing() || self.health.is_hanging() { Err(refusal()) } else { Ok(()) }
     }
 
     /// Opens the path again, after the file has been rotated. If that fails, the old file stays.
@@ -129,11 +131,15 @@ impl AuditLog {
 impl AuditedWrite<'_> {
     /// Logs that the write is about to be tried. If this fails, it must not be.
     pub async fn log_attempt(&self, deadline: Instant) -> Result<(), Problem> {
+        if self.log.health.is_hanging() {
+            count_failure();
+            return Err(refusal());
+        }
         let written = timeout_at(deadline, self.log(Event::Attempt)).await;
-        written.ok().and_then(Result::ok).ok_or_else(|| {
-            let detail = "this replica cannot write its audit log; use another";
-            Problem::new(Code::NotReady, detail)
-        })
+        if written.is_err() && self.log.health.is_hanging() {
+            count_failure();
+        }
+        written.ok().and_then(Result::ok).ok_or_else(refusal)
     }
 
     /// Sets the outcome: the write was saved, by an earlier attempt if it is `replayed`.
@@ -163,6 +169,10 @@ impl Drop for AuditedWrite<'_> {
     }
 }
 
+fn refusal() -> Problem {
+    Problem::new(Code::NotReady, "this replica cannot write its audit log; use another")
+}
+
 fn describe(change: &Change) -> String {
     match change {
         Change::Set { field, .. } => format!("set {field}"),
@@ -177,35 +187,4 @@ fn describe(change: &Change) -> String {
 fn open_file(path: &Path) -> Result<File> {
     let file = File::options().append(true).create(true).mode(0o600).open(path);
     file.with_context(|| format!("cannot open the audit log {}", path.display()))
-}
-
-fn run_jobs(mut file: File, jobs: mpsc::Receiver<Job>) {
-    let mut is_failing = false;
-    for job in jobs {
-        match job {
-            Job::Switch(next) => file = next,
-            Job::Append(line, _permit, written) => {
-                let result = append_whole(&mut file, &line);
-                match &result {
-                    Ok(()) => written.send(()).unwrap_or_default(),
-                    Err(_) if is_failing => count_failure(),
-                    Err(error) => {
-                        tracing::error!(%error, "cannot write the audit log, so writes are refused");
-                        count_failure();
-                    }
-                }
-                is_failing = result.is_err();
-            }
-        }
-    }
-}
-
-/// A full disk may take part of a line, to which the next line would be joined. That is undone.
-fn append_whole(file: &mut File, line: &[u8]) -> std::io::Result<()> {
-    let length = file.metadata()?.len();
-    file.write_all(line).inspect_err(|_| drop(file.set_len(length)))
-}
-
-fn count_failure() {
-    metrics::counter!("tidemark_audit_failures_total").increment(1);
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use tidemark_crdt::{RowKey, check_name};
 use tidemark_http::Role;
@@ -30,25 +30,39 @@ pub(crate) struct Entry {
     pub scope: Scope,
 }
 
-/// The file's tokens, each with the number of its line.
-pub(crate) fn parse(text: &str) -> Result<HashMap<TokenHash, (usize, Entry)>> {
-    let mut entries = HashMap::new();
+/// The tokens of a file's good lines, each with the number of its line.
+pub(crate) type Entries = HashMap<TokenHash, (usize, Entry)>;
+
+/// The file's tokens, and the first thing that is wrong with it. A token that is on a bad line gets
+/// nothing, since that line may have been meant to limit it.
+pub(crate) fn parse(text: &str) -> (Entries, Result<()>) {
+    let (mut entries, mut doubtful, mut result) = (Entries::new(), Vec::new(), Ok(()));
     for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
         let words: Vec<_> = line.split_whitespace().take_while(|it| !it.starts_with('#')).collect();
-        if words.is_empty() {
-            continue;
-        }
-        let (token, entry) = parse_line(&words).with_context(|| format!("line {number}"))?;
-        match entries.get(&token) {
-            Some((first, earlier)) => ensure!(
-                *earlier == entry,
-                "line {first} and line {number} have the same token; keep one of them"
-            ),
-            None => drop(entries.insert(token, (number, entry))),
+        if !words.is_empty()
+            && let Err(error) = add_line(&mut entries, &words, number)
+        {
+            doubtful.extend(words.iter().map(|word| hash(word.trim_matches(QUOTES).as_bytes())));
+            result = result.and(Err(error));
         }
     }
-    ensure!(!entries.is_empty(), "it has no tokens; add a line like `admin TOKEN`");
-    Ok(entries)
+    if entries.is_empty() {
+        result = result.and(Err(anyhow!("it has no tokens; add a line like `admin TOKEN`")));
+    }
+    entries.retain(|token, _| !doubtful.contains(token));
+    (entries, result)
+}
+
+fn add_line(entries: &mut Entries, words: &[&str], number: usize) -> Result<()> {
+    let (token, entry) = parse_line(words).with_context(|| format!("line {number}"))?;
+    match entries.get(&token) {
+        Some((first, earlier)) => ensure!(
+            *earlier == entry,
+            "line {first} and line {number} have the same token; keep one of them"
+        ),
+        None => drop(entries.insert(token, (number, entry))),
+    }
+    Ok(())
 }
 
 fn parse_line(words: &[&str]) -> Result<(TokenHash, Entry)> {
@@ -99,14 +113,15 @@ mod tests {
 
     #[test]
     fn comments_and_the_way_of_saving_change_nothing() {
-        let clean = parse("write c2Vj#0== name=acme table=a,b prefix=acme#\n").unwrap();
+        let clean = parse("write c2Vj#0== name=acme table=a,b prefix=acme#\n").0;
         assert_eq!(clean[&hash(b"c2Vj#0==")].1.scope.prefix, "acme#");
         for text in [
             "write c2Vj#0== name=acme table=a,b prefix=acme#  # table=c",
             "\u{feff}write\tc2Vj#0== prefix=acme# table=b,a,b name=acme \r\n\r\n #read x\r\n",
             &"write c2Vj#0== name=acme table=a,b prefix=acme#\n".repeat(2),
         ] {
-            assert_eq!(parse(text).unwrap(), clean, "{text}");
+            let (entries, result) = parse(text);
+            assert!(entries == clean && result.is_ok(), "{text}");
         }
     }
 
@@ -130,10 +145,12 @@ mod tests {
             ("admin eyes", "line 1 and line 2"),
             ("read eyes table=a", "line 1 and line 2"),
         ] {
-            let error = format!("{:#}", parse(&format!("read eyes\n{line}")).unwrap_err());
+            let (entries, result) = parse(&format!("read eyes\n{line}"));
+            assert_eq!(entries.len(), usize::from(!line.contains("eyes")), "{line}");
+            let error = format!("{:#}", result.unwrap_err());
             assert!(error.contains("line 2") && error.contains(cause), "{line}: {error}");
             assert!(!error.contains("secret") && !error.contains("eyes"), "{error}");
         }
-        assert!(parse("# nobody\n").is_err());
+        assert!(parse("# nobody\n").1.is_err());
     }
 }

@@ -3,11 +3,12 @@
 //! - `scope` is the part of the database that a token may name.
 //! - `file` parses the token file.
 //! - `tokens` finds a request's [`Grant`], and withdraws grants when the file changes.
-//! - `audit` records which token wrote which rows.
+//! - `audit` records which token wrote which rows, and `audit_writer` stores that.
 //!
 //! The engine knows nothing of this. The API checks a call's rows before it reaches the replica.
 
 mod audit;
+mod audit_writer;
 mod file;
 mod scope;
 mod tokens;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use aws_lc_rs::digest::{Context, SHA256};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::Serialize;
 use tidemark_api::Code;
 use tidemark_crdt::{RowKey, WriteKey};
 use tidemark_http::Problem;
@@ -68,26 +69,40 @@ impl Scope {
         has_tables && other.prefix.starts_with(&self.prefix)
     }
 
-    /// The key that the database stores for a client's idempotency `key`.
+    /// The key that the database stores for a client's idempotency `key`, if its write names `rows`.
     ///
-    /// Each scope has keys of its own. Otherwise one customer could learn that another has used
-    /// `order-17`, or use it first and so block that write. Receipts are stored under the result, so
-    /// it must never change.
-    pub fn own_key(&self, key: WriteKey) -> WriteKey {
+    /// For a limited token it depends on those rows. Otherwise one customer could learn that another
+    /// has used `order-17`, or use it first and so block that write. It does not depend on the limits,
+    /// which may change between two attempts. They may also be lifted or first set, so each form is an
+    /// alias of the other. Receipts are stored under these keys, so they must never change.
+    pub(crate) fn stored_key<'a>(
+        &self,
+        key: WriteKey,
+        rows: impl Iterator<Item = &'a RowKey>,
+    ) -> WriteKey {
+        let rows = BTreeSet::from_iter(rows.map(|row| (row.table(), row.key())));
+        let by_rows = renamed(&key, &rows);
         if !self.is_limited() {
-            return key;
+            return key.with_alias(by_rows);
         }
-        let mut hash = Context::new(&SHA256);
-        hash.update(&serde_json::to_vec(&(&self.tables, &self.prefix)).expect("these are strings"));
-        hash.update(key.receipt_row().as_bytes());
-        let name = URL_SAFE_NO_PAD.encode(&hash.finish().as_ref()[..KEY_HASH_SIZE]);
-        let own = match (key.born(), key.home()) {
-            (Some(born), Some(home)) => WriteKey::new(born, &format!("{name}@{home}")),
-            (Some(born), None) => WriteKey::new(born, &name),
-            (None, _) => name.parse(),
-        };
-        own.expect("a key stays valid with another name")
+        // Earlier releases have stored receipts under this one.
+        let by_limits = renamed(&key, &(&self.tables, &self.prefix));
+        by_rows.with_alias(by_limits).with_alias(key)
     }
+}
+
+/// A key with the time and home of `key`, whose name is a hash of `context` and `key`.
+fn renamed(key: &WriteKey, context: &impl Serialize) -> WriteKey {
+    let mut hash = Context::new(&SHA256);
+    hash.update(&serde_json::to_vec(context).expect("these are strings"));
+    hash.update(key.receipt_row().as_bytes());
+    let name = URL_SAFE_NO_PAD.encode(&hash.finish().as_ref()[..KEY_HASH_SIZE]);
+    let own = match (key.born(), key.home()) {
+        (Some(born), Some(home)) => WriteKey::new(born, &format!("{name}@{home}")),
+        (Some(born), None) => WriteKey::new(born, &name),
+        (None, _) => name.parse(),
+    };
+    own.expect("a key stays valid with another name")
 }
 
 #[cfg(test)]
@@ -118,12 +133,23 @@ mod tests {
 
     #[test]
     fn stored_keys_never_change_and_keep_their_time_and_home() {
-        let own = |key: &str| scope(&["t"], "a/").own_key(key.parse().unwrap()).to_string();
-        assert_eq!(own("order-17"), "2sA6CabhV2bb5ENj5wWWlH0J");
+        let row = RowKey::new("t", "a/1").unwrap();
+        let names = |scope: Scope, key: &str| {
+            let stored = scope.stored_key(key.parse().unwrap(), [&row].into_iter());
+            let rows = [stored.receipt_row()].into_iter().chain(stored.aliases());
+            Vec::from_iter(rows.map(|row| WriteKey::of_receipt(row).unwrap().to_string()))
+        };
         assert_eq!(
-            own("tidemark:1800000000.x@7"),
-            "tidemark:1800000000.iKrcC6-gFjCjrBXokIN9dJkm@7"
+            names(scope(&["t"], "a/"), "order-17"),
+            ["KnDCKwbeVTyMDDJEq2llTmtV", "2sA6CabhV2bb5ENj5wWWlH0J", "order-17"]
         );
-        assert_eq!(Scope::default().own_key("order-17".parse().unwrap()).to_string(), "order-17");
+        assert_eq!(
+            names(scope(&["t"], "a/"), "tidemark:1800000000.x@7")[..2],
+            [
+                "tidemark:1800000000.AryxPIrjxlAD1d31Y6IFpDK-@7",
+                "tidemark:1800000000.iKrcC6-gFjCjrBXokIN9dJkm@7"
+            ]
+        );
+        assert_eq!(names(Scope::default(), "order-17"), ["order-17", "KnDCKwbeVTyMDDJEq2llTmtV"]);
     }
 }

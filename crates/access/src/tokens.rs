@@ -11,10 +11,11 @@ use anyhow::{Context, Result};
 use http::HeaderMap;
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use tidemark_api::Code;
-use tidemark_http::{Problem, Role, TokenReads, bearer};
+use tidemark_crdt::{RowKey, WriteKey};
+use tidemark_http::{Problem, Role, TokenUsage, bearer};
 use tokio::sync::SetOnce;
 
-use crate::file::{self, Entry, TokenHash};
+use crate::file::{self, Entries, Entry, TokenHash};
 use crate::scope::Scope;
 
 /// What a request may do.
@@ -28,20 +29,30 @@ pub struct Grant {
     pub role: Role,
     /// Which rows it may name.
     pub scope: Scope,
-    /// Its reads in flight.
-    pub reads: TokenReads,
+    /// How much of the server it is using.
+    pub usage: TokenUsage,
+    has_token: bool,
     withdrawal: Arc<SetOnce<()>>,
 }
 
 impl Grant {
     /// What every request is granted at a server that asks for no tokens.
     pub fn everything() -> Self {
-        Self::new("anonymous".into(), Role::Admin, Scope::default())
+        Self { has_token: false, ..Self::new("anonymous".into(), Role::Admin, Scope::default()) }
     }
 
     fn new(name: String, role: Role, scope: Scope) -> Self {
-        let (reads, withdrawal) = Default::default();
-        Self { id: rand::random(), name, role, scope, reads, withdrawal }
+        let (usage, withdrawal) = Default::default();
+        Self { id: rand::random(), name, role, scope, usage, has_token: true, withdrawal }
+    }
+
+    /// The key that the database stores for an idempotency `key` whose write names `rows`.
+    pub fn stored_key<'a>(
+        &self,
+        key: WriteKey,
+        rows: impl Iterator<Item = &'a RowKey>,
+    ) -> WriteKey {
+        if self.has_token { self.scope.stored_key(key, rows) } else { key }
     }
 
     /// Whether the token has since been revoked, or has lost any right.
@@ -73,22 +84,25 @@ impl Tokens {
         tokens.reload().map(|()| tokens)
     }
 
-    /// Reads the file again. If it is bad, nothing changes.
+    /// Reads the file again. Even if that fails, only the tokens on its good lines work afterwards,
+    /// so that no mistake can keep a revoked one alive.
     pub fn reload(&self) -> Result<()> {
-        let text = std::fs::read_to_string(&self.file).map_err(anyhow::Error::from);
-        text.and_then(|text| self.replace(&text))
-            .with_context(|| format!("cannot use the token file {}", self.file.display()))
+        let (entries, result) = match std::fs::read_to_string(&self.file) {
+            Ok(text) => file::parse(&text),
+            Err(error) => (Entries::new(), Err(error.into())),
+        };
+        self.replace(entries);
+        result.with_context(|| format!("cannot use the token file {}", self.file.display()))
     }
 
-    fn replace(&self, text: &str) -> Result<()> {
-        let entries = file::parse(text)?;
+    fn replace(&self, entries: Entries) {
         let old = self.grants.upgradable_read();
         let (mut grants, mut withdrawn) = (HashMap::new(), old.clone());
         for (token, (line, Entry { role, name, scope })) in entries {
             let mut grant = Grant::new(name.unwrap_or_else(|| format!("line {line}")), role, scope);
             // Calls under the earlier grant go on, until this one is withdrawn.
             if let Some(earlier) = old.get(&token).filter(|earlier| grant.includes(earlier)) {
-                (grant.id, grant.reads) = (earlier.id, earlier.reads.clone());
+                (grant.id, grant.usage) = (earlier.id, earlier.usage.clone());
                 grant.withdrawal = earlier.withdrawal.clone();
                 withdrawn.remove(&token);
             }
@@ -98,7 +112,6 @@ impl Tokens {
         for grant in withdrawn.values() {
             grant.withdrawal.set(()).expect("only current grants are withdrawn");
         }
-        Ok(())
     }
 
     /// The grant of the request's token. Fails unless its role includes the role `needed`.
@@ -140,7 +153,7 @@ mod tests {
 
     fn tokens(text: &str) -> Tokens {
         let tokens = Tokens { file: PathBuf::new(), grants: RwLock::default() };
-        tokens.replace(text).unwrap();
+        tokens.replace(file::parse(text).0);
         tokens
     }
 
@@ -170,6 +183,10 @@ mod tests {
         for (next, is_withdrawn) in [
             ("write x table=a,b prefix=p/ name=renamed", false),
             ("read other\nadmin x prefix=p", false),
+            ("write x table=a,b prefix=p/\nwrite y table=", false),
+            ("write x table=a,b prefix=p/\nwrite x table=", true),
+            ("write y table=", true),
+            ("", true),
             ("write other", true),
             ("read x", true),
             ("admin x table=a", true),
@@ -177,10 +194,9 @@ mod tests {
         ] {
             let tokens = tokens("write x table=a,b prefix=p/");
             let grant = tokens.find(b"x").unwrap();
-            assert!(tokens.replace("write y table=").is_err() && !grant.is_withdrawn());
-            tokens.replace(next).unwrap();
+            tokens.replace(file::parse(next).0);
             assert_eq!(grant.is_withdrawn(), is_withdrawn, "{next}");
-            tokens.replace("read last").unwrap();
+            tokens.replace(file::parse("read last").0);
             assert!(grant.is_withdrawn(), "{next}");
         }
     }

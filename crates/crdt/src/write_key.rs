@@ -24,6 +24,7 @@ pub struct WriteKey {
     born: Option<u64>,
     home: Option<LogId>,
     receipt_row: RowKey,
+    aliases: Vec<RowKey>,
 }
 
 fn malformed(why: &str) -> Invalid {
@@ -53,7 +54,7 @@ impl WriteKey {
         });
         let receipt_row =
             RowKey::of_dated_receipt(format_args!("{born:0BORN_DIGITS$}{zeros}.{name}"));
-        Ok(Self { born: Some(born), home: home.transpose()?, receipt_row })
+        Ok(Self { born: Some(born), home: home.transpose()?, receipt_row, aliases: Vec::new() })
     }
 
     /// The key of either kind that a client has sent as `bytes`.
@@ -66,7 +67,8 @@ impl WriteKey {
         if let Some(dated) = bytes.strip_prefix(DATED_PREFIX.as_bytes()) {
             return Self::parse_dated(&String::from_utf8_lossy(dated));
         }
-        Ok(Self { born: None, home: None, receipt_row: RowKey::of_plain_receipt(bytes) })
+        let receipt_row = RowKey::of_plain_receipt(bytes);
+        Ok(Self { born: None, home: None, receipt_row, aliases: Vec::new() })
     }
 
     /// The key whose receipt is `row`, if there is such a key.
@@ -106,6 +108,20 @@ impl WriteKey {
     /// The hidden row that records the write's outcome.
     pub fn receipt_row(&self) -> &RowKey {
         &self.receipt_row
+    }
+
+    /// Adds a key under which an earlier attempt of the same write may have been stored. It must have
+    /// the same time and home.
+    #[must_use]
+    pub fn with_alias(mut self, alias: Self) -> Self {
+        assert_eq!((self.born, self.home), (alias.born, alias.home), "one wait covers all aliases");
+        self.aliases.push(alias.receipt_row);
+        self
+    }
+
+    /// The receipts' rows of the aliases. Only a receipt of the very same request counts there.
+    pub fn aliases(&self) -> &[RowKey] {
+        &self.aliases
     }
 
     /// Sorts after the receipts of the dated keys that were born before `born`, and before those

@@ -21,6 +21,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::TokenUsage;
 use super::pauses::Backlog;
 use super::pings::Pings;
 use super::pipeline::Pipeline;
@@ -203,9 +204,10 @@ impl Peer<'_> {
     }
 
     /// Records that the client may use the API, so that its connection is never closed to make room
-    /// for another. Returns false if the server has no room for this one.
-    pub fn confirm(&self, role: Option<Role>) -> bool {
-        let has_room = self.connection.slot.confirm(role);
+    /// for another. Returns false if the server has no room for this one. `usage` is given for a token
+    /// that must leave room for others.
+    pub fn confirm(&self, role: Option<Role>, usage: Option<&TokenUsage>) -> bool {
+        let has_room = self.connection.slot.confirm(role, usage);
         self.connection.over_limit.store(!has_room, Ordering::Relaxed);
         if role != Some(Role::Read) {
             self.connection.may_write.store(true, Ordering::Relaxed);

@@ -36,17 +36,19 @@ mod socket;
 mod stream_table;
 mod timeout_stream;
 mod tls;
+mod token_usage;
 mod unsent;
 
 use std::time::Duration;
 
+pub use self::token_usage::TokenUsage;
 pub use bearer::Role;
 pub use body::{Body, RequestBody, json, read_body, respond, with_guard};
 pub use budget::{Budget, Permit};
 pub use connection::Peer;
 pub use listener::Listener;
 pub use problem::{KeyedFields, Problem};
-pub use read_shares::{ReadShares, TokenReads};
+pub use read_shares::ReadShares;
 pub use slots::Slots;
 pub use tls::Certificate;
 pub use unsent::{AnswerMemory, Unsent};

@@ -3,23 +3,15 @@
 //! The last quarter of the limit is only for connections that have few reads in flight. Half of that
 //! quarter is only for tokens that have few, since a client may open thousands of connections.
 
-use std::sync::{Arc, OnceLock};
-
-use super::{Budget, Permit};
+use super::{Budget, Permit, TokenUsage};
 
 /// What counts as few reads for a connection.
 pub(super) const FEW_PER_CONNECTION: usize = 4;
-/// For a token it is the limit divided by this.
-const FEW_PER_TOKEN_DIVISOR: usize = 16;
 
 /// A server's limit on the calls in flight that are not writes.
 pub struct ReadShares {
     reads: Budget,
 }
-
-/// Counts the first few reads of one token. Clones share the count.
-#[derive(Clone, Debug, Default)]
-pub struct TokenReads(Arc<OnceLock<Budget>>);
 
 impl ReadShares {
     /// Divides `reads` among tokens. A server without tokens counts as having one.
@@ -28,15 +20,27 @@ impl ReadShares {
     }
 
     /// A place for one read. `connection` counts the first few reads of its connection.
-    pub fn take(&self, token: &TokenReads, connection: &Budget) -> Option<[Option<Permit>; 3]> {
-        let few = || Budget::new(self.reads.limit().div_ceil(FEW_PER_TOKEN_DIVISOR));
-        let (of_token, of_connection) = (token.0.get_or_init(few).take(1), connection.take(1));
+    pub fn take(&self, token: &TokenUsage, connection: &Budget) -> Option<[Option<Permit>; 3]> {
+        let (of_token, of_connection) =
+            (token.among_first_requests(self.reads.limit()), connection.take(1));
         let reserved = match (&of_token, &of_connection) {
             (Some(_), _) => 0,
             (None, Some(_)) => self.reads.limit() / 8,
             (None, None) => self.reads.limit() / 4,
         };
         Some([Some(self.reads.leaving(reserved).take(1)?), of_token, of_connection])
+    }
+
+    /// A place among all `requests` for one write of a limited token. Beyond its first few, it leaves
+    /// the part that is kept for the reads of other tokens.
+    pub fn take_for_limited_write(
+        &self,
+        token: &TokenUsage,
+        requests: &Budget,
+    ) -> Option<[Option<Permit>; 3]> {
+        let of_token = token.among_first_requests(self.reads.limit());
+        let shared = self.reads.leaving(self.reads.limit() / 8);
+        Some([Some(if of_token.is_some() { requests } else { &shared }.take(1)?), of_token, None])
     }
 }
 
@@ -47,12 +51,23 @@ mod tests {
     #[test]
     fn a_flood_leaves_room_for_other_connections_and_other_tokens() {
         let shares = ReadShares::new(Budget::new(800));
-        let (first, second) = (&TokenReads::default(), &TokenReads::default());
+        let (first, second) = (&TokenUsage::default(), &TokenUsage::default());
         let on_new_connection = |token| shares.take(token, &Budget::new(FEW_PER_CONNECTION));
         let connection = Budget::new(FEW_PER_CONNECTION);
         let one = Vec::from_iter(std::iter::from_fn(|| shares.take(first, &connection)));
         let many = Vec::from_iter(std::iter::from_fn(|| on_new_connection(first)));
         let other = Vec::from_iter(std::iter::from_fn(|| on_new_connection(second)));
         assert_eq!([one.len(), many.len(), other.len()], [600, 100, 50]);
+    }
+
+    #[test]
+    fn the_writes_of_a_limited_token_leave_room_for_the_reads_and_writes_of_others() {
+        let requests = Budget::new(800);
+        let shares = ReadShares::new(requests.for_reads());
+        let (first, second) = (&TokenUsage::default(), &TokenUsage::default());
+        let write = |token| shares.take_for_limited_write(token, &requests);
+        let flood = Vec::from_iter(std::iter::from_fn(|| write(first)));
+        assert_eq!(flood.len(), 525);
+        assert!(write(second).is_some() && shares.take(second, &Budget::new(0)).is_some());
     }
 }

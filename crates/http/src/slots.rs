@@ -10,7 +10,8 @@
 //! sent and been sent, which is the most that it can be holding. When they are charged too much,
 //! the oldest of the costly ones are evicted.
 //!
-//! An eighth of the places are kept for clients that may write.
+//! An eighth of the places are kept for clients that may write. The eighth before those is kept from
+//! any read-only or limited token that has many connections already.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Role;
+use super::{Permit, Role, TokenUsage};
 
 /// Connections that may be open beyond the limit, so that a full server can still answer 429.
 const MAX_OVER_LIMIT: usize = 256;
@@ -104,8 +105,9 @@ pub struct Slot {
     slots: Slots,
     pub id: u64,
     charged: AtomicUsize,
-    /// Holds the sender once the connection is confirmed, so that it is not dropped.
-    confirmed: OnceLock<oneshot::Sender<()>>,
+    /// Holds the sender once the connection is confirmed, so that it is not dropped, and its place
+    /// among the first few of its token.
+    confirmed: OnceLock<(oneshot::Sender<()>, Option<Permit>)>,
 }
 
 /// Completes when its connection is evicted.
@@ -189,15 +191,18 @@ impl Slot {
 
     /// Protects the connection from eviction. Returns false if the limit has been reached, or it
     /// has been evicted already. A client with a token, which has this `role`, goes ahead of every
-    /// provisional connection.
-    pub fn confirm(&self, role: Option<Role>) -> bool {
+    /// provisional connection. `usage` is given for a token that must leave room for others.
+    pub fn confirm(&self, role: Option<Role>, usage: Option<&TokenUsage>) -> bool {
         if self.confirmed.get().is_some() {
             return true;
         }
         let mut state = self.slots.0.lock();
+        let for_writers = state.limit.div_ceil(8).min(state.limit - 1);
+        let among_first = usage.map(|it| it.among_first_connections(state.limit));
         let reserved = match role {
+            _ if matches!(among_first, Some(None)) => for_writers + state.limit / 8,
             None => state.reserved_before(self.id),
-            Some(Role::Read) => state.limit.div_ceil(8).min(state.limit - 1),
+            Some(Role::Read) => for_writers,
             Some(Role::Write | Role::Admin) => 0,
         };
         if state.confirmed + reserved >= state.limit {
@@ -205,7 +210,7 @@ impl Slot {
         }
         let Some(sender) = state.remove_provisional(self.id) else { return false };
         state.confirmed += 1;
-        self.confirmed.set(sender).is_ok()
+        self.confirmed.set((sender, among_first.flatten())).is_ok()
     }
 }
 
@@ -226,13 +231,26 @@ mod tests {
     const CLIENT: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
 
     #[tokio::test]
+    async fn one_token_leaves_connections_for_the_readers_of_another() {
+        for role in [Role::Read, Role::Write] {
+            let slots = Slots::new(64, 0);
+            let fill = |role| {
+                let (usage, new) =
+                    (TokenUsage::default(), std::iter::repeat_with(|| slots.take(CLIENT).0));
+                Vec::from_iter(new.take_while(|slot| slot.confirm(Some(role), Some(&usage))))
+            };
+            assert_eq!([fill(role), fill(Role::Read)].map(|it| it.len()), [48, 4]);
+        }
+    }
+
+    #[tokio::test]
     async fn a_flood_from_one_address_evicts_only_its_own_connections() {
         let slots = Slots::new(16, 0);
         let clients: Vec<_> = (0..16).map(|_| slots.take(CLIENT)).collect();
         let flood: Vec<_> = (0..1000).map(|_| slots.take([192, 0, 2, 1].into())).collect();
         let later = slots.take(CLIENT);
         assert_eq!(slots.used(), 16 + MAX_OVER_LIMIT);
-        assert!(clients.iter().all(|(slot, _)| slot.confirm(Some(Role::Write))));
+        assert!(clients.iter().all(|(slot, _)| slot.confirm(Some(Role::Write), None)));
         drop((flood, later));
         assert!(slots.0.lock().by_address.is_empty());
     }
@@ -241,10 +259,10 @@ mod tests {
     async fn new_connections_have_the_same_room_however_low_or_full_the_limit() {
         let slots = Slots::new(16, usize::MAX);
         let confirmed: Vec<_> = (0..15).map(|_| slots.take(CLIENT).0).collect();
-        assert!(confirmed.iter().all(|slot| slot.confirm(Some(Role::Write))));
+        assert!(confirmed.iter().all(|slot| slot.confirm(Some(Role::Write), None)));
         let (client, _) = slots.take(CLIENT);
         let _flood: Vec<_> = (1..MAX_PROVISIONAL).map(|_| slots.take(CLIENT)).collect();
-        assert!(client.confirm(Some(Role::Write)));
+        assert!(client.confirm(Some(Role::Write), None));
         let _more: Vec<_> = (0..100).map(|_| slots.take(CLIENT)).collect();
         assert_eq!(slots.used(), 16 + MAX_PROVISIONAL);
     }
@@ -253,7 +271,7 @@ mod tests {
     async fn only_the_oldest_provisional_connection_is_evicted() {
         let slots = Slots::new(2, 0);
         let (confirmed, mut confirmed_evicted) = slots.take(CLIENT);
-        assert!(confirmed.confirm(Some(Role::Write)));
+        assert!(confirmed.confirm(Some(Role::Write), None));
         let mut silent: Vec<_> = (0..=MAX_OVER_LIMIT).map(|_| slots.take(CLIENT)).collect();
         assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Empty));
 
@@ -261,9 +279,12 @@ mod tests {
         assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Closed));
         assert_eq!(silent[1].1.try_recv(), Err(TryRecvError::Empty));
         assert_eq!(confirmed_evicted.try_recv(), Err(TryRecvError::Empty));
-        assert!(!silent[0].0.confirm(Some(Role::Write)) && newcomer.confirm(Some(Role::Write)));
+        assert!(
+            !silent[0].0.confirm(Some(Role::Write), None)
+                && newcomer.confirm(Some(Role::Write), None)
+        );
 
-        assert!(!slots.take(CLIENT).0.confirm(Some(Role::Write)));
+        assert!(!slots.take(CLIENT).0.confirm(Some(Role::Write), None));
         drop((confirmed, silent, newcomer));
         assert_eq!(slots.used(), 0);
     }
@@ -287,9 +308,9 @@ mod tests {
     async fn without_tokens_a_new_connection_keeps_its_place_for_a_second() {
         let slots = Slots::new(1, 0);
         let ((_silent, _), (client, _)) = (slots.take(CLIENT), slots.take(CLIENT));
-        assert!(!client.confirm(None));
+        assert!(!client.confirm(None, None));
         tokio::time::sleep(RESERVATION_TIMEOUT).await;
-        assert!(client.confirm(None));
+        assert!(client.confirm(None, None));
     }
 
     #[tokio::test(start_paused = true)]
@@ -299,7 +320,7 @@ mod tests {
             let _flood: Vec<_> = (0..1000).map(|_| slots.take(CLIENT)).collect();
             let (client, _) = slots.take(CLIENT);
             let _more: Vec<_> = (0..99).map(|_| slots.take(CLIENT)).collect();
-            assert!(client.confirm(has_token.then_some(Role::Write)));
+            assert!(client.confirm(has_token.then_some(Role::Write), None));
             assert_eq!(slots.used(), limit + MAX_OVER_LIMIT);
         }
     }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::Deserialize;
 use serde_bytes::ByteBuf;
 use serde_json::value::RawValue;
 
@@ -33,7 +34,11 @@ enum Tag {
 
 /// Appends the encoding of the compact `json` to `out`.
 pub(crate) fn encode(json: &str, out: &mut Vec<u8>) {
-    encode_nested(json, 0, out);
+    let start = out.len();
+    if encode_next(json, 0, out) != Some("") {
+        out.truncate(start);
+        encode_text(Tag::Unparsed, json.as_bytes(), out);
+    }
 }
 
 /// Whether two compact JSON texts are the same value, however each was written.
@@ -46,14 +51,57 @@ pub fn are_equal(a: &str, b: &str) -> bool {
     a == b || encoded(a) == encoded(b)
 }
 
-fn encode_nested(json: &str, depth: usize, out: &mut Vec<u8>) {
-    if try_encode(json, depth, out).is_none() {
-        encode_text(Tag::Unparsed, json.as_bytes(), out);
-    }
+/// Encodes the value with which `json` begins, and returns what follows it. Each byte is parsed
+/// once, however deeply it is nested.
+fn encode_next<'a>(json: &'a str, depth: usize, out: &mut Vec<u8>) -> Option<&'a str> {
+    let rest = match json.as_bytes().first()? {
+        b'[' if depth < MAX_DEPTH => {
+            out.push(Tag::Array as u8);
+            for_each_item(&json[1..], ']', |item| encode_next(item, depth + 1, out))?
+        }
+        b'{' if depth < MAX_DEPTH => {
+            let mut members = BTreeMap::new();
+            let rest = for_each_item(&json[1..], '}', |member| {
+                let ((name, rest), mut value) = (split_value(member)?, Vec::new());
+                let rest = encode_next(rest.strip_prefix(':')?, depth + 1, &mut value)?;
+                members.insert(serde_json::from_str::<ByteBuf>(name).ok()?, value);
+                Some(rest)
+            })?;
+            out.push(Tag::Object as u8);
+            for (name, value) in members {
+                encode_text(Tag::String, &name, out);
+                out.extend(value);
+            }
+            rest
+        }
+        _ => {
+            let (value, rest) = split_value(json)?;
+            return encode_leaf(value, out).map(|()| rest);
+        }
+    };
+    out.push(END);
+    Some(rest)
 }
 
-/// Appends nothing if it fails.
-fn try_encode(json: &str, depth: usize, out: &mut Vec<u8>) -> Option<()> {
+/// Lets `take` consume each item of a list that ends with `close`. Returns what follows the list.
+fn for_each_item<'a>(
+    mut json: &'a str,
+    close: char,
+    mut take: impl FnMut(&'a str) -> Option<&'a str>,
+) -> Option<&'a str> {
+    while !json.starts_with(close) {
+        json = take(json.strip_prefix(',').unwrap_or(json))?;
+    }
+    Some(&json[1..])
+}
+
+/// The value with which `json` begins, and what follows it.
+fn split_value(json: &str) -> Option<(&str, &str)> {
+    let value = <&RawValue>::deserialize(&mut serde_json::Deserializer::from_str(json)).ok()?;
+    json.split_at_checked(value.get().len())
+}
+
+fn encode_leaf(json: &str, out: &mut Vec<u8>) -> Option<()> {
     match json.as_bytes() {
         b"null" => out.push(Tag::Null as u8),
         b"false" => out.push(Tag::False as u8),
@@ -62,22 +110,7 @@ fn try_encode(json: &str, depth: usize, out: &mut Vec<u8>) -> Option<()> {
         [b'"', text @ .., b'"'] if !text.contains(&b'\\') => encode_text(Tag::String, text, out),
         // As bytes, since JSON may escape half of a surrogate pair, which no `String` can hold.
         [b'"', ..] => encode_text(Tag::String, &serde_json::from_str::<ByteBuf>(json).ok()?, out),
-        [b'[', ..] if depth < MAX_DEPTH => {
-            let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
-            out.push(Tag::Array as u8);
-            items.iter().for_each(|item| encode_nested(item.get(), depth + 1, out));
-            out.push(END);
-        }
-        [b'{', ..] if depth < MAX_DEPTH => {
-            let members: BTreeMap<ByteBuf, &RawValue> = serde_json::from_str(json).ok()?;
-            out.push(Tag::Object as u8);
-            for (name, value) in members {
-                encode_text(Tag::String, &name, out);
-                encode_nested(value.get(), depth + 1, out);
-            }
-            out.push(END);
-        }
-        _ => return None,
+        too_deep => encode_text(Tag::Unparsed, too_deep, out),
     }
     Some(())
 }

@@ -9,6 +9,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
+use url::Url;
 
 use super::counters::Counters;
 use super::credentials::refreshed;
@@ -185,8 +186,14 @@ fn azure(variables: &Variables) -> MicrosoftAzureBuilder {
 }
 
 /// With a malformed endpoint, or plain HTTP that is not allowed, `object_store` fails every request
-/// with only "builder error".
+/// with only "builder error". An endpoint must also get no secret of another store.
 fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
+    let cloud = match url.split_once("://") {
+        Some(("gs", _)) => "GOOGLE",
+        Some(("az", _)) => "AZURE",
+        _ => "AWS",
+    };
+    variables.check_secrets(cloud).map_err(Error::Misconfigured)?;
     let allow_http = ClientConfigKey::AllowHttp;
     let (endpoint, allowed, variable) = if url.starts_with("s3://") {
         let get = |key| s3(variables).get_config_value(&key);
@@ -201,6 +208,10 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
     let Some(endpoint) = endpoint else { return Ok(()) };
     let why = match urls::parse_whole(&endpoint) {
         Err(why) => format!("cannot use `{endpoint}` as the store's address: {why}"),
+        Ok(parsed) if is_of_another_bucket(&parsed, url, variables) => format!(
+            "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, the host of `{endpoint}` must begin with the \
+             name of the bucket in `{url}`; give each bucket an endpoint of its own"
+        ),
         Ok(parsed) => match parsed.scheme() {
             "http" if allowed.as_deref() == Some("false") => {
                 format!("the store at {endpoint} has no TLS; use https, or set {variable}=true")
@@ -210,6 +221,16 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
         },
     };
     Err(Error::Misconfigured(why))
+}
+
+/// With virtual-hosted requests, `object_store` takes the endpoint for the bucket's own address, and
+/// ignores the name in `url`.
+fn is_of_another_bucket(endpoint: &Url, url: &str, variables: &Variables) -> bool {
+    let setting = s3(variables).get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
+    let is_on = |it: String| ["1", "true", "on", "yes", "y"].contains(&&*it.to_ascii_lowercase());
+    let bucket = url.strip_prefix("s3://").and_then(|rest| rest.split('/').next());
+    let host = format!("{}.", endpoint.host_str().unwrap_or_default());
+    setting.is_some_and(is_on) && bucket.is_some_and(|it| !host.starts_with(&format!("{it}.")))
 }
 
 /// Moves the signing from `object_store` to a [`Signer`], unless a setting changes how it is done.
@@ -268,4 +289,19 @@ fn open(
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };
     Ok(Arc::new(PrefixStore::new(store, prefix)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_virtual_host_is_used_only_for_its_own_bucket() {
+        let mut variables = Variables::default();
+        variables.set("AWS_ENDPOINT_URL", "https://live.store.test");
+        assert!(check_endpoint("s3://spare/db", &variables).is_ok());
+        variables.set("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true");
+        assert!(check_endpoint("s3://live/db", &variables).is_ok());
+        assert!(check_endpoint("s3://spare/db", &variables).is_err());
+    }
 }

@@ -3,19 +3,30 @@
 //! `TIDEMARK_PLACE_LONDON_AWS_REGION` replaces `AWS_REGION` for the place `london`. Several variables
 //! can decide one thing, so a place that sets any of a [`Group`] inherits none of it. Otherwise the
 //! usual session token would be sent along with a place's own key, to another company's store.
+//!
+//! A place that has only an endpoint of its own inherits the credentials. That is refused if a request
+//! would then show a secret to another store.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use super::urls::operator_of;
 use crate::format::PlaceInfo;
 
+const CLOUDS: [&str; 3] = ["AWS", "AZURE", "GOOGLE"];
+const TOKENS: [&str; 2] = ["AWS_SESSION_TOKEN", "AWS_TOKEN"];
+const CUSTOMER_KEY: &str = "AWS_SSE_CUSTOMER_KEY_BASE64";
 /// The clouds' variables that lack their cloud's prefix, and what each stands for.
 const ALIASES: [(&str, &str); 2] =
     [("SERVICE_ACCOUNT", "GOOGLE_SERVICE_ACCOUNT"), ("IDENTITY_ENDPOINT", "AZURE_MSI_ENDPOINT")];
 
 /// The variables that apply to one bucket.
 #[derive(Default, PartialEq, Eq)]
-pub(super) struct Variables(BTreeMap<String, String>);
+pub(super) struct Variables {
+    values: BTreeMap<String, String>,
+    /// For each cloud whose client would show a usual secret to another store, how to prevent that.
+    leaks: BTreeMap<&'static str, String>,
+}
 
 /// Variables of one cloud that are overridden together.
 #[derive(PartialEq, Eq)]
@@ -34,18 +45,52 @@ impl Variables {
     }
 
     pub fn among(all: &BTreeMap<String, String>, place: Option<&str>) -> Self {
-        let mut variables = below(all, "");
-        if let Some(place) = place {
-            let own = below(all, &PlaceInfo::variable_prefix(place));
-            let groups = Vec::from_iter(own.keys().filter_map(|name| group_of(name)));
-            variables.retain(|name, _| group_of(name).is_none_or(|it| !groups.contains(&it)));
-            variables.extend(own);
-        }
-        Self(variables)
+        let usual = below(all, "");
+        let Some(prefix) = place.map(PlaceInfo::variable_prefix) else {
+            return Self { values: usual, leaks: BTreeMap::new() };
+        };
+        let (own, mut inherited) = (below(all, &prefix), usual.clone());
+        let groups = Vec::from_iter(own.keys().filter_map(|name| group_of(name)));
+        inherited.retain(|name, _| {
+            !own.contains_key(name) && group_of(name).is_none_or(|it| !groups.contains(&it))
+        });
+        let leak = |cloud| {
+            let has_own = |group| groups.contains(&(cloud, group));
+            let [here, there] = [&usual, &own].map(|it| endpoint(it, cloud).map(operator_of));
+            if !has_own(Group::Endpoint) || here.flatten() == there.flatten() {
+                return None;
+            }
+            // A lasting key of S3 only signs, and the signature is good only at that endpoint.
+            let is_set = |name| inherited.contains_key(name);
+            let only_signs = cloud == "AWS"
+                && is_set("AWS_SECRET_ACCESS_KEY")
+                && !TOKENS.into_iter().any(is_set);
+            let advice = if !has_own(Group::Credentials) && !only_signs {
+                format!("the usual credentials; give it its own, in {prefix}{cloud}_*")
+            } else if cloud == "AWS" && is_set(CUSTOMER_KEY) {
+                format!(
+                    "the usual key for encryption; set {prefix}{CUSTOMER_KEY}, to nothing if it has none"
+                )
+            } else {
+                return None;
+            };
+            Some((
+                cloud,
+                format!("this place has an endpoint of its own, which would be sent {advice}"),
+            ))
+        };
+        let leaks = CLOUDS.into_iter().filter_map(leak).collect();
+        inherited.extend(own.into_iter().filter(|(_, value)| !value.is_empty()));
+        Self { values: inherited, leaks }
+    }
+
+    /// Fails if a client of `cloud` would show a secret to a store that it was not meant for.
+    pub fn check_secrets(&self, cloud: &str) -> Result<(), String> {
+        self.leaks.get(cloud).cloned().map_or(Ok(()), Err)
     }
 
     pub fn set(&mut self, name: &str, value: &str) {
-        self.0.insert(name.into(), value.into());
+        self.values.insert(name.into(), value.into());
     }
 
     /// Gives `builder` each setting whose variable begins with `prefix`.
@@ -55,7 +100,7 @@ impl Variables {
         builder: B,
         set: fn(B, K, String) -> B,
     ) -> B {
-        let of_cloud = self.0.iter().filter(|(name, _)| name.starts_with(prefix));
+        let of_cloud = self.values.iter().filter(|(name, _)| name.starts_with(prefix));
         of_cloud
             .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
             .fold(builder, |builder, (key, value)| set(builder, key, value.clone()))
@@ -75,6 +120,12 @@ fn below(all: &BTreeMap<String, String>, prefix: &str) -> BTreeMap<String, Strin
     found
 }
 
+/// The endpoint that `variables` give `cloud`. Of several, the most specific has the last name.
+fn endpoint<'a>(variables: &'a BTreeMap<String, String>, cloud: &str) -> Option<&'a str> {
+    let is_endpoint = |name| group_of(name) == Some((cloud, Group::Endpoint));
+    variables.iter().rfind(|(name, _)| is_endpoint(name)).map(|(_, value)| value.as_str())
+}
+
 /// The cloud and the group of the variable `name`.
 fn group_of(name: &str) -> Option<(&str, Group)> {
     const OF_CREDENTIALS: [&str; 8] = [
@@ -89,7 +140,9 @@ fn group_of(name: &str) -> Option<(&str, Group)> {
     ];
     let (cloud, setting) = name.split_once('_')?;
     let group = match setting {
-        "ENDPOINT" | "ENDPOINT_URL" | "ENDPOINT_URL_S3" | "STORAGE_ENDPOINT" => Group::Endpoint,
+        "ENDPOINT" | "ENDPOINT_URL" | "ENDPOINT_URL_S3" | "STORAGE_ENDPOINT" | "BASE_URL" => {
+            Group::Endpoint
+        }
         "REGION" | "DEFAULT_REGION" => Group::Region,
         // These are keys for encryption.
         _ if setting.starts_with("SSE_") => return None,
@@ -119,7 +172,7 @@ mod tests {
         ];
         let all = all.map(|(name, value)| (name.into(), value.into())).into();
         let of = |place| {
-            let Variables(variables) = Variables::among(&all, Some(place));
+            let variables = Variables::among(&all, Some(place)).values;
             let show = |(name, value)| format!("{name}={value}");
             Vec::from_iter(below(&variables, "AWS_").into_iter().map(show)).join(" ")
         };
@@ -132,5 +185,35 @@ mod tests {
             "ACCESS_KEY_ID=usual DEFAULT_REGION=own ENDPOINT_URL_S3=usual SECRET_ACCESS_KEY=usual \
              SESSION_TOKEN=usual SSE_KMS_KEY_ID=usual"
         );
+    }
+
+    #[test]
+    fn no_usual_secret_is_sent_to_the_endpoint_of_another_store() {
+        const KEY: &str = "AWS_SECRET_ACCESS_KEY=k";
+        const OTHER: &str = "P_AWS_ENDPOINT_URL=https://other.test";
+        for (variables, cloud, is_allowed) in [
+            (&[KEY, OTHER][..], "AWS", true),
+            (&[KEY, OTHER, "AWS_SESSION_TOKEN=t"], "AWS", false),
+            (&[KEY, OTHER, "AWS_SESSION_TOKEN=t"], "AZURE", true),
+            (&[KEY, OTHER, "AWS_SESSION_TOKEN=t", "P_AWS_ACCESS_KEY_ID=own"], "AWS", true),
+            (&[OTHER], "AWS", false),
+            (&[OTHER, "AWS_ENDPOINT=https://other.test/"], "AWS", true),
+            (&["P_AWS_ENDPOINT=https://s3.eu-west-2.amazonaws.com"], "AWS", true),
+            (&["P_AWS_ENDPOINT=https://notamazonaws.com"], "AWS", false),
+            (&[KEY, OTHER, "AWS_SSE_CUSTOMER_KEY_BASE64=k"], "AWS", false),
+            (
+                &[KEY, OTHER, "AWS_SSE_CUSTOMER_KEY_BASE64=k", "P_AWS_SSE_CUSTOMER_KEY_BASE64="],
+                "AWS",
+                true,
+            ),
+            (&["AZURE_STORAGE_SAS_KEY=s", "P_AZURE_ENDPOINT=https://other.test"], "AZURE", false),
+            (&["P_GOOGLE_BASE_URL=https://other.test"], "GOOGLE", false),
+        ] {
+            let pairs = variables.iter().map(|it| it.split_once('=').unwrap());
+            let all =
+                pairs.map(|(name, value)| (name.replace("P_", "TIDEMARK_PLACE_P_"), value.into()));
+            let result = Variables::among(&all.collect(), Some("p")).check_secrets(cloud);
+            assert_eq!(result.is_ok(), is_allowed, "{variables:?}");
+        }
     }
 }

@@ -8,6 +8,8 @@
 //! `docs/protocol.md`). So a query never waits for the index, and the index is never behind.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,10 +31,11 @@ use crate::state::State;
 const ROWS_PER_TASK: usize = 64;
 /// The tasks that run or wait at once.
 const MAX_TASKS: usize = 16;
-/// A tide waits this long for its changes, plus [`TIMEOUT_PER_ROW`] for each of its rows. An index
-/// can be built again, so a disk that hangs or crawls must not stop the replica for its sake.
+/// A tide waits this long for its changes, plus [`TIMEOUT_PER_ROW`] for each of its rows and
+/// [`TIMEOUT_PER_MIB`] for the entries made so far. An index can be built again, so a disk that hangs or crawls must not stop the replica for its sake.
 const TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_PER_ROW: Duration = Duration::from_millis(1);
+const TIMEOUT_PER_MIB: Duration = Duration::from_millis(250);
 const TOO_SLOW: &str = "the disk was too slow to keep it current";
 
 /// What the next tide changes in the indexes.
@@ -59,10 +62,11 @@ impl<'a> IndexChanges<'a> {
                 fields: indexes.fields_of(followers[0].0.definition.table()),
                 followers: followers.to_vec(),
                 before: before.clone(),
+                new_bytes: AtomicUsize::new(0),
             });
             let targets = followers.iter().map(|(target, _)| target.clone());
             let limit = TIMEOUT + TIMEOUT_PER_ROW * rows.sst().meta.data_rows();
-            match within(limit, &mut env.spawn_urgent(table.changes(rows, env.clone()))).await {
+            match table.changes_within(limit, rows, env).await {
                 Some(Ok(batches)) => changes.extend(targets.zip(batches)),
                 Some(Err(error)) => {
                     targets.for_each(|it| indexes.discard(&it, &unreadable(&error)))
@@ -126,9 +130,29 @@ struct Table {
     fields: Vec<Text>,
     followers: Vec<Follower>,
     before: Arc<Before>,
+    /// The size of the entries that have been made, and have not lengthened the timeout yet.
+    new_bytes: AtomicUsize,
 }
 
 impl Table {
+    /// As [`Self::changes`], or `None` if that takes longer than `limit` and the entries' size allow.
+    /// A small write can change the entries of many large values, which takes CPU and not the disk.
+    async fn changes_within(
+        self: Arc<Self>,
+        mut limit: Duration,
+        rows: Arc<InMemorySst>,
+        env: &Env,
+    ) -> Option<Result<Vec<Entries>>> {
+        let mut task = env.spawn_urgent(self.clone().changes(rows, env.clone()));
+        while !limit.is_zero() {
+            if let Some(changes) = within(limit, &mut task).await {
+                return Some(changes);
+            }
+            limit = TIMEOUT_PER_MIB * (self.new_bytes.swap(0, Relaxed) >> 20) as u32;
+        }
+        None
+    }
+
     /// The changes that a tide with `rows` makes, for each follower.
     async fn changes(self: Arc<Self>, rows: Arc<InMemorySst>, env: Env) -> Result<Vec<Entries>> {
         let all_keys = self.followers.iter().map(|(_, keys)| keys);
@@ -194,7 +218,9 @@ impl Table {
             let mut new = project(joined, &self.fields).await?;
             for ((target, claimed), batch) in self.followers.iter().zip(&mut batches) {
                 if claimed.contains(key.as_bytes()) {
+                    let before = batch.memory();
                     target.definition.add_change(&key, &old, &new, batch);
+                    self.new_bytes.fetch_add(batch.memory().saturating_sub(before), Relaxed);
                 }
             }
             new.drop_stable_metadata(*tidemark, true);

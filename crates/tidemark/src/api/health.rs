@@ -1,6 +1,7 @@
 //! Status, liveness, readiness and metrics.
 
 use serde::Serialize;
+use tidemark_access::AuditLog;
 use tidemark_api::Code;
 use tidemark_bucket::Alarm;
 
@@ -93,6 +94,7 @@ pub fn readyz(api: &Api, query: &str) -> Result<Response, Problem> {
     }
     match (api.node()?, purpose.unwrap_or_default()) {
         (Node::Replica(replica), Purpose::Writes) if replica.is_ready() => {
+            api.access.audit.as_ref().map_or(Ok(()), AuditLog::check)?;
             Ok(json(&keyed_fields(replica, false, &api.shutdown)))
         }
         (Node::Replica(replica), Purpose::Reads) if replica.can_read() => Ok(respond(TEXT, READY)),

@@ -116,7 +116,7 @@ impl<'a> Input<'a> {
         Requester { token: self.grant.id, connection: self.peer.id() }
     }
 
-    /// The write's idempotency key, if it has one, as the database stores it for this token.
+    /// The write's idempotency key, if it has one.
     pub fn write_key(&self) -> Result<Option<WriteKey>, Problem> {
         let mut values = self.head.headers.get_all(IDEMPOTENCY_KEY).into_iter();
         let Some(value) = values.next() else { return Ok(None) };
@@ -127,7 +127,7 @@ impl<'a> Input<'a> {
         let bytes = value.as_bytes().trim_ascii();
         // The header's IETF draft puts the key in quotes.
         let unquoted = bytes.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\""));
-        Ok(Some(self.grant.scope.own_key(WriteKey::from_bytes(unquoted.unwrap_or(bytes))?)))
+        Ok(Some(WriteKey::from_bytes(unquoted.unwrap_or(bytes))?))
     }
 
     /// A header's value, unless it is missing or empty. `advice` is for one that does not parse.

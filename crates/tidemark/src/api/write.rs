@@ -105,6 +105,7 @@ pub async fn write(
     }
     let (batch, key) = (parse_json::<WriteRequest>(&body)?.into_batch()?, input.write_key()?);
     drop(body);
+    let key = key.map(|key| input.grant.stored_key(key, batch.named_rows()));
 
     let record = audit.map(|log| log.record(input.grant, batch.ops()));
     let answer = async {

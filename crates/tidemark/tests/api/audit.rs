@@ -88,10 +88,13 @@ async fn a_write_that_cannot_be_logged_is_refused() {
     client.write(&[set("unlogged", 1)]).await.refused(503, "not_ready");
     assert!(client.metric("tidemark_audit_failures_total").await >= Some(1.0));
     assert!(cluster.log(FIRST).contains("No space left"));
+    client.get("/readyz").await.problem(503, "not_ready");
 
     fs::remove_file(&log).unwrap();
     reload(&cluster, FIRST).await;
+    eventually("it is ready again", async || client.get("/readyz").await.status == 200).await;
     client.write(&[set("logged", 1)]).await.ok();
     assert_eq!(client.keys().await, ["logged"]);
-    eventually("the outcome is logged", async || lines(&log).len() == 2).await;
+    eventually("the outcome is logged", async || lines(&log).len() == 3).await;
+    assert_eq!(column(&lines(&log), "event"), json!(["refused", "attempt", "saved"]));
 }

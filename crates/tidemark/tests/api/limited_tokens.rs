@@ -222,21 +222,32 @@ async fn a_watch_that_resumes_from_a_wider_one_shows_only_its_own_rows() {
 }
 
 #[tokio::test]
-async fn tokens_share_idempotency_keys_exactly_when_their_limits_are_equal() {
+async fn a_key_counts_once_whatever_the_limits_and_hinders_no_write_to_other_rows() {
     let (cluster, first) = start_with_two_customers().await;
     let second = Client::of(&cluster, SECOND);
-    let hints = first.get("/readyz").await.ok();
-    let dated = format!("tidemark:{}.order-17", hints["clock"].as_f64().unwrap() as u64);
-    for key in ["order-17", &format!("{dated}@{}", hints["home"]), &dated, &"x".repeat(255)] {
-        let send = async |replica: &Client, token, by: u32| {
-            let op = json!({"op": "incr", "table": "t", "key": "acme/1", "field": "n", "by": by});
-            replica.with_token(token).with("Idempotency-Key", key).write(&[op]).await
-        };
-        for token in ["acme", "root", "acme-in-t", "only-t", "only-acme"] {
-            assert_eq!(send(&first, token, 1).await.ok()["replayed"], Value::Null, "{token}");
+    let mut tokens = ["acme", "root", "acme-in-t", "only-t", "only-acme"];
+    for round in 0..tokens.len() {
+        let hints = first.get("/readyz").await.ok();
+        let dated = format!("tidemark:{}.order-{round}", hints["clock"].as_f64().unwrap() as u64);
+        let (homed, long) = (format!("{dated}@{}", hints["home"]), round.to_string().repeat(255));
+        for key in [&homed, &dated, &format!("order-{round}"), &long] {
+            let send = async |replica: &Client, token, row: &str, by: u32| {
+                let op = json!({"op": "incr", "table": "t", "key": row, "field": "n", "by": by});
+                replica.with_token(token).with("Idempotency-Key", key).write(&[op]).await
+            };
+            assert_eq!(send(&first, tokens[0], "acme/1", 1).await.ok()["replayed"], Value::Null);
+            for token in tokens {
+                assert_eq!(
+                    send(&first, token, "acme/1", 1).await.ok()["replayed"],
+                    true,
+                    "{token}"
+                );
+            }
+            assert_eq!(send(&second, "acme-again", "acme/1", 1).await.ok()["replayed"], true);
+            send(&second, tokens[0], "acme/1", 2).await.refused(422, "key_reused");
+            assert_eq!(send(&first, "only-t", "globex/1", 1).await.ok()["replayed"], Value::Null);
         }
-        assert_eq!(send(&second, "acme-again", 1).await.ok()["replayed"], true);
-        send(&second, "acme-again", 2).await.refused(422, "key_reused");
+        tokens.rotate_left(1);
     }
     let target = "/v1/tables/t/rows/acme/1?pull=strong&timeout_ms=60000";
     assert_eq!(first.with_token("acme").get(target).await.ok()["row"]["counters"]["n"], 20);

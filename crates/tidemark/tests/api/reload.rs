@@ -69,17 +69,22 @@ async fn a_call_that_began_before_a_revocation_gains_nothing_after_it() {
 }
 
 #[tokio::test]
-async fn a_bad_token_file_leaves_the_old_tokens_and_says_why() {
+async fn a_bad_token_file_still_revokes_and_says_why() {
     let dir = tempfile::tempdir().unwrap();
     let tokens = file(dir.path(), "tokens", "read old");
     let (cluster, nobody) = start(1, &["--token-file", &tokens]).await;
+    let status = async |token| nobody.with_token(token).get("/v1/status").await;
     for (text, why) in [
-        (Some("read hunter2\nread other table="), "line 2: `table=` is empty"),
+        (Some("read kept\nread other table="), "line 2: `table=` is empty"),
+        (Some("read kept\nread old tables=t"), "line 2: word 3"),
         (Some("read \"hunter2\""), "line 1: the token is in quotes"),
-        (Some("read hunter2\nadmin hunter2"), "line 1 and line 2"),
-        (Some(""), "no tokens"),
+        (Some("read kept\nread hunter2\nadmin hunter2"), "line 2 and line 3"),
+        (Some("# read old"), "no tokens"),
         (None, "No such file"),
     ] {
+        file(dir.path(), "tokens", "read old\nread kept");
+        reload(&cluster, FIRST).await;
+        status("old").await.ok();
         match text {
             Some(text) => drop(file(dir.path(), "tokens", text)),
             None => std::fs::remove_file(&tokens).unwrap(),
@@ -87,8 +92,11 @@ async fn a_bad_token_file_leaves_the_old_tokens_and_says_why() {
         reload(&cluster, FIRST).await;
         assert!(cluster.log(FIRST).contains(why), "{why}: {}", cluster.log_tail(FIRST));
         assert_eq!(nobody.metric("tidemark_reload_errors").await, Some(1.0));
-        nobody.with_token("old").get("/v1/status").await.ok();
-        nobody.with_token("hunter2").get("/v1/status").await.problem(401, "unauthenticated");
+        status("old").await.problem(401, "unauthenticated");
+        status("hunter2").await.problem(401, "unauthenticated");
+        if text.is_some_and(|it| it.contains("kept")) {
+            status("kept").await.ok();
+        }
     }
     assert!(!cluster.log(FIRST).contains("hunter2"));
 

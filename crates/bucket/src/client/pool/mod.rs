@@ -159,12 +159,16 @@ impl Client {
 
     async fn send(&self, mut request: HttpRequest) -> Result<(HttpResponse, Verdict), HttpError> {
         let (class, mut redirects) = (PoolClass::of(&request), 0);
+        let signer = self.context.signer.as_ref();
         loop {
+            if let Some(signer) = signer {
+                signer.sign(&mut request).await?;
+            }
             let (response, verdict) =
                 exchange::send(&self.pool(request.uri())?, class, &request).await?;
             if verdict == Verdict::Redirect
                 && redirects < redirect::MAX_REDIRECTS
-                && let Some(next) = redirect::follow(&request, response.headers())
+                && let Some(next) = redirect::follow(&request, response.headers(), signer.is_some())
             {
                 (request, redirects) = (next, redirects + 1);
             } else {
@@ -176,10 +180,7 @@ impl Client {
 
 #[async_trait]
 impl HttpService for Client {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let Some(signer) = &self.context.signer {
-            signer.sign(&mut request).await?;
-        }
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let sent = Instant::now();
         let (response, verdict) = self.send(request).await?;
         // S3 answers an expired token with 400, and the other stores with 401 or 403.

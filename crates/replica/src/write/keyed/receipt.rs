@@ -1,6 +1,6 @@
 //! Finding the receipt of an attempt's key, and keeping that knowledge current as tides arrive.
 
-use tidemark_crdt::{Dot, ElementRange, LogId, Receipt};
+use tidemark_crdt::{Dot, ElementRange, LogId, Receipt, RowKey};
 use tokio::time::Instant;
 
 use super::KeyedAttempt;
@@ -19,11 +19,15 @@ pub(super) enum ReceiptLookup {
 }
 
 impl KeyedAttempt<'_> {
-    /// Fetches the receipt's row.
+    fn receipt_rows(&self) -> impl Iterator<Item = &RowKey> {
+        std::iter::once(self.key.receipt_row()).chain(self.key.aliases())
+    }
+
+    /// Fetches the receipt's row, and those of the aliases.
     pub(super) async fn look_up(&mut self, deadline: Instant) -> Result<(), Error> {
-        let rows = std::slice::from_ref(self.key.receipt_row());
-        let found = with_rows(self.shared, rows, deadline, |state, mut rows| {
-            (rows.remove(0).into_row(), state.header().tide)
+        let rows = Vec::from_iter(self.receipt_rows().cloned());
+        let found = with_rows(self.shared, &rows, deadline, |state, rows| {
+            (rows.into_iter().map(|row| row.into_row()).collect(), state.header().tide)
         });
         self.looked_up = Some(found.await?);
         Ok(())
@@ -50,13 +54,18 @@ impl KeyedAttempt<'_> {
 
     /// Brings the fetched row of the receipt up to the last tide applied, and reads the receipt.
     pub(super) fn current_receipt(&mut self, state: &State) -> ReceiptLookup {
-        let (key, header) = (self.key.receipt_row(), state.header());
-        let catch_up = |(row, tide)| state.layers().catch_up(key, row, &ElementRange::ALL, tide);
-        let Some(row) = self.looked_up.take().and_then(catch_up) else {
-            return ReceiptLookup::NeedsFetch;
-        };
-        let receipt = Receipt::from_row(&row).filter(|it| !it.has_expired(&header.keys));
-        self.looked_up = Some((row, header.tide));
+        let header = state.header();
+        let current = self.looked_up.take().and_then(|(rows, tide)| {
+            let catch_up = |(key, row)| state.layers().catch_up(key, row, &ElementRange::ALL, tide);
+            self.receipt_rows().zip(rows).map(catch_up).collect::<Option<Vec<_>>>()
+        });
+        let Some(rows) = current else { return ReceiptLookup::NeedsFetch };
+        let mut receipts = rows
+            .iter()
+            .map(|row| Receipt::from_row(row).filter(|it| !it.has_expired(&header.keys)));
+        let own = receipts.next().flatten();
+        let receipt = own.or_else(|| receipts.flatten().find(|it| it.checksum == self.checksum));
+        self.looked_up = Some((rows, header.tide));
         receipt.map_or(ReceiptLookup::Absent, ReceiptLookup::Found)
     }
 

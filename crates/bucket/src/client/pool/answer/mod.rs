@@ -95,7 +95,11 @@ impl Verdict {
             Self::Served | Self::Refused | Self::Failed | Self::Unavailable => return Ok(()),
             Self::Conflict => CONFLICT.to_owned(),
             Self::NoBucket => NO_BUCKET.to_owned(),
-            Self::Redirect | Self::Foreign => format!(
+            Self::Redirect => format!(
+                "the store or a gateway redirects ({status}) to another object, or to an address \
+                 that may not get these credentials; if that is the store, make it the endpoint"
+            ),
+            Self::Foreign => format!(
                 "the answer ({status}) is not in the store's form, and may come from a gateway"
             ),
         };

@@ -1,17 +1,9 @@
-"""One small write by a limited token stalls every replica that has an index, and then makes it
-discard that index. Other customers' reads go stale, and their queries get 503 until it is built
-again. Breaks S7 and S8 (docs/server-limits.md: "Give clients that must not harm each other
-different tokens"), and docs/queries.md, which lists when an index is built again. No fault is
-needed.
+"""A small write that changes many large entries of an index fails no other customer's query (S7).
 
-The customer has 1,000 rows whose indexed register `depot` holds 60 kB of nested JSON, which is
-within the limits of docs/api.md. It then sets `status`, the index's other field, on those rows in
-one write. `try_encode` in crates/index/src/order.rs parses a value again at each of up to 32
-levels, for the old entry and for the new. `IndexChanges::of` in crates/replica/src/index/follow.rs
-holds the tide back meanwhile. It allows 2 s plus 1 ms a row whatever the values' size, and then
-blames the disk.
-
-CONTROL=1 puts the same values into a register that is not indexed."""
+The customer has 1,000 rows whose indexed register `depot` holds 60 kB of nested JSON. It then sets
+`status`, the index's other field, on those rows in one write. CONTROL=1 puts the same values into a
+register that is not indexed.
+"""
 
 import json
 import os

@@ -1,14 +1,8 @@
-"""While the audit log's file cannot be opened without waiting, SIGHUP revokes no token, and nothing
-says so. Breaks S8, S15 and S16 (docs/access.md: "The change holds from the next request", and "If a
-file is bad ... the log says why, and an alert fires. The other files are still reloaded").
+"""SIGHUP revokes a token even while an earlier one is still waiting to open the audit log.
 
-The audit log is a named pipe whose collector has exited, which stands for a network disk that
-hangs. One SIGHUP, such as logrotate's, then waits for ever in `AuditLog::reopen`
-(crates/access/src/audit.rs). `run_reloads` in crates/tidemark/src/server/reload.rs awaits that
-before it takes the next signal. So a token that is revoked afterwards goes on reading,
-`tidemark_reload_errors` stays 0, and no line is logged.
-
-CONTROL=1 leaves the collector running."""
+The log is a named pipe whose collector has exited, which stands for a network disk that hangs.
+CONTROL=1 leaves the collector running.
+"""
 
 import os
 import signal

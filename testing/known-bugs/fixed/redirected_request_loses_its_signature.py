@@ -1,17 +1,6 @@
-"""A store that checks signatures answers 307, with the same object at another of its addresses, as
-Amazon S3 does ("Request redirection and the REST API": `TemporaryRedirect`, "Please re-send this
-request to the specified temporary endpoint"). Tidemark sends the request there with no signature,
-gets 403, and reports that the bucket refuses its credentials. Every write fails.
+"""A request that the store redirects with 307 to another of its addresses is signed for that one.
 
-Promise T3 (docs/stores.md, Gateways and proxies): a 307 or 308 to the same object at another
-address is followed. That works only on a store that checks no credentials, such as the development
-store.
-
-Cause: `Client::call` in crates/bucket/src/client/pool/mod.rs signs once, before `Client::send`
-follows redirects, and `redirect::follow` removes `Authorization` for another origin. Nothing signs
-again. An error that names the redirect would be right too, if the document said so.
-
-CONTROL=1 sends no redirect.
+Amazon S3 answers so, with `TemporaryRedirect`. CONTROL=1 sends no redirect.
 """
 
 import os

@@ -1,14 +1,8 @@
-"""While the audit log's disk hangs, the replica refuses every write, and no alert fires. Breaks A2
-and S18 (docs/access.md: "`/readyz` still succeeds, so a balancer does not [fail over]: act on the
-alert"; docs/runbook/alerts.md, TidemarkAuditLogFailing).
+"""A replica whose audit log hangs refuses writes, and then does not look ready or raises an alert.
 
-The audit log is a named pipe whose collector has stopped reading, which stands for a disk that does
-not answer. `AuditedWrite::log_attempt` in crates/access/src/audit.rs times out and refuses the
-write, but does not call `count_failure`. That is called only for an error, or once 32 MiB of lines
-wait, which takes about 100,000 ordinary writes. The rule is
-`increase(tidemark_audit_failures_total[5m]) > 0`.
-
-CONTROL=1 makes the disk fail instead of hang."""
+The log is a named pipe whose collector has stopped reading, which stands for a disk that does not
+answer. CONTROL=1 makes the disk fail instead.
+"""
 
 import os
 from collections import Counter

@@ -1,0 +1,126 @@
+//! The thread that writes the audit log, so that a slow disk stops neither reads nor tides.
+//!
+//! The lines that wait together are synced together, as in a group commit.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidemark_http::Permit;
+use tokio::sync::oneshot;
+
+/// The file hangs if one write or sync takes longer than this.
+const HANG_TIMEOUT: Duration = Duration::from_secs(2);
+/// The last line that failed is tried again this often. A replica that is not ready gets no writes,
+/// so nothing else would show that the file works again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) enum Job {
+    /// The sender is told once the line is on the disk.
+    Append(Vec<u8>, Permit, oneshot::Sender<()>),
+    Switch(File),
+}
+
+/// What the thread tells others of the file.
+#[derive(Default)]
+pub(crate) struct Health {
+    is_failing: AtomicBool,
+    busy_since: Mutex<Option<Instant>>,
+}
+
+impl Health {
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Relaxed)
+    }
+
+    pub fn is_hanging(&self) -> bool {
+        self.busy_since.lock().is_some_and(|since| since.elapsed() > HANG_TIMEOUT)
+    }
+
+    /// Runs one operation on the file. Returns whether it succeeded.
+    fn watch(&self, operation: impl FnOnce() -> io::Result<()>) -> bool {
+        *self.busy_since.lock() = Some(Instant::now());
+        let result = operation();
+        *self.busy_since.lock() = None;
+        if let Err(error) = &result {
+            if !self.is_failing.swap(true, Relaxed) {
+                tracing::error!(%error, "cannot write the audit log, so writes are refused");
+            }
+            count_failure();
+        }
+        result.is_ok()
+    }
+}
+
+pub(crate) fn run_jobs(file: File, jobs: &Receiver<Job>, health: &Health) {
+    let mut writer = Writer { file, health, unsynced: Vec::new(), failed: None };
+    loop {
+        match jobs.recv_timeout(RETRY_INTERVAL) {
+            Ok(first) => {
+                let waiting = Vec::from_iter(jobs.try_iter());
+                std::iter::once(first).chain(waiting).for_each(|job| writer.run(job));
+            }
+            Err(RecvTimeoutError::Timeout) if health.is_failing() => {
+                writer.failed.take().into_iter().for_each(|line| _ = writer.append(line));
+            }
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        writer.sync();
+    }
+}
+
+struct Writer<'a> {
+    file: File,
+    health: &'a Health,
+    /// Who waits for the next sync.
+    unsynced: Vec<oneshot::Sender<()>>,
+    /// The last line, if it could not be written.
+    failed: Option<Vec<u8>>,
+}
+
+impl Writer<'_> {
+    fn run(&mut self, job: Job) {
+        match job {
+            Job::Switch(next) => {
+                self.sync();
+                self.file = next;
+            }
+            Job::Append(line, _permit, written) => {
+                if self.append(line) {
+                    self.unsynced.push(written);
+                }
+            }
+        }
+    }
+
+    /// A full disk may take part of a line, to which the next line would be joined. That is undone.
+    fn append(&mut self, line: Vec<u8>) -> bool {
+        let file = &mut self.file;
+        let is_written = self.health.watch(|| {
+            let length = file.metadata()?.len();
+            file.write_all(&line).inspect_err(|_| drop(file.set_len(length)))
+        });
+        self.failed = (!is_written).then_some(line);
+        is_written
+    }
+
+    /// A pipe or a terminal has nothing to sync.
+    fn sync(&mut self) {
+        let file = &self.file;
+        let sync = || if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) };
+        let waiting = std::mem::take(&mut self.unsynced);
+        if self.health.watch(sync) {
+            self.health.is_failing.store(self.failed.is_some(), Relaxed);
+            waiting.into_iter().for_each(|written| written.send(()).unwrap_or_default());
+        }
+    }
+}
+
+pub(crate) fn count_failure() {
+    metrics::counter!("tidemark_audit_failures_total").increment(1);
+}
