@@ -67,6 +67,12 @@ pub fn describe_bad_line(error: &serde_json::Error) -> String {
     }
 }
 
+/// A line of JSON Lines without its end, and without the byte order mark that begins a file. Files
+/// that were joined have one for each.
+pub fn line_content(line: &[u8]) -> &[u8] {
+    line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_end()
+}
+
 impl fmt::Debug for Json {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)

@@ -1,124 +1,165 @@
 //! Giving the cells of a CSV file their types.
+//!
+//! Types go by column, so the file is read twice. It waits in a temporary file meanwhile.
 
 use std::borrow::Cow;
-use std::io::{self, Cursor, Read};
+use std::io::{self, BufReader, Cursor, Read};
+use std::path::Path;
 
 use serde_json::value::RawValue;
 use tidemark_crdt::FieldKind;
 
 use crate::header::Header;
 use crate::layout::{Field, Layout};
-use crate::numbers::{DecimalMark, Evidence};
-use crate::records::{Record, Records};
-use crate::{Source, Text, bad_line, json_string, split_head};
+use crate::numbers::{DecimalMark, Evidence, FileEvidence, may_have_thousands_point};
+use crate::records::Record;
+use crate::spool::Recorded;
+use crate::table::Table;
+use crate::{BUFFER_SIZE, Notes, Source, Text, json_string, split_head};
 
-/// So much of the file decides which columns hold numbers.
-const SAMPLE_SIZE: usize = 1 << 20;
+/// The header must be in so much of the file.
+const HEAD_SIZE: usize = 1 << 20;
 
 pub(crate) struct Csv {
-    records: Records<Text>,
+    table: Table<Text>,
     columns: Columns,
 }
 
 struct Columns {
-    header: Header,
-    layout: Layout,
+    names: Vec<String>,
     types: Vec<Type>,
+    layout: Layout,
+    /// Whether the spaces around a cell without quotes are no part of it.
+    is_padded: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Type {
+    Key,
     Text,
-    /// A later cell that is no number is text all the same.
     Number(DecimalMark),
     Counter,
     Set,
 }
 
 impl Csv {
-    /// Adds to `notes` what may surprise the user about the columns' types.
-    pub fn new(input: Text, layout: Layout, notes: &mut Vec<String>) -> io::Result<Self> {
-        let (sample, rest) = split_head(input, SAMPLE_SIZE)?;
-        let header = Header::find(&sample, &layout)?;
-        let types = types(&sample, &header, &layout, notes);
-        let input: Text = Box::new(Cursor::new(sample).chain(rest));
-        let records = Records::new(input, header.delimiter);
-        Ok(Self { records, columns: Columns { header, layout, types } })
+    /// Reads all of `input`, and keeps it in the folder `temp`.
+    pub fn new(input: Text, layout: Layout, temp: &Path, mut notes: Notes) -> io::Result<Self> {
+        let (head, rest) = split_head(input, HEAD_SIZE)?;
+        let header = Header::find(&head, &layout)?;
+        header.notes().for_each(&mut notes);
+        let mut input = Recorded::new(Cursor::new(head).chain(rest), temp)?;
+        let first_pass = BufReader::with_capacity(BUFFER_SIZE, &mut input);
+        let survey = Survey::of(Table::new(first_pass, header.clone(), layout.clone()), &header)?;
+        let columns = survey.into_columns(&header, layout.clone(), &mut notes)?;
+        Ok(Self { table: Table::new(Box::new(input.replay()?), header, layout), columns })
     }
 }
 
-fn types(sample: &[u8], header: &Header, layout: &Layout, notes: &mut Vec<String>) -> Vec<Type> {
-    let last_line_end = sample.iter().rposition(|byte| b"\r\n".contains(byte));
-    let end = last_line_end.filter(|_| sample.len() == SAMPLE_SIZE).unwrap_or(sample.len());
-    let mut records = Records::new(&sample[..end], header.delimiter);
-    let mut evidence = vec![Evidence::default(); header.names.len()];
-    while let Ok(Some(record)) = records.next() {
-        if header.precedes_row(&record) {
-            for (index, cell) in header.filled_cells(&record) {
-                if let Some(evidence) = evidence.get_mut(index) {
-                    evidence.add(record.line, &String::from_utf8_lossy(cell));
-                }
+/// What the first pass has shown.
+struct Survey {
+    evidence: Vec<Evidence>,
+    /// For each column, the first line with spaces around a cell that has quotes, and one that has none.
+    spaced: Vec<[Option<u64>; 2]>,
+    /// Whether a space follows each delimiter of each row.
+    is_padded: Option<bool>,
+}
+
+impl Survey {
+    fn of(mut table: Table<impl io::BufRead>, header: &Header) -> io::Result<Self> {
+        let count = header.names.len();
+        let (evidence, spaced) = (vec![Evidence::default(); count], vec![[None; 2]; count]);
+        let mut survey = Self { evidence, spaced, is_padded: None };
+        while table.next(|record, order| Ok(survey.add(record, order)))?.is_some() {}
+        Ok(survey)
+    }
+
+    fn add(&mut self, record: &Record<'_>, order: &[usize]) {
+        self.is_padded = self.is_padded.into_iter().chain(record.is_padded()).min();
+        for (index, cell) in record.filled_cells() {
+            self.evidence[order[index]].add(record.line, cell.text);
+            if cell.text.trim() != cell.text {
+                self.spaced[order[index]][usize::from(!cell.is_quoted)].get_or_insert(record.line);
             }
         }
     }
-    let type_of = |(name, evidence): (&String, Evidence)| match layout.kind(name) {
-        FieldKind::Register if layout.key.contains(name) => Type::Text,
-        FieldKind::Register => {
-            let (mark, note) = evidence.verdict(name, header.delimiter);
-            notes.extend(note);
-            mark.map_or(Type::Text, Type::Number)
+
+    fn into_columns(
+        self,
+        header: &Header,
+        layout: Layout,
+        notes: &mut Notes,
+    ) -> io::Result<Columns> {
+        let is_padded = header.is_padded || self.is_padded == Some(true);
+        let is_value =
+            |name: &String| layout.kind(name) == FieldKind::Register && !layout.key.contains(name);
+        let values = header.names.iter().zip(&self.evidence).filter(|(name, _)| is_value(name));
+        let file = FileEvidence::of(values.map(|(_, it)| it), header.delimiter);
+        let mut types = Vec::new();
+        for ((name, evidence), [quoted, plain]) in
+            header.names.iter().zip(self.evidence).zip(self.spaced)
+        {
+            let kind = match layout.kind(name) {
+                FieldKind::Counter => Type::Counter,
+                FieldKind::Set => Type::Set,
+                FieldKind::Register if layout.key.contains(name) => Type::Key,
+                FieldKind::Register => {
+                    evidence.verdict(name, file, notes)?.map_or(Type::Text, Type::Number)
+                }
+            };
+            if let Some(line) = quoted.or(plain.filter(|_| !is_padded && kind == Type::Text))
+                && matches!(kind, Type::Key | Type::Text)
+            {
+                notes(format!(
+                    "The column `{name}` keeps the spaces around its cells, as on line {line}."
+                ));
+            }
+            types.push(kind);
         }
-        FieldKind::Counter => Type::Counter,
-        FieldKind::Set => Type::Set,
-    };
-    header.names.iter().zip(evidence).map(type_of).collect()
+        Ok(Columns { names: header.names.clone(), types, layout, is_padded })
+    }
 }
 
 impl Source for Csv {
     fn next_row(&mut self) -> io::Result<Option<(u64, String)>> {
-        while let Some(record) = self.records.next()? {
-            if self.columns.header.precedes_row(&record) {
-                let row = self.columns.row(&record).map_err(|why| bad_line(record.line, why))?;
-                return Ok(Some((record.line, row)));
-            }
-        }
-        Ok(None)
+        self.table.next(|record, order| Ok((record.line, self.columns.row(record, order)?)))
     }
 }
 
 impl Columns {
-    fn row(&self, record: &Record<'_>) -> Result<String, String> {
-        let (names, count) = (&self.header.names, record.cells.len());
-        if let Some(name) = names.iter().skip(count).find(|name| !name.is_empty()) {
-            return Err(format!("it ends after {count} cells, before the column `{name}`"));
-        }
-        let mut fields = Vec::with_capacity(count);
-        for (index, cell) in self.header.filled_cells(record) {
-            let Some(name) = names.get(index).filter(|name| !name.is_empty()) else {
-                return Err(format!(
-                    "cell {} is in no column of the header; a cell with {:?} needs quotes",
-                    index + 1,
-                    char::from(self.header.delimiter)
-                ));
-            };
-            let cell =
-                str::from_utf8(cell).map_err(|_| "it is not UTF-8; save the file as that")?;
-            let json = match self.types[index] {
-                Type::Number(mark) => mark.parse(cell).unwrap_or_else(|| json_string(cell).into()),
-                Type::Text => json_string(cell).into(),
-                Type::Counter if cell.trim().parse().map_or(true, |it: f64| it.fract() != 0.0) => {
+    fn row(&self, record: &Record<'_>, order: &[usize]) -> Result<String, String> {
+        let mut fields = Vec::with_capacity(order.len());
+        for (cell, &column) in record.cells.iter().zip(order) {
+            let (name, kind, trimmed) = (&self.names[column], self.types[column], cell.text.trim());
+            let text = if self.is_padded && !cell.is_quoted { trimmed } else { cell.text };
+            let json = match kind {
+                Type::Text if text.is_empty() => continue,
+                Type::Text => json_string(text).into(),
+                _ if trimmed.is_empty() => continue,
+                Type::Key if text != trimmed && !cell.is_quoted => {
                     return Err(format!(
-                        "the counter `{name}` must be a whole number without separators, and not \
-                         `{cell:.50}`"
+                        "the key `{text:.50}` has spaces around it; remove them, or put it in quotes"
                     ));
                 }
-                Type::Counter => json_string(cell.trim()).into(),
-                Type::Set => members(cell).ok_or_else(|| format!("`{name}` is no JSON array"))?,
+                Type::Key => json_string(text).into(),
+                Type::Number(mark) => mark.parse(text).expect("the first pass has read this cell"),
+                Type::Counter if is_count(trimmed) => json_string(trimmed).into(),
+                Type::Counter => {
+                    return Err(format!(
+                        "the counter `{name}` must be a whole number without separators, and not \
+                         `{text:.50}`"
+                    ));
+                }
+                Type::Set => members(text).ok_or_else(|| format!("`{name}` is no JSON array"))?,
             };
             fields.push(Field { name: name.into(), json, is_set: false });
         }
         self.layout.row(&fields)
     }
+}
+
+fn is_count(text: &str) -> bool {
+    text.parse().is_ok_and(|it: f64| it.fract() == 0.0) && !may_have_thousands_point(text)
 }
 
 /// A set is a JSON array, or else a list with `,`, `;` or `|` between the members.

@@ -11,7 +11,7 @@ use crate::layout::Field;
 #[derive(Deserialize)]
 struct Line {
     #[serde(rename = "Item")]
-    item: BTreeMap<String, Value>,
+    item: Option<BTreeMap<String, Value>>,
 }
 
 /// It is read with its type, and written without. Binary values stay Base64.
@@ -68,5 +68,11 @@ pub(crate) fn item(line: &str) -> serde_json::Result<Vec<Field<'_>>> {
         let is_set = matches!(value, Value::Texts(_) | Value::Numbers(_));
         Ok(Field { name: name.into(), json: serde_json::to_string(&value)?.into(), is_set })
     };
-    serde_json::from_str::<Line>(line)?.item.into_iter().map(field).collect()
+    let why = "it has no `Item`; give only the files in `data/` of a full export in DynamoDB JSON";
+    let Line { item } = if line.trim_start().starts_with("{\"") || line.contains("\"Item\"") {
+        serde_json::from_str(line)?
+    } else {
+        Line { item: None }
+    };
+    item.ok_or_else(|| serde_json::Error::custom(why))?.into_iter().map(field).collect()
 }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use tidemark_crdt::{FieldKind, Invalid, check_name};
 
 use crate::json_string;
+use crate::names::field_name;
 
 /// Which values of a record are the row's key, its counters and its sets. All others are registers,
 /// and so are those of the key: a row without a field would not exist.
@@ -34,6 +35,11 @@ impl Layout {
     ) -> Result<Self, Invalid> {
         assert!(!key.is_empty(), "a row needs a key");
         check_name("table", &table)?;
+        let as_field = |name: String| {
+            Some(field_name(&name).into_owned()).filter(|it| !it.is_empty()).unwrap_or(name)
+        };
+        let [key, counters, sets] =
+            [key, counters, sets].map(|it| it.into_iter().map(as_field).collect());
         let layout = Self { table, key, counters, sets };
         for (index, name) in layout.named().enumerate() {
             check_name("field", name)?;

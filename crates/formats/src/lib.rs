@@ -7,10 +7,10 @@
 //! Each row comes out on the line on which its record began. So whoever refuses a row later names the
 //! right line, and nothing here repeats the checks of names, sizes and counts.
 //!
-//! - `records` cuts CSV into cells, `header` finds the delimiter and the columns, and `csv` gives the
-//!   cells their types, with `numbers`.
+//! - `records` cuts CSV into cells, `header` finds the delimiter and the columns, `table` picks out
+//!   the rows, and `csv` gives their cells types, with `numbers`.
 //! - `objects` reads one JSON object a line, and `dynamodb` takes the types off an item.
-//! - [`Layout`] says which values are the key, the counters and the sets.
+//! - [`Layout`] says which values are the key, the counters and the sets. `names` makes any name a field's.
 //!
 //! [`ParquetTable`] goes the other way, and a [`Spool`] keeps rows on the disk between two passes.
 
@@ -18,16 +18,19 @@ mod csv;
 mod dynamodb;
 mod header;
 mod layout;
+mod names;
 mod numbers;
 mod objects;
 mod parquet;
 mod records;
 mod spool;
+mod table;
 #[cfg(test)]
 mod tests;
 
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::path::Path;
 
 use flate2::read::MultiGzDecoder;
 
@@ -41,12 +44,25 @@ pub use self::spool::Spool;
 const MAX_RECORD_SIZE: usize = 4 << 20;
 const BUFFER_SIZE: usize = 64 << 10;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
-const OTHER_MAGIC: [(&[u8], &str); 2] =
-    [(b"PAR1\x15", "Parquet"), (b"PK\x03\x04", "a ZIP archive or a spreadsheet")];
+/// How other kinds of file begin, each with what to do about it.
+const OTHER_MAGIC: [(&[u8], &str); 8] = [
+    (b"PAR1\x15", "Parquet; save it as CSV or JSON Lines"),
+    (b"PK\x03\x04", "a ZIP archive or a spreadsheet; save it as CSV or JSON Lines"),
+    (b"\xd0\xcf\x11\xe0", "a spreadsheet; save it as CSV or JSON Lines"),
+    (b"BZh91AY", "compressed with bzip2; unpack it"),
+    (b"\xfd7zXZ", "compressed with xz; unpack it"),
+    (b"\x28\xb5\x2f\xfd", "compressed with zstd; unpack it"),
+    (b"\xff\xfe", "UTF-16; save it as UTF-8"),
+    (b"\xfe\xff", "UTF-16; save it as UTF-8"),
+];
+const MAGIC_SIZE: usize = 8;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A stream of bytes.
 pub type Input = Box<dyn Read + Send>;
+
+/// Takes what the user should know about how a file is read.
+pub type Notes = Box<dyn FnMut(String) + Send>;
 
 /// What a file holds. Any of these may be gzipped.
 #[derive(Clone, Debug)]
@@ -67,30 +83,37 @@ pub struct Opened {
     pub lines: Input,
     /// Whether those are the file's own bytes.
     pub is_unchanged: bool,
-    /// What the user should know about how it is read.
-    pub notes: Vec<String>,
 }
 
-/// Starts to read `input`.
-pub fn open(input: Input, format: &Format) -> io::Result<Opened> {
-    let mut notes = Vec::new();
-    let (head, rest) = split_head(input, 5)?;
-    if let Some((_, what)) = OTHER_MAGIC.iter().find(|(magic, _)| head.starts_with(magic)) {
-        return Err(io::Error::other(format!("it is {what}; save it as CSV or JSON Lines")));
-    }
+/// Starts to read `input`. A CSV file is read to its end, and then waits in the folder `temp`.
+pub fn open(input: Input, format: &Format, temp: &Path, notes: Notes) -> io::Result<Opened> {
+    let (head, mut input) = peek(input)?;
     let is_gzip = head.starts_with(GZIP_MAGIC);
-    let mut input: Input = Box::new(Cursor::new(head).chain(rest));
     if is_gzip {
-        input = Box::new(MultiGzDecoder::new(input));
+        (_, input) = peek(Box::new(MultiGzDecoder::new(input)))?;
     }
+    let text = |input| -> Text { Box::new(BufReader::with_capacity(BUFFER_SIZE, input)) };
     let source: Box<dyn Source> = match format.clone() {
-        Format::Rows => return Ok(Opened { lines: input, is_unchanged: !is_gzip, notes }),
-        Format::Objects(layout) => Box::new(Objects::new(text(input)?, layout, objects::flat)),
-        Format::DynamoDb(layout) => Box::new(Objects::new(text(input)?, layout, dynamodb::item)),
-        Format::Csv(layout) => Box::new(Csv::new(text(input)?, layout, &mut notes)?),
+        Format::Rows => return Ok(Opened { lines: input, is_unchanged: !is_gzip }),
+        Format::Objects(layout) => {
+            Box::new(Objects::new(text(input), layout, objects::flat, notes))
+        }
+        Format::DynamoDb(layout) => {
+            Box::new(Objects::new(text(input), layout, dynamodb::item, notes))
+        }
+        Format::Csv(layout) => Box::new(Csv::new(text(input), layout, temp, notes)?),
     };
     let lines = Box::new(Lines { source, ready: Cursor::default(), line: 1 });
-    Ok(Opened { lines, is_unchanged: false, notes })
+    Ok(Opened { lines, is_unchanged: false })
+}
+
+/// The first bytes of `input`, and all of it. Fails if it is a kind of file that cannot be read.
+fn peek(input: Input) -> io::Result<(Vec<u8>, Input)> {
+    let (head, rest) = split_head(input, MAGIC_SIZE)?;
+    match OTHER_MAGIC.iter().find(|(magic, _)| head.starts_with(magic)) {
+        Some((_, what)) => Err(io::Error::other(format!("it is {what}"))),
+        None => Ok((head.clone(), Box::new(Cursor::new(head).chain(rest)))),
+    }
 }
 
 /// The first `size` bytes, unless there are fewer, and the rest.
@@ -101,17 +124,6 @@ fn split_head<R: Read>(mut input: R, size: usize) -> io::Result<(Vec<u8>, R)> {
 }
 
 type Text = Box<dyn BufRead + Send>;
-
-/// `input` without a byte order mark.
-fn text(input: Input) -> io::Result<Text> {
-    let (mut head, rest) = split_head(input, BYTE_ORDER_MARK.len())?;
-    if head.starts_with(b"\xff\xfe") || head.starts_with(b"\xfe\xff") {
-        return Err(bad_line(1, "the file is UTF-16; save it as UTF-8"));
-    } else if head == BYTE_ORDER_MARK {
-        head.clear();
-    }
-    Ok(Box::new(BufReader::with_capacity(BUFFER_SIZE, Cursor::new(head).chain(rest))))
-}
 
 fn bad_line(line: u64, why: impl Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("line {line}: {why}"))

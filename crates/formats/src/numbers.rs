@@ -3,6 +3,9 @@
 //! Types go by column. One cell such as `00123` makes its whole column text, so that `10123` is text too.
 
 use std::borrow::Cow;
+use std::io;
+
+use crate::{Notes, bad_line};
 
 /// A longer whole number is an id, which many readers of JSON would round.
 const MAX_WHOLE_DIGITS: usize = 15;
@@ -40,14 +43,47 @@ fn is_number(text: &str) -> bool {
         && exponent.strip_prefix(['+', '-']).is_some_and(are_digits)
 }
 
-/// What the first cells of one column have shown. Each example is a cell with its line.
+/// Whether `cell` is as `1.250`, which is 1250 where the decimal mark is a comma.
+pub(crate) fn may_have_thousands_point(cell: &str) -> bool {
+    let Some((whole, fraction)) = cell.trim_start_matches(['-', '+']).split_once('.') else {
+        return false;
+    };
+    (1..=3).contains(&whole.len())
+        && !whole.starts_with('0')
+        && fraction.len() == 3
+        && fraction.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// What the cells of one column have shown. Each example is a cell with its line.
 #[derive(Clone, Default)]
 pub(crate) struct Evidence {
     has_number: bool,
     not_with_point: Option<String>,
     not_with_comma: Option<String>,
-    /// A comma before three digits may also separate thousands, and so shows nothing.
-    has_sure_decimal_comma: bool,
+    /// A mark before three digits may also separate thousands, and so shows nothing.
+    has_sure_comma: bool,
+    has_sure_point: bool,
+    unsure_point: Option<(u64, String)>,
+}
+
+/// What all columns together show.
+#[derive(Clone, Copy)]
+pub(crate) struct FileEvidence {
+    allows_comma: bool,
+    /// Whether the file comes from where a point may separate thousands.
+    doubts_points: bool,
+}
+
+impl FileEvidence {
+    pub fn of<'a>(columns: impl Iterator<Item = &'a Evidence> + Clone, delimiter: u8) -> Self {
+        let has_comma = columns.clone().any(Evidence::has_decimal_commas);
+        let has_point =
+            columns.into_iter().any(|it| it.not_with_point.is_none() && it.has_sure_point);
+        Self {
+            allows_comma: delimiter != b',',
+            doubts_points: has_comma || delimiter == b';' && !has_point,
+        }
+    }
 }
 
 impl Evidence {
@@ -62,18 +98,47 @@ impl Evidence {
                 None => _ = misfit.get_or_insert_with(example),
             }
         }
-        let fraction = cell.trim().split_once(',').map(|(_, fraction)| fraction);
-        self.has_sure_decimal_comma |= fraction.is_some_and(|it| it.len() != 3);
+        let cell = cell.trim();
+        self.has_sure_comma |=
+            cell.split_once(',').is_some_and(|(_, fraction)| fraction.len() != 3);
+        if may_have_thousands_point(cell) {
+            self.unsure_point.get_or_insert_with(|| (line, cell.into()));
+        } else {
+            self.has_sure_point |= cell.contains('.');
+        }
     }
 
-    /// The mark of the column `name` if it holds numbers, and a note if that may be a surprise.
-    pub fn verdict(self, name: &str, delimiter: u8) -> (Option<DecimalMark>, Option<String>) {
-        let Some(example) = self.not_with_point else { return (Some(DecimalMark::Point), None) };
-        if delimiter != b',' && self.not_with_comma.is_none() && self.has_sure_decimal_comma {
-            let note = format!("The column `{name}` is read with a decimal comma: {example}.");
-            return (Some(DecimalMark::Comma), Some(note));
+    fn has_decimal_commas(&self) -> bool {
+        self.not_with_comma.is_none() && self.has_sure_comma
+    }
+
+    /// The mark of the column `name` if it holds numbers. Fails if those could be read in two ways.
+    pub fn verdict(
+        self,
+        name: &str,
+        file: FileEvidence,
+        notes: &mut Notes,
+    ) -> io::Result<Option<DecimalMark>> {
+        let Some(example) = &self.not_with_point else {
+            return match self.unsure_point.filter(|_| file.doubts_points && !self.has_sure_point) {
+                Some((line, cell)) => Err(bad_line(
+                    line,
+                    format!(
+                        "the point of `{cell}` in the column `{name}` may separate thousands or a \
+                         fraction; write it as {} or as {cell}0",
+                        cell.replace('.', "")
+                    ),
+                )),
+                None => Ok(Some(DecimalMark::Point)),
+            };
+        };
+        if file.allows_comma && self.has_decimal_commas() {
+            notes(format!("The column `{name}` is read with a decimal comma: {example}."));
+            return Ok(Some(DecimalMark::Comma));
         }
-        let note = format!("The column `{name}` is read as text, also its numbers: {example}.");
-        (None, self.has_number.then_some(note))
+        if self.has_number {
+            notes(format!("The column `{name}` is read as text, also its numbers: {example}."));
+        }
+        Ok(None)
     }
 }

@@ -1,4 +1,6 @@
+use std::env::temp_dir;
 use std::io::{self, Cursor, Read, Write};
+use std::sync::mpsc::channel;
 
 use flate2::write::GzEncoder;
 use serde_json::{Value, json};
@@ -16,7 +18,8 @@ fn csv() -> Format {
 }
 
 fn convert_stream(input: Input, format: &Format) -> Result<String, String> {
-    let lines = open(input, format).and_then(|it| io::read_to_string(it.lines));
+    let lines = open(input, format, &temp_dir(), Box::new(drop))
+        .and_then(|it| io::read_to_string(it.lines));
     lines.map_err(|error| error.to_string())
 }
 
@@ -27,6 +30,14 @@ fn convert(input: impl Into<Vec<u8>>, format: &Format) -> Result<String, String>
 fn rows(input: impl Into<Vec<u8>>, format: &Format) -> Vec<Value> {
     let lines = convert(input, format).unwrap();
     lines.lines().filter(|it| !it.is_empty()).map(|it| serde_json::from_str(it).unwrap()).collect()
+}
+
+fn notes(input: &str, format: &Format) -> String {
+    let (sender, notes) = channel();
+    let input = Box::new(Cursor::new(input.to_owned()));
+    let opened = open(input, format, &temp_dir(), Box::new(move |it| sender.send(it).unwrap()));
+    io::read_to_string(opened.unwrap().lines).unwrap();
+    notes.into_iter().collect()
 }
 
 fn gzip(text: &str) -> Vec<u8> {
@@ -68,11 +79,80 @@ fn a_csv_as_people_save_it_gives_the_rows_of_a_clean_one() {
 }
 
 #[test]
-fn padding_and_repeated_headers_are_no_data() {
-    let expected = rows("id,a,b\n1,x,\n2, y,3\n", &csv());
-    assert_eq!(expected[1]["registers"]["a"], " y");
-    assert_eq!(rows("id, a, b\n1, x, \n2,  y, 3\n", &csv()), expected);
-    assert_eq!(rows("id,a,b\n1,x,\n\u{feff}id,a,b\n2, y,3\n", &csv()), expected);
+fn padding_titles_and_repeated_headers_are_no_data() {
+    let expected = rows("a,id,b\nx,1,\ny,2,3\n", &csv());
+    for text in [
+        "a, id, b\nx, \"1\", \ny, 2, 3\n",
+        "a,id,b\nx, 1, \ny, 2, 3\n",
+        "a, id, b,\nx, 1, ,\ny, 2, 3,\n",
+        "a   | id | b\nx   | 1  |\n\"y\" |  2 | 3\n",
+        "a,id,b\nx,1,\n\u{feff}\"a\",\"id\",\"b\"\r\ny,2,3\n",
+        "a,id,b\nx,1,\nA,ID,B\ny,2,3\n",
+        "a,id,b\nx,1,\nid,b,a\n2,3,y\n",
+        "ID\na,id,b\nx,1,\ny,2,3\n",
+        "ID,,\na,id,b\nx,1,\ny,2,3\n",
+        ",Report,\na,id,b\nx,1,\n,Report,\na,id,b\ny,2,3\n",
+    ] {
+        assert_eq!(rows(text, &csv()), expected, "{text:?}");
+    }
+}
+
+#[test]
+fn what_only_resembles_padding_a_header_or_a_stray_quote_is_kept() {
+    let text = "id,a,b\n1,5\" pipe,x\nID, y,id\n3,\"two, or\nthree\",z\n";
+    let cells = Vec::from_iter(rows(text, &csv()).iter().map(|it| it["registers"]["a"].clone()));
+    assert_eq!(cells, ["5\" pipe", " y", "two, or\nthree"]);
+    assert_eq!(
+        notes(text, &csv()),
+        "The column `a` keeps the spaces around its cells, as on line 3."
+    );
+}
+
+#[test]
+fn the_last_cell_of_a_column_decides_its_type_as_the_first_does() {
+    let filler = String::from_iter((0..20_000).map(|it| format!("{it};{:60};;7\n", "x")));
+    let text = format!("id;a;kg;zip\n{filler}S1;x;6,5;02134\n");
+    let rows = rows(text, &csv());
+    assert_eq!(rows[0]["registers"]["zip"], "7");
+    assert_eq!(rows[20_000]["registers"]["kg"], 6.5);
+}
+
+#[test]
+fn a_point_before_three_digits_is_a_fraction_only_if_the_file_shows_that() {
+    for text in ["id,kg\na,1.250\n", "id;kg;m\na;1.250;0.5\n", "id;kg;m\na;1.250;6,5\nb;2.5;7\n"] {
+        assert_eq!(rows(text, &csv())[0]["registers"]["kg"], 1.25, "{text:?}");
+    }
+    for text in ["id;kg\na;1.250\n", "id\tkg\tm\na\t1.250\t6,5\n", "id,kg,m\na,1.250,\"6,5\"\n"] {
+        let said = convert(text, &csv()).unwrap_err();
+        assert!(said.starts_with("line 2: the point of `1.250` in the column `kg`"), "{said}");
+    }
+    let counted = Format::Csv(layout(&["id"], &["n"], &[]));
+    assert!(convert("id,n\na,12.000\n", &counted).unwrap_err().contains("without separators"));
+    assert_eq!(rows("id,n\na,12.0\n", &counted).len(), 1);
+}
+
+#[test]
+fn any_name_is_made_into_that_of_a_field() {
+    let format = Format::Csv(layout(&["Order #"], &[], &[]));
+    let text = ",Order #,Weight (kg),Straße\n0,S1,3,Ring\n";
+    let expected = json!({"column_1": 0, "Order": "S1", "weight_kg": 3, "strasse": "Ring"});
+    assert_eq!(rows(text, &format)[0]["registers"], expected);
+    assert!(notes(text, &format).contains("`Weight (kg)` is the field `weight_kg`"));
+
+    let format = Format::Objects(layout(&["id"], &[], &[]));
+    let text = "{\"id\":1,\"State#Date\":2}\n";
+    assert_eq!(rows(text, &format)[0]["registers"], json!({"id": 1, "State_Date": 2}));
+    let said = convert(format!("{text}{{\"id\":2,\"State Date\":3}}"), &format).unwrap_err();
+    assert!(said.starts_with("line 2: `State#Date` and `State Date` would both be"), "{said}");
+}
+
+#[test]
+fn a_flag_that_names_no_property_is_refused() {
+    let format = Format::Objects(layout(&["id"], &["scans"], &[]));
+    let said = |text: &str| convert(text, &format).unwrap_err();
+    assert!(said(r#"{"id":1,"Scans":3}"#).starts_with("line 1: it has `Scans`, but a flag"));
+    assert!(said(r#"{"id":1,"scan":3}"#).starts_with("no record has `scans`"));
+    assert_eq!(rows("\u{feff}{\"id\":1}\n\u{feff}{\"id\":2,\"scans\":3}", &format).len(), 2);
 }
 
 #[test]
@@ -88,7 +168,7 @@ fn a_column_of_numbers_is_read_as_such_or_a_note_names_the_cell() {
         let text = format!("id;kg\na;{}\nb;{}\n", cells[0], cells[1]);
         let values = rows(&*text, &csv()).into_iter().map(|row| row["registers"]["kg"].clone());
         assert_eq!(Value::from_iter(values), expected);
-        let notes = open(Box::new(Cursor::new(text)), &csv()).unwrap().notes.concat();
+        let notes = notes(&text, &csv());
         assert_eq!(notes.trim_start_matches("The column `kg` is read "), note);
     }
 }
@@ -109,13 +189,25 @@ fn an_ambiguous_csv_is_refused_with_its_line_and_the_cause() {
         (&b"key,a\n1,2\n"[..], "line 1: no header in the first 20 lines has `id`"),
         (b"\nid,a,A\n", "line 2: two columns are named `a`"),
         (b"id,a;id\n", "line 1: the delimiter may be ',' or ';'"),
-        (b"id,kg (net)\n", "line 1: a field name must be"),
+        (b"id,a,b\n1,\"x,2\n2,y,3\n3,\"z\",4\n", "line 2: cell 2 begins with a quote, and goes on"),
+        (b"id\ta\n1\t\"Big\" Joe\n", "line 2: cell 2 begins with a quote, and goes on"),
+        (
+            b"id,a,b\n1,\"x,2\n2,y,3\n3,5\",4\n",
+            "line 2: the quote of cell 2 is closed only on a later",
+        ),
+        (b"id,a,b\n1,Smith, John,\n", "line 2: cell 4 is in no column"),
+        (b"id,a\n1,2\nid,b\n", "line 3: it looks like a second header"),
+        (b"id,a,b\n1,2,3\nb,ID,c\n", "line 3: it looks like a second header"),
+        (b"ID,report\nid,a\n", "line 2: it looks like a second header"),
+        (b"id,a\n1,2\n2 ,3\n", "line 3: the key `2 ` has spaces"),
+        (b"id,caf\xe9\n", "line 1: it is not UTF-8"),
+        (b"BZh91AY&SY", "it is compressed with bzip2"),
         (b"id,a\r\n1,2\r\n2,3,4\r\n", "line 3: cell 3 is in no column"),
         (b"id,a,b\n1,2\n", "line 2: it ends after 2 cells, before the column `b`"),
         (b"id,a\n,2\n", "line 2: it has no value for the key `id`"),
         (b"id,a\n1,\"x\n2,y\n", "line 2: a quote is never closed"),
         (b"id,a\n1,caf\xe9\n", "line 2: it is not UTF-8"),
-        (b"\xff\xfei\0d\0", "line 1: the file is UTF-16"),
+        (b"\xff\xfei\0d\0", "it is UTF-16"),
         (b"PAR1\x15\x04", "it is Parquet"),
     ] {
         let said = convert(text, &csv()).unwrap_err();

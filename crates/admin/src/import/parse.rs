@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use parking_lot::Mutex;
 use serde_json::de::StrRead;
 use serde_json::value::RawValue;
-use tidemark_crdt::{Row, RowKey, RowValue, Text};
+use tidemark_crdt::{Row, RowKey, RowValue, Text, line_content};
 
 use super::batch::Batch;
 use super::grammar::{self, Item, Sink};
@@ -164,7 +164,7 @@ fn add_lines(
     let ends = memchr::memchr_iter(b'\n', &chunk.text).chain([chunk.text.len()]);
     let mut start = 0;
     for (line, end) in (chunk.first_line..).zip(ends) {
-        let text = chunk.text[start..end].trim_ascii_end();
+        let text = line_content(&chunk.text[start..end]);
         start = end + 1;
         if let Some(receipts) = receipts.filter(|_| receipt::is_line(text)) {
             let (key, row) =

@@ -34,11 +34,8 @@ impl Type {
         match json.as_bytes()[0] {
             b'n' => Self::Null,
             b't' | b'f' => Self::Bool,
-            // JSON can escape half of a surrogate pair, which UTF-8 cannot hold.
-            b'"' if !json.contains("\\u") || serde_json::from_str::<String>(json).is_ok() => {
-                Self::Text
-            }
-            b'"' | b'[' | b'{' => Self::Json,
+            b'"' => Self::Text,
+            b'[' | b'{' => Self::Json,
             _ => match json.parse() {
                 Ok(whole) => Self::of_whole(whole),
                 Err(_) if is_double(json) => Self::Double,
@@ -90,6 +87,19 @@ impl Type {
     }
 }
 
+/// Whether `json` escapes half of a surrogate pair, which UTF-8 cannot hold.
+fn has_half_of_a_pair(json: &str) -> bool {
+    let mut chars = json.chars();
+    // Only the surrogates matter, so any other character counts as a zero.
+    let units = std::iter::from_fn(|| match chars.next()? {
+        '\\' if chars.next()? == 'u' => {
+            u16::from_str_radix(&String::from_iter(chars.by_ref().take(4)), 16).ok()
+        }
+        _ => Some(0),
+    });
+    json.contains("\\u") && char::decode_utf16(units).any(|it| it.is_err())
+}
+
 /// Whether the nearest double prints with the same digits as `number`.
 fn is_double(number: &str) -> bool {
     let digits = |text: &str| {
@@ -119,6 +129,14 @@ impl Schema {
             *known = known.join(needed);
         };
         for (name, value) in &row.registers {
+            if has_half_of_a_pair(value.as_str()) {
+                return Err(format!(
+                    "the field `{name}` of the row {:?} has half of a surrogate pair, as from a text \
+                     that was cut within an emoji, and Parquet cannot hold that; correct the value, \
+                     or export JSON Lines",
+                    row.key
+                ));
+            }
             widen(name, FieldKind::Register, Type::of_json(value.as_str()));
         }
         for (name, &count) in &row.counters {
@@ -188,6 +206,15 @@ mod tests {
     }
 
     #[test]
+    fn a_text_that_was_cut_within_an_emoji_is_found_at_any_depth() {
+        let cut = [r#""late \ud83d""#, r#"["\ude9a"]"#, r#"{"\ud83d\n\ude9a":1}"#];
+        let whole = [r#""\ud83d\ude9a \u00e9""#, r#""\\ud83d""#];
+        assert!(
+            cut.into_iter().all(has_half_of_a_pair) && !whole.into_iter().any(has_half_of_a_pair)
+        );
+    }
+
+    #[test]
     fn a_column_gets_a_type_that_loses_nothing() {
         for (values, expected) in [
             (&["1", "null", "-2"][..], Type::SmallInteger),
@@ -199,7 +226,6 @@ mod tests {
             (&["1e400"], Type::Json),
             (&["1e-400"], Type::Json),
             (&[r#""a""#, r#""\u00e9""#], Type::Text),
-            (&[r#""\ud800""#], Type::Json),
             (&[r#""1""#, "1"], Type::Json),
         ] {
             let found = values.iter().map(|it| Type::of_json(it)).fold(Type::Null, Type::join);

@@ -37,7 +37,7 @@ impl Args {
         options.memory = self.memory.unwrap_or(options.memory);
         // A file is built in memory, so with little memory the files must be smaller.
         options.file_size = options.file_size.min(options.memory / 24);
-        let (input, size) = self.file.open()?;
+        let (input, size) = self.file.open(&options.temp)?;
         let began = Instant::now();
         process::run(options.threads.min(8), async {
             let places = self.bucket.places_for_command(Env::system(1)).await?;

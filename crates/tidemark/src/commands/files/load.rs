@@ -34,7 +34,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let (Self { file, temp, window, target }, began) = (self, Instant::now());
-        let (input, size) = file.open()?;
+        let temp = temp.unwrap_or_else(std::env::temp_dir);
+        let (input, size) = file.open(&temp)?;
         process::run(4, async {
             let client = target.bulk_client()?;
             let loaded = bar::with_progress(async |bar| {
@@ -44,7 +45,7 @@ impl Args {
                     size += bytes;
                     bar.advance(bytes);
                 };
-                let checked = check(rows(input, on_read), &temp.unwrap_or_else(std::env::temp_dir));
+                let checked = check(rows(input, on_read), &temp);
                 let checked = checked.context("nothing was written")?;
                 let window = match window {
                     Some(window) => window,

@@ -51,12 +51,13 @@ enum FormatName {
 }
 
 impl FileFlags {
-    /// The rows as JSON Lines, and the size of those if it is known.
-    pub fn open(&self) -> Result<(Input, Option<u64>)> {
+    /// The rows as JSON Lines, and the size of those if it is known. A CSV file waits in `temp`.
+    pub fn open(&self, temp: &Path) -> Result<(Input, Option<u64>)> {
         let format = self.format()?;
         let opened = open(&self.file).and_then(|(input, size)| {
-            let Opened { lines, is_unchanged, notes } = tidemark_formats::open(input, &format)?;
-            notes.iter().for_each(|it| note!("{it}"));
+            let notes = Box::new(|it| note!("{it}"));
+            let Opened { lines, is_unchanged } =
+                tidemark_formats::open(input, &format, temp, notes)?;
             Ok((lines, size.filter(|_| is_unchanged)))
         });
         opened.with_context(|| format!("cannot read {}", self.file.display()))

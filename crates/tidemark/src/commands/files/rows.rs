@@ -5,7 +5,7 @@ use std::sync::mpsc::sync_channel;
 
 use tidemark_admin::import::parse_row;
 use tidemark_bulk::Error;
-use tidemark_crdt::{RowValue, limits};
+use tidemark_crdt::{RowValue, limits, line_content};
 use tidemark_formats::Input;
 
 const CHUNK_SIZE: usize = 128 << 10;
@@ -60,8 +60,7 @@ impl Chunk {
     fn parse(&self) -> Vec<Result<(u64, RowValue), Error>> {
         let mut start = 0;
         let row = |(line, &end): (u64, &usize)| {
-            let text = &self.text[std::mem::replace(&mut start, end)..end];
-            let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).trim_ascii_end();
+            let text = line_content(&self.text[std::mem::replace(&mut start, end)..end]);
             let row = (!text.is_empty()).then(|| parse_row(text))?;
             Some(row.map(|row| (line, row)).map_err(|why| bad_line(line, &why)))
         };

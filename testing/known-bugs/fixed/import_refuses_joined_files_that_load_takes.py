@@ -1,14 +1,4 @@
-"""Two JSON Lines files with byte order marks, joined by `cat`, are taken by `load` but not
-`import`.
-
-The message is "expected value at column 1", on a line that looks right. With `--table` both refuse.
-
-Promise F2 (docs/files.md): "Both take the same files and flags".
-
-Cause: `Chunk::parse` in crates/tidemark/src/commands/files/rows.rs strips a mark from each line.
-`read_rows` in crates/admin/src/backup/mod.rs and `text` in crates/formats/src/lib.rs strip only the
-file's first.
-"""
+"""`import` and `load` both take two JSON Lines files with byte order marks, joined by `cat`."""
 
 from _files import CONTROL, imported
 from rig import Rig, verdict
