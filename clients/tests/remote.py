@@ -4,7 +4,6 @@ Each runs in a driver, a program that reads one call on each line and prints its
 builds operations and conditions with its own library, and names its library's errors.
 """
 
-import json
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,21 @@ from typing import Any, Self
 from cluster import PROGRAM, ROOT, Cluster
 
 import tidemark
-from tidemark import Answer, Client, Digest, Fields, Page, Row, RowId, Saved, Version, _json
+from tidemark import (
+    Answer,
+    Client,
+    Condition,
+    Digest,
+    Fields,
+    Op,
+    Page,
+    Row,
+    RowId,
+    Saved,
+    Version,
+    parse_json,
+    stringify_json,
+)
 
 CLIENTS = ["python", "python-async", "typescript", "rust"]
 # The TypeScript client as a browser runs it. It cannot tell that a request was never sent.
@@ -59,10 +72,10 @@ class Driver:
     def call(self, call: str, **arguments: Any) -> Any:
         assert self._process.stdin is not None
         assert self._process.stdout is not None
-        line = json.dumps({"call": call, **arguments}, default=_encode)
+        line = stringify_json(_encode({"call": call, **arguments}))
         self._process.stdin.write(line.encode() + b"\n")
         self._process.stdin.flush()
-        outcome = _json.decode(self._process.stdout.readline())
+        outcome = parse_json(self._process.stdout.readline())
         if "error" in outcome:
             raise _error(**outcome["error"])
         return outcome["ok"]
@@ -83,12 +96,11 @@ class RemoteClient:
     def _read(self, call: str, value: Callable[[Any], Any], **arguments: Any) -> Answer[Any]:
         return _answer(self._call(call, **arguments), value)
 
-    def _rows(self, call: str, table: str, on_too_large: Any = None, **more: Any) -> Iterator[Row]:
-        for row in self._call(call, table=table, skips_large=on_too_large is not None, **more):
-            if isinstance(row, str):
-                on_too_large(RowId(table, row))
-            else:
-                yield Row(**row)
+    def _rows(self, call: str, table: str, on_too_large: Any = None, **more: Any) -> "RemoteRows":
+        read = self._read(call, list, table=table, skips_large=on_too_large is not None, **more)
+        for key in filter(lambda row: isinstance(row, str), read.value):
+            on_too_large(RowId(table, key))
+        return RemoteRows(read)
 
     def __enter__(self) -> Self:
         return self
@@ -130,14 +142,14 @@ class RemoteClient:
     def page(self, table: str, prefix: str = "", **options: Any) -> Answer[Any]:
         return self._read("page", _page(table), table=table, prefix=prefix, **options)
 
-    def scan(self, table: str, prefix: str = "", **options: Any) -> Iterator[Row]:
+    def scan(self, table: str, prefix: str = "", **options: Any) -> "RemoteRows":
         return self._rows("scan", table, prefix=prefix, **options)
 
     def query_page(self, table: str, index: str, equals: Any = (), **options: Any) -> Answer[Any]:
         query = {"table": table, "index": index, "equals": equals}
         return self._read("query_page", _page(table), **query, **options)
 
-    def query(self, table: str, index: str, equals: Any = (), **options: Any) -> Iterator[Row]:
+    def query(self, table: str, index: str, equals: Any = (), **options: Any) -> "RemoteRows":
         return self._rows("query", table, index=index, equals=equals, **options)
 
     def count(self, table: str, index: str, equals: Any = (), **options: Any) -> Answer[Any]:
@@ -157,6 +169,15 @@ class RemoteClient:
         handle = self._call("watch", table=table, prefix=prefix, **options)
         yield RemoteWatch(self._driver, handle)
         self._driver.call("close_watch", on=handle)
+
+
+class RemoteRows:
+    def __init__(self, read: Answer[Any]) -> None:
+        self._rows = [Row(**row) for row in read.value if not isinstance(row, str)]
+        self.version, self.stale, self.age_ms = read.version, read.stale, read.age_ms
+
+    def __iter__(self) -> Iterator[Row]:
+        return iter(self._rows)
 
 
 class RemoteWatch:
@@ -179,7 +200,13 @@ class RemoteWatch:
 
 
 def _encode(value: Any) -> Any:
-    return {"table": value.table, "key": value.key} if isinstance(value, RowId) else value.json
+    if isinstance(value, dict):
+        return {name: _encode(item) for name, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_encode, value))
+    if isinstance(value, RowId):
+        return {"table": value.table, "key": value.key}
+    return value.json if isinstance(value, Op | Condition) else value
 
 
 def _error(kind: str, detail: str, code: str = "", is_transient: bool = False, **more: Any) -> Any:

@@ -53,14 +53,20 @@ def test_a_refused_write_goes_elsewhere_or_waits(cluster: Cluster, connect: type
     assert scans(db) == 2
 
 
-def test_a_write_whose_row_was_deleted_is_not_sent_again(connect: type[Client]) -> None:
+@pytest.mark.parametrize(
+    ("status", "form"),
+    [(422, b'"code":"row_deleted"'), (409, b'"code":"no_such_row","deleted":true')],
+)
+def test_a_write_whose_row_was_deleted_is_not_sent_again(
+    connect: type[Client], status: int, form: bytes
+) -> None:
     attempts = []
 
     class Refusing(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             attempts.append(self.rfile.read(int(self.headers["content-length"])))
-            body = b'{"code":"row_deleted","detail":"deleted","outcome":"refused"}'
-            self.send_response(422)
+            body = b'{%b,"detail":"deleted","outcome":"refused"}' % form
+            self.send_response(status)
             self.send_header("content-type", "application/problem+json")
             self.send_header("content-length", str(len(body)))
             self.end_headers()

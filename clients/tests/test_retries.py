@@ -1,5 +1,6 @@
 """What a client sends again, against servers that stand in for replicas."""
 
+import hashlib
 import json
 import threading
 import time
@@ -34,6 +35,8 @@ def replica(refusal: Callable[[], str | None], keys: list[str], **more: bool) ->
 
         def answer(self, status: int, body: object) -> None:
             self.send_response(status)
+            ends = " ".join(map(str, [*self.client_address, *self.connection.getsockname()]))
+            self.send_header("Tidemark-Connection", hashlib.sha256(ends.encode()).hexdigest())
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 

@@ -52,3 +52,18 @@ def test_a_watch_moves_the_session(urls: list[str], connect: type[Client]) -> No
     assert db.session_token != at_start
     assert idle.session_token is None
     assert_ahead_of(urls[0], db)
+
+
+def test_a_resumed_watch_moves_the_session_to_its_bookmark(
+    urls: list[str], connect: type[Client]
+) -> None:
+    with Client(urls[1]) as earlier, earlier.watch("shipments") as watch:
+        earlier.write([ROW.delete()])
+        next(event for event in watch if isinstance(event, Change) and event.row is None)
+        bookmark = watch.bookmark
+    db = connect(urls[1])
+    with pytest.raises(ReadFailed, match="invalid"), db.watch("shipments", bookmark="1.damaged"):
+        pass
+    assert db.session_token is None
+    with db.watch("shipments", bookmark=bookmark):
+        assert_ahead_of(urls[0], db)

@@ -4,12 +4,11 @@ python replicate.py FILE TABLE [URL...]
 """
 
 import argparse
-import json
 import sqlite3
 import sys
 from collections.abc import Iterator
 
-from tidemark import Change, Client, ReadFailed, Reset, Row, RowId, TooLarge, Watch
+from tidemark import Change, Client, ReadFailed, Reset, Row, RowId, TooLarge, Watch, stringify_json
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -24,7 +23,8 @@ def put(sql: sqlite3.Connection, key: str, row: Row | None) -> None:
     if row is None:
         sql.execute("DELETE FROM rows WHERE key = ?", (key,))
     else:
-        columns = [json.dumps(fields) for fields in (row.registers, row.counters, row.sets)]
+        # `json.dumps` would round long decimals, and fails on some values that a register may hold.
+        columns = [stringify_json(fields) for fields in (row.registers, row.counters, row.sets)]
         sql.execute("INSERT OR REPLACE INTO rows VALUES (?, ?, ?, ?)", (key, *columns))
 
 

@@ -3,15 +3,16 @@
 import contextlib
 import http.client
 import json
+import re
 import subprocess
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import PROGRAM, ROOT, answers, wait_until
+from cluster import PROGRAM, ROOT, answers, send, wait_until
 
-from tidemark import Client, RowId, WriteRefused
+from tidemark import Client, RowId, WriteRefused, WriteUnknown
 
 WRITE = "/v1/write?timeout_ms=60000"
 READ = "/v1/tables/t/rows/k?timeout_ms=60000"
@@ -21,7 +22,7 @@ SOURCES = [f"127.0.0.{number}" for number in range(1, 17)]
 
 
 class Balancer:
-    def __init__(self, cluster, spawn):
+    def __init__(self, cluster, spawn, edit=str):
         self.address = cluster.free_address()
         self.url = f"http://{self.address}"
         self._log = cluster.folder / "haproxy.log"
@@ -30,7 +31,7 @@ class Balancer:
             config = config.replace(f"replica-{number}.example.com:7400", url.split("/")[-1])
         config = config.replace("bind :7400", f"bind {self.address}")
         assert ":7400" not in config
-        (cluster.folder / "haproxy.cfg").write_text(config)
+        (cluster.folder / "haproxy.cfg").write_text(edit(config))
         with self._log.open("w") as log:
             spawn("haproxy", "-n", "500", "-f", cluster.folder / "haproxy.cfg", stderr=log)
         wait_until(lambda: answers(f"{self.url}/readyz"))
@@ -134,3 +135,36 @@ def test_without_any_replica_a_write_is_known_to_be_refused(cluster, balancer):
         balancer.wait_for("DOWN", "writes", replica)
         balancer.wait_for("DOWN", "reads", replica)
     assert subprocess.run([*shell, "--retry-for=1h", "--fail-fast"]).returncode == 1
+
+
+def test_a_write_is_sent_once_while_no_replica_is_known_to_take_writes(cluster, spawn):
+    """It then goes to the backend for reads, which repeats a read that gets 503."""
+    balancer = Balancer(cluster, spawn, lambda it: it.replace("GET /readyz\n", "GET /missing\n"))
+    for replica in range(3):
+        balancer.wait_for("DOWN", "writes", replica)
+        cluster.cut(replica)
+
+    def refusals(name):
+        lines = b"".join(send("GET", f"{url}/metrics") for url in cluster.urls).splitlines()
+        counted = [it for it in lines if name in it and b"bucket_unreachable" in it]
+        return sum(float(it.split()[-1]) for it in counted)
+
+    with balancer.connect() as connection:
+        assert call(connection, WRITE, INCREMENT)[0] == 503
+    with balancer.connect() as connection:
+        assert call(connection, f"{READ}&pull=strong")[0] == 503
+    assert (refusals(b'"write"'), refusals(b'"get"')) == (1, 3)
+
+
+def test_a_refusal_that_has_passed_another_proxy_is_not_vouched_for(cluster, spawn):
+    inner = cluster.free_address()
+
+    def add_proxy(config):
+        [first] = set(re.findall(r"server replica-0 (\S+)", config))
+        config = re.sub(r"(server replica-\d) \S+", rf"\1 {inner}", config)
+        return f"{config}\nlisten inner\n    bind {inner}\n    server only {first}\n"
+
+    balancer = Balancer(cluster, spawn, add_proxy)
+    cluster.cut(0)
+    with Client(balancer.url, retry_for=0) as db, pytest.raises(WriteUnknown):
+        db.write([RowId("t", "k").incr("n")])

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from cluster import Cluster
 
-from tidemark import AsyncClient, Change, Client, NoSuchRow, RowId, _json
+from tidemark import AsyncClient, Change, Client, NoSuchRow, RowId, _http, parse_json
 
 REAL, MISSING = RowId("shipments", "real"), RowId("shipments", "missing")
 
@@ -84,7 +84,7 @@ def test_a_child_takes_no_event_from_a_watch_of_its_parent(cluster: Cluster) -> 
 def test_a_child_does_not_wait_for_an_answer_that_its_parent_is_decoding(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    decode, is_decoding, has_forked = _json.decode, threading.Event(), threading.Event()
+    decode, is_decoding, has_forked = parse_json, threading.Event(), threading.Event()
 
     def decode_first_slowly(body: bytes) -> Any:
         if not is_decoding.is_set():
@@ -93,7 +93,7 @@ def test_a_child_does_not_wait_for_an_answer_that_its_parent_is_decoding(
         return decode(body)
 
     with Client(cluster.start(1)) as db:
-        monkeypatch.setattr(_json, "decode", decode_first_slowly)
+        monkeypatch.setattr(_http, "parse_json", decode_first_slowly)
         reading = threading.Thread(target=db.status)
         reading.start()
         is_decoding.wait()

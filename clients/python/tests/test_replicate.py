@@ -91,3 +91,19 @@ def test_the_copy_is_equal_after_kills_and_is_made_only_once(cluster: Cluster) -
         start()
         wait_until(is_equal)
         wait_until(lambda: log.read_text() == "copied the whole table\n" * 2)
+
+
+def test_the_copy_has_every_value_unchanged(cluster: Cluster) -> None:
+    values = ["12345678901234567.89", "1e400", "[" * 1200 + "]" * 1200, "7" * 5000, r'"\ud83d"']
+    urls, path = cluster.start(1, latency="none"), cluster.folder / "copy"
+    for number, value in enumerate(values):
+        cluster.set_raw("t", str(number), "v", value)
+    command = [sys.executable, str(PROGRAM), str(path), "t", *urls]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as program:
+        assert program.stdout is not None
+        said = program.stdout.readline()
+        program.kill()
+    assert said == b"copied the whole table\n"
+    with closing(sqlite3.connect(path)) as sql:
+        copied = sql.execute("SELECT registers FROM rows ORDER BY key").fetchall()
+    assert copied == [(f'{{"v":{value}}}',) for value in values]

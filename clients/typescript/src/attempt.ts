@@ -24,6 +24,7 @@ interface Problem extends Envelope {
   readonly detail?: string;
   readonly outcome?: string;
   readonly shedding?: boolean;
+  readonly deleted?: boolean;
   readonly index?: number;
   readonly tide?: number;
 }
@@ -38,10 +39,12 @@ export interface Success<T> {
 export class Failure {
   constructor(
     readonly reason: errors.Reason,
-    /** Whether it is certain that the request had no effect. */
+    /** Whether the request was refused, or never sent. */
     readonly isRefused: boolean,
     readonly problem: Problem = {},
     readonly retryAfterMs = 0,
+    /** Whether a proxy or a browser may have sent the request before, with another outcome. */
+    readonly mayBeRepeat = false,
   ) {}
 
   /** The error for a call that ends with this failure. A write has `attempts`. */
@@ -117,8 +120,15 @@ export class Sender {
       if (answer.isSuccess) return { value: call.decode(body), envelope: body, replica };
       // Only a replica's answer makes a write refused. A proxy's 502 proves nothing.
       if (typeof body.code !== "string") throw new Error("it has no code");
-      const reason = { code: body.code, detail: String(body.detail), replica: replica.url };
-      return new Failure(reason, body.outcome === "refused", body, answer.retryAfterMs);
+      const code = body.deleted ? "row_deleted" : body.code;
+      const reason = { code, detail: String(body.detail), replica: replica.url };
+      return new Failure(
+        reason,
+        body.outcome === "refused",
+        body,
+        answer.retryAfterMs,
+        !answer.isDirect,
+      );
     } catch (error) {
       call.signal?.throwIfAborted();
       const why = rootCause(error);

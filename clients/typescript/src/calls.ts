@@ -171,7 +171,12 @@ function pageOf(table: string, body: unknown): Page {
 
 function rowOf({ table, key, registers, counters, sets }: WireRow): Row {
   const exact = Object.entries(counters).map(([name, count]) => [name, BigInt(count)] as const);
-  return new Row(table, key, registers, Object.fromEntries(exact), sets);
+  return new Row(table, key, bare(registers), bare(Object.fromEntries(exact)), bare(sets));
+}
+
+/** A field may be called `constructor`, so its absence must not show what `Object` has. */
+function bare<T extends object>(fields: T): T {
+  return Object.setPrototypeOf(fields, null) as T;
 }
 
 function rowOrNull(row: WireRow | null): Row | null {

@@ -2,18 +2,16 @@
 
 import { Batches } from "./batches.js";
 import * as calls from "./calls.js";
-import { RowTooLarge } from "./errors.js";
 import { Fleet } from "./fleet.js";
 import type { Json } from "./json.js";
-import { Row, type RowId } from "./model.js";
-import type { Answer, Digest, Fields, Op, Page, Saved } from "./model.js";
+import type { Answer, Digest, Fields, Op, Page, Row, RowId, Saved } from "./model.js";
 import type * as options from "./options.js";
+import { allRows, type Rows } from "./rows.js";
 import { Session } from "./session.js";
 import { fetchTransport } from "./transport.js";
 import { Watch } from "./watch.js";
 
 export const DEFAULT_REPLICA = "http://127.0.0.1:7400";
-const DEFAULT_PAGE_SIZE = 500;
 
 /**
  * One session with a database, on whichever of its replicas answers.
@@ -92,10 +90,10 @@ export class Client {
   }
 
   /**
-   * Every row that `page` would find. A later page may be newer, but never older. The rows do not
-   * say whether they are stale: use `page` to know, or `pull: "strong"`.
+   * Every row that `page` would find. A later page may be newer, but never older. The iterator has
+   * the `version` of its latest page, and is `stale` if any page was.
    */
-  scan(table: string, options: options.ScanOptions = {}): AsyncGenerator<Row, void> {
+  scan(table: string, options: options.ScanOptions = {}): Rows {
     const [cursor, direction] = options.reverse ? ["before", -1] : ["after", 1];
     const read = (paging: options.Paging, next?: string) =>
       this.page(table, {
@@ -119,11 +117,7 @@ export class Client {
    * Every row that `queryPage` would find, a page at a time. A row whose indexed values change
    * between two pages may come twice, or not at all.
    */
-  query(
-    table: string,
-    index: string,
-    options: options.QueryOptions = {},
-  ): AsyncGenerator<Row, void> {
+  query(table: string, index: string, options: options.QueryOptions = {}): Rows {
     const read = (paging: options.Paging, after = options.after) =>
       this.queryPage(table, index, { ...options, ...paging, after });
     return allRows(options, read, () => 0);
@@ -165,26 +159,6 @@ export class Client {
 
   async #send<T>(call: calls.Call<T>): Promise<T> {
     return (await this.#fleet.send(call, this.#session)).value;
-  }
-}
-
-/** The rows of every page. `compare` puts those that are too large among the others. */
-async function* allRows(
-  { pageSize: limit = DEFAULT_PAGE_SIZE, pull, onTooLarge }: options.AllPages & options.ReadOptions,
-  read: (paging: options.Paging, next?: string) => Promise<Answer<Page>>,
-  compare: (a: Row | RowId, b: Row | RowId) => number,
-): AsyncGenerator<Row, void> {
-  let { value: page } = await read({ limit, pull });
-  for (;;) {
-    const { rows, tooLarge, next } = page;
-    for (const row of tooLarge.length > 0 ? [...rows, ...tooLarge].sort(compare) : rows) {
-      if (row instanceof Row) yield row;
-      else if (onTooLarge) onTooLarge(row);
-      else throw new RowTooLarge(row);
-    }
-    if (next === null) return;
-    // The session carries whatever a strong first page saw to all the others.
-    ({ value: page } = await read({ limit, pull: pull === "strong" ? "recent" : pull }, next));
   }
 }
 

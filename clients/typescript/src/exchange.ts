@@ -35,6 +35,10 @@ export class Exchange {
     return this.status >= 200 && this.status < 300;
   }
 
+  get isDirect(): boolean {
+    return this.response.isDirect;
+  }
+
   get retryAfterMs(): number {
     const seconds = this.response.retryAfter ?? "";
     return /^\d+$/.test(seconds) ? 1000 * Number(seconds) : 0;

@@ -25,6 +25,11 @@ const MIN_RETRY_TIME_MS = 1000;
 const TIMER_SLACK_MS = 50;
 const MIN_PAUSE_MS = 50;
 const MAX_PAUSE_MS = 1000;
+/**
+ * A call leaves an unresponsive replica out for this many times as long as it waited for it. So a
+ * replica that is down is in every round, and one that is paused takes little of the call's time.
+ */
+const REST_FACTOR = 3;
 
 const REPLICA_FAULTS: Partial<Record<string, Health>> = {
   unreachable: "unresponsive",
@@ -150,21 +155,27 @@ export class Fleet {
     order ??= this.replicas.order();
     if (attempts && !attempts.mayBeStored && order[0]) {
       // A write whose key has no home waits for the gatherer, which is slow when idle.
-      await (this.#askingForHome ??= this.#isReady(order[0], HOME_CHECK_TIMEOUT_MS, deadline));
+      // A browser waits longer for the clock, since it can never replace a key with a wrong time.
+      const limitMs = mayRepeat ? READY_CHECK_TIMEOUT_MS : HOME_CHECK_TIMEOUT_MS;
+      await (this.#askingForHome ??= this.#isReady(order[0], limitMs, deadline));
     }
     let isInDoubt = false;
+    const restEnds = new Map<Replica, number>();
     for (let round = 0; ; round++) {
       let [failure, isMisdated] = [undefined as Failure | undefined, false];
       for (const replica of order) {
+        const began = performance.now();
         const result = await this.#attempt(sending, replica, attempts, round);
         if (!(result instanceof Failure)) {
           this.#windowOf(call).noteSuccess();
           return result;
         }
         failure = result;
+        restEnds.set(replica, performance.now() + REST_FACTOR * (performance.now() - began));
         const { code } = failure.reason;
         const hasClock = failure.problem.clock !== undefined;
-        isMisdated = attempts?.failed(code, failure.isRefused, hasClock) ?? false;
+        isMisdated =
+          attempts?.failed(code, failure.isRefused, hasClock, failure.mayBeRepeat) ?? false;
         isInDoubt ||= attempts !== undefined && !failure.isRefused;
         const isFinal = PERMANENT.has(code) || (call.isBatch && code === "behind_session");
         if (isFinal && !isMisdated) throw failure.toError(attempts);
@@ -184,7 +195,7 @@ export class Fleet {
         throw failure.toError(attempts);
       }
       this.#probeNearerReplica();
-      order = this.replicas.orderWithoutUnresponsive();
+      order = this.replicas.orderWithout((it) => performance.now() < (restEnds.get(it) ?? 0));
     }
   }
 

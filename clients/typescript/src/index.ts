@@ -25,4 +25,5 @@ export {
 export * from "./json.js";
 export * from "./model.js";
 export type * from "./options.js";
+export type { Rows } from "./rows.js";
 export type { Watch } from "./watch.js";

@@ -6,8 +6,6 @@
  * with no home, or with a wrong one, is just as safe, and its write takes longer.
  */
 
-import { PERMANENT } from "./errors.js";
-
 /** The most answers in a row that must agree on a home before it is used. */
 const MAX_CONFIRMATIONS = 64;
 
@@ -97,14 +95,17 @@ export class Attempts {
   }
 
   /** Notes why the last attempt failed. Says whether a key with another time may do better. */
-  failed(code: string, isRefused: boolean, hasClock: boolean): boolean {
+  failed(code: string, isRefused: boolean, hasClock: boolean, mayBeRepeat: boolean): boolean {
+    // Every replica rejects such a request, before it looks at the key and adds its clock.
+    const isMalformed = (code === "invalid" || code === "too_large") && !hasClock;
+    this.mayBeStored ||= mayBeRepeat && !isMalformed;
     // Until the first answer, keys are dated by this machine's clock, which may be wrong.
     if ((code === "key_expired" || code === "invalid") && hasClock && !this.mayBeStored) {
       const isFirst = !this.#wasRedated;
       this.#wasRedated = true;
       return isFirst;
     }
-    this.mayBeStored ||= !isRefused || (this.mayRepeat && !PERMANENT.has(code));
+    this.mayBeStored ||= !isRefused;
     return false;
   }
 }

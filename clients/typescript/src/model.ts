@@ -71,7 +71,7 @@ export class RowId {
    * register `_expires`. Another `expire` replaces the time, and `unset` cancels it.
    */
   expire(afterSeconds: number): Op {
-    return this.#op("expire", { after_s: Math.ceil(afterSeconds) });
+    return this.#op("expire", { after_s: Math.ceil(afterSeconds) + 0 });
   }
 
   /** The row exists. */
@@ -130,11 +130,15 @@ export class RowId {
 
 /** A larger `number` has already been rounded. */
 function exact(count: number | bigint): number | bigint {
-  if (typeof count === "bigint" || Number.isSafeInteger(count)) return count;
+  // A replica does not take -0 for an integer.
+  if (typeof count === "bigint" || Number.isSafeInteger(count)) return count || 0;
   throw new RangeError(`a count must be a safe integer or a bigint, and this is ${count}`);
 }
 
-/** A row. Registers, counters and sets have separate names, and sets come sorted. */
+/**
+ * A row. Registers, counters and sets have separate names, and sets come sorted. The three objects
+ * have no prototype.
+ */
 export class Row {
   constructor(
     readonly table: string,

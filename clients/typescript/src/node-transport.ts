@@ -1,7 +1,9 @@
 /** The transport for Node.js. Unlike `fetch`, it knows whether a request was sent, and sends it once. */
 
+import { createHash } from "node:crypto";
 import * as http from "node:http";
 import * as https from "node:https";
+import type { Socket } from "node:net";
 import { type HttpRequest, type HttpResponse, NotSent, type Transport } from "./transport.js";
 
 /** Less than a replica keeps an idle connection, so that it never closes one under a write. */
@@ -59,11 +61,20 @@ export class NodeTransport implements Transport {
   }
 }
 
+/** Names a connection by its two ends, as `crates/api/src/connection.rs` does. */
+function connectionId(socket: Socket): string {
+  const ends = [socket.localAddress, socket.localPort, socket.remoteAddress, socket.remotePort];
+  return createHash("sha256").update(ends.join(" ")).digest("hex");
+}
+
 class NodeResponse implements HttpResponse {
+  readonly isDirect: boolean;
   #pieces: AsyncIterator<string, undefined> | undefined;
 
   constructor(private readonly message: http.IncomingMessage) {
     message.setEncoding("utf8");
+    const named = message.headers["tidemark-connection"];
+    this.isDirect = named !== undefined && named === connectionId(message.socket);
   }
 
   get status(): number {

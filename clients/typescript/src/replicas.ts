@@ -86,10 +86,10 @@ export class Replicas {
     return [...this.all].sort((a, b) => RANK[a.health] - RANK[b.health]);
   }
 
-  /** As `order`, without the unresponsive ones unless all are. */
-  orderWithoutUnresponsive(): Replica[] {
-    const responsive = this.order().filter((replica) => replica.health !== "unresponsive");
-    return responsive.length > 0 ? responsive : this.order();
+  /** As `order`, without those that are unresponsive and resting, unless none is left. */
+  orderWithout(isResting: (replica: Replica) => boolean): Replica[] {
+    const others = this.order().filter((it) => it.health !== "unresponsive" || !isResting(it));
+    return others.length > 0 ? others : this.order();
   }
 
   /** Every replica as listed, beginning `skip` places after `first` and going round. */

@@ -14,6 +14,8 @@ export interface HttpRequest {
 export interface HttpResponse {
   readonly status: number;
   readonly retryAfter: string | undefined;
+  /** Whether it names this very connection, which shows that nothing repeated the request. */
+  readonly isDirect: boolean;
   /** The whole body. */
   text(): Promise<string>;
   /** The next piece of the body, or `undefined` at its end. */
@@ -21,7 +23,7 @@ export interface HttpResponse {
 }
 
 export interface Transport {
-  /** Whether a request may be sent twice, with only the second answer shown. */
+  /** Whether the transport itself may send a request twice, so that no answer is direct. */
   readonly mayRepeat: boolean;
   /** Follows no redirect. Throws {@link NotSent} if it knows that no connection was made. */
   send(request: HttpRequest): Promise<HttpResponse>;
@@ -43,6 +45,7 @@ export const fetchTransport: Transport = {
     return {
       status: response.status,
       retryAfter: response.headers.get("retry-after") ?? undefined,
+      isDirect: false,
       text: () => response.text(),
       async read() {
         reader ??= response.body?.pipeThrough(new TextDecoderStream()).getReader();

@@ -60,6 +60,9 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
     const startBy = performance.now() + fleet.retryForMs;
     try {
       await watch.#connect(startBy);
+      // No event tells of what lies before the bookmark, so the session's reads must have it. This
+      // waits until a replica has accepted the bookmark, since a bad one would fail every call.
+      watch.#advanceSession(options);
       // A stream's first message has a bookmark, and no event.
       while (watch.#bookmark === undefined) {
         if (watch.#messages.length > 0) watch.#takeMessage();
@@ -199,7 +202,7 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
   }
 
   /** A bookmark ends with a token for all that the stream has shown. */
-  #advanceSession({ bookmark = "" }: Message): void {
+  #advanceSession({ bookmark = "" }: Message | WatchOptions): void {
     const dot = bookmark.indexOf(".");
     if (dot >= 0) this.session.advance(undefined, bookmark.slice(dot + 1));
   }

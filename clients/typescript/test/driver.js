@@ -44,8 +44,9 @@ async function answer(reading) {
 async function allRows(given, read) {
   const rows = [];
   const onTooLarge = given.skips_large ? (row) => rows.push(row.key) : undefined;
-  for await (const row of read({ ...options(given), onTooLarge })) rows.push(row);
-  return rows;
+  const all = read({ ...options(given), onTooLarge });
+  for await (const row of all) rows.push(row);
+  return answer({ ...all, value: rows });
 }
 
 const calls = {

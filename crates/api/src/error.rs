@@ -45,7 +45,7 @@ pub enum Code {
     NotReady,
     /// The replica has not yet seen all that the session has.
     BehindSession,
-    /// A row was deleted while a write without a key waited. Sent again, it would start a new row.
+    /// A row was deleted while a write waited. Sent again, it would start a new row.
     RowDeleted,
     /// The replica neither holds the row nor can fetch it.
     Unavailable,

@@ -4,16 +4,19 @@
 //! - [`JsonCondition`] and [`IfExists`] say what a write requires.
 //! - [`Query`] asks a secondary index for rows.
 //! - [`Code`] says why a request failed, and [`Outcome`] whether a failed write may still appear.
+//! - [`connection_id`] tells a client whether a refusal has come through a proxy.
 //!
 //! The test harnesses define these types again, so that they notice a change to the JSON.
 
 mod condition;
+mod connection;
 mod error;
 mod op;
 mod pull;
 mod query;
 
 pub use condition::{IfExists, JsonCondition, JsonRow, parse_conditions};
+pub use connection::{CONNECTION_HEADER, connection_id};
 pub use error::{ApiError, Code, FalseCondition, Outcome, how_to_read_large_row};
 pub use op::{JsonOp, OpKind, parse_batch, present};
 pub use pull::Pull;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::stream;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::{self, DeserializeOwned};
@@ -14,7 +14,7 @@ use crate::envelope::Envelope;
 use crate::fleet::{Access, Attempt, ExpectedLatency, Failure, Fleet, check_token};
 use crate::session::Session;
 use crate::watch::Content;
-use crate::{Answer, Code, Digest, Error, Fields, Options, Page, Pull, Row, RowId, Watch};
+use crate::{Answer, Code, Digest, Error, Fields, Options, Page, Pull, Row, RowId, Rows, Watch};
 
 const KNOWN_VECTOR: &str = "tidemark-known-vector";
 const DIGEST: &str = "/v1/digest";
@@ -128,11 +128,12 @@ impl Client {
         pull: Pull,
     ) -> Result<Answer<Vec<Option<Row>>>, Error> {
         #[derive(Serialize, Deserialize)]
-        struct Rows<T> {
+        struct Listed<T> {
             rows: T,
         }
-        let body = json_body(&Rows { rows });
-        let answer: Answer<Rows<_>> = self.send_read(Method::POST, "/v1/read", pull, body).await?;
+        let body = json_body(&Listed { rows });
+        let answer: Answer<Listed<_>> =
+            self.send_read(Method::POST, "/v1/read", pull, body).await?;
         Ok(answer.map(|found| found.rows))
     }
 
@@ -161,23 +162,16 @@ impl Client {
     }
 
     /// Every row that `scan` selects, in key order, fetched a page at a time. A later page is never
-    /// older than an earlier one, but it may be newer. The rows do not say whether they are stale:
-    /// use [`Self::page`] to know, or [`Pull::Strong`] to rule it out.
+    /// older than an earlier one, but it may be newer. The stream says whether any was stale.
     ///
     /// A row of more than 64 MiB comes as [`Error::RowTooLarge`], after which the stream goes on.
-    pub fn scan(
-        &mut self,
-        table: &str,
-        scan: Scan,
-    ) -> impl Stream<Item = Result<Row, Error>> + Send + Unpin {
-        let pages = stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
+    pub fn scan<'a>(&'a mut self, table: &'a str, scan: Scan) -> Rows<'a> {
+        Rows::new(stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
             let Some(scan) = scan else { return Ok(None) };
-            let mut page = client.page(table, &scan).await?.value;
-            let (next, rows) = (page.next.take(), scan.rows_of(page));
-            let rest = next.map(|next| scan.continued(next));
-            Ok::<_, Error>(Some((stream::iter(rows), (client, rest))))
-        });
-        Box::pin(pages.try_flatten())
+            let mut page = client.page(table, &scan).await?;
+            let (next, rows) = (page.value.next.take(), page.map(|page| scan.rows_of(page)));
+            Ok(Some((rows, (client, next.map(|next| scan.continued(next))))))
+        }))
     }
 
     /// A hash of every row. It reads the whole database, and needs an `admin` token.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_api::JsonCondition;
 use tidemark_crdt::Json;
 
+use crate::value::to_json;
 use crate::{Error, RowId};
 
 /// One test of one row, for [`Client::write_if`](crate::Client::write_if). [`RowId`] makes them.
@@ -45,8 +46,12 @@ impl RowId {
     }
 
     /// A register has this value.
-    pub fn equals(&self, field: &str, value: impl Into<serde_json::Value>) -> Condition {
-        match Json::of(&value.into()) {
+    pub fn equals(
+        &self,
+        field: &str,
+        value: impl Into<serde_json::Value> + Serialize,
+    ) -> Condition {
+        match to_json(value) {
             Ok(value) => self.equals_json(field, value),
             Err(why) => Condition {
                 invalid: Some(format!("the value of {field:?} cannot be tested: {why}")),

@@ -7,6 +7,7 @@ use tidemark_api::{JsonOp, OpKind};
 use tidemark_crdt::Json;
 
 use crate::Error;
+use crate::value::to_json;
 
 /// Names a row, and makes the operations that change it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -48,10 +49,10 @@ impl RowId {
 
     /// Gives a register a value. Of two concurrent values, the later one wins.
     ///
-    /// If an object in the value starts with the name that `serde_json` reserves, the write fails
-    /// with [`Error::Usage`]. JSON has no NaN or infinity, and `serde_json` turns those into `null`.
-    pub fn set(&self, field: &str, value: impl Into<serde_json::Value>) -> Op {
-        match Json::of(&value.into()) {
+    /// The write fails with [`Error::Usage`] if the value has a NaN or an infinity, or an object that
+    /// starts with the name that `serde_json` reserves.
+    pub fn set(&self, field: &str, value: impl Into<serde_json::Value> + Serialize) -> Op {
+        match to_json(value) {
             Ok(value) => self.set_json(field, value),
             Err(why) => Op {
                 json: self.op(OpKind::Set, Some(field)),

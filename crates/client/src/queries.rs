@@ -1,12 +1,12 @@
 //! Queries of secondary indexes, and the list of tables.
 
-use futures::{Stream, TryStreamExt, stream};
+use futures::stream;
 use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::client::{Needs, json_body};
-use crate::{Answer, Client, Error, Page, Pull, Query, Row};
+use crate::{Answer, Client, Error, Page, Pull, Query, Rows};
 
 impl Client {
     /// One page of the rows that `query` asks for, at one version. It goes to the nearest replica
@@ -17,20 +17,15 @@ impl Client {
 
     /// Every row that `query` asks for, fetched a page at a time, as [`Self::scan`] does. A row whose
     /// indexed values change between two pages may come twice, or not at all.
-    pub fn query(
-        &mut self,
-        query: Query,
-        pull: Pull,
-    ) -> impl Stream<Item = Result<Row, Error>> + Send + Unpin {
-        let pages =
-            stream::try_unfold((self, Some(query), pull), |(client, query, pull)| async move {
-                let Some(query) = query else { return Ok(None) };
-                let page = client.query_page(&query, pull).await?.value;
-                let rest = page.next.as_deref().map(|cursor| query.after(cursor));
-                let rows = stream::iter(page.into_rows_by(|_, _| true));
-                Ok::<_, Error>(Some((rows, (client, rest, pull.for_later_pages()))))
-            });
-        Box::pin(pages.try_flatten())
+    pub fn query(&mut self, query: Query, pull: Pull) -> Rows<'_> {
+        let start = (self, Some(query), pull);
+        Rows::new(stream::try_unfold(start, |(client, query, pull)| async move {
+            let Some(query) = query else { return Ok(None) };
+            let page = client.query_page(&query, pull).await?;
+            let rest = page.value.next.as_deref().map(|cursor| query.after(cursor));
+            let rows = page.map(|page| page.into_rows_by(|_, _| true));
+            Ok(Some((rows, (client, rest, pull.for_later_pages()))))
+        }))
     }
 
     /// The number of rows that `query` asks for, at one version.

@@ -181,6 +181,9 @@ impl Watch {
             reader: Reader::default(),
         };
         watch.connect().await?;
+        // No event tells of what lies before the bookmark, so the session's reads must have it. This
+        // waits until a replica has accepted the bookmark, since a bad one would fail every call.
+        watch.move_to(watch.bookmark.clone());
         Ok(watch)
     }
 

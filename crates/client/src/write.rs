@@ -47,7 +47,7 @@ struct Attempts {
     may_be_stored: bool,
     /// Whether a key has been replaced because of its time.
     was_redated: bool,
-    /// Whether an attempt of this very call may have been stored.
+    /// Whether an attempt of this very call was not refused.
     is_in_doubt: bool,
 }
 
@@ -56,6 +56,7 @@ impl Attempts {
     /// new key, which can name its own replica as the home.
     fn on_failure(&mut self, failure: &mut Failure) {
         let code = failure.error.code();
+        self.may_be_stored |= failure.may_be_repeat;
         // Until the first answer, keys are dated by this machine's clock, which may be wrong.
         let may_be_misdated =
             matches!(code, Some(Code::KeyExpired | Code::Invalid)) && failure.hints.clock.is_some();
@@ -65,7 +66,7 @@ impl Attempts {
         }
         self.may_be_stored |= !failure.refused;
         self.is_in_doubt |= !failure.refused;
-        failure.needs_retry = self.is_in_doubt || may_be_misdated;
+        failure.needs_retry = self.is_in_doubt || may_be_misdated && !self.may_be_stored;
     }
 
     fn into_error(self, cause: Error) -> WriteError {

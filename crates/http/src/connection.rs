@@ -13,7 +13,7 @@ use http::header::CONNECTION;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tidemark_api::{Code, Outcome};
+use tidemark_api::{Code, Outcome, connection_id};
 use tidemark_bucket::while_clock_is_valid;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -254,6 +254,12 @@ impl Peer<'_> {
     /// Tells the connection from the server's others.
     pub fn id(&self) -> u64 {
         self.connection.slot.id
+    }
+
+    /// The [`connection_id`], unless the client has gone.
+    pub fn connection_id(&self) -> Option<HeaderValue> {
+        let (client, server) = self.connection.socket.ends().ok()?;
+        connection_id(client, server).try_into().ok()
     }
 
     /// Counts the connection's first few reads in flight, for [`ReadShares`](super::ReadShares).

@@ -32,6 +32,10 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub session: Option<String>,
+    /// Present if this `no_such_row` means that a row was deleted during the write's strong pull.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub deleted: bool,
     /// Present if a condition was false.
     #[serde(flatten)]
     #[schema(inline, value_type = FalseCondition)]
@@ -85,6 +89,7 @@ impl Problem {
             outcome: None,
             shedding: false,
             session: None,
+            deleted: false,
             false_condition: None,
             keyed: None,
         }
@@ -109,6 +114,19 @@ impl Problem {
     /// The same problem, as the failure of a write.
     pub fn with_outcome(self, outcome: Outcome) -> Self {
         Self { outcome: Some(outcome), ..self }
+    }
+
+    /// The same problem, unless it is `row_deleted`: that becomes `no_such_row`, with `deleted`.
+    pub fn with_deleted_as_missing(self) -> Self {
+        if self.code != Code::RowDeleted {
+            return self;
+        }
+        Self {
+            outcome: self.outcome,
+            session: self.session,
+            deleted: true,
+            ..Self::new(Code::NoSuchRow, self.detail)
+        }
     }
 
     /// The response for this problem.

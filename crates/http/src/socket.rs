@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -53,6 +54,12 @@ impl Socket {
             reads: 0,
             times_full: 0,
         })))
+    }
+
+    /// The addresses of the client and of the server.
+    pub fn ends(&self) -> io::Result<(SocketAddr, SocketAddr)> {
+        let stream = &self.0.lock().stream;
+        Ok((stream.peer_addr()?, stream.local_addr()?))
     }
 
     /// Runs `poll`, whose reads yield once they have returned `limit` bytes. Also returns how many

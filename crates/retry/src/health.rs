@@ -54,15 +54,13 @@ impl Health {
         order
     }
 
-    /// As [`Self::order`], without the unresponsive ones unless all are.
-    pub(crate) fn order_without_unresponsive(&self) -> Vec<usize> {
-        let mut order = self.order();
-        let is_unresponsive =
-            |&replica: &usize| self.replicas()[replica].condition == Condition::Unresponsive;
-        if !is_unresponsive(&order[0]) {
-            order.truncate(order.iter().skip(1).take_while(|it| !is_unresponsive(it)).count() + 1);
-        }
-        order
+    /// As [`Self::order`], without those of `resting` that are unresponsive, unless none is left.
+    pub(crate) fn order_without(&self, resting: &[usize]) -> Vec<usize> {
+        let (all, replicas) = (self.order(), self.replicas());
+        let is_left_out =
+            |at: &usize| resting.contains(at) && replicas[*at].condition == Condition::Unresponsive;
+        let order: Vec<_> = all.iter().copied().filter(|at| !is_left_out(at)).collect();
+        if order.is_empty() { all } else { order }
     }
 
     /// The best replica, besides those `asked`, that may give a fresher answer than they did. One

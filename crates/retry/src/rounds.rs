@@ -9,6 +9,9 @@ use crate::window::Window;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A call leaves an unresponsive replica out for this many times as long as it waited for it. So a
+/// replica that is down is in every round, and one that is paused takes little of the call's time.
+const REST_FACTOR: u32 = 3;
 
 /// How soon a healthy replica answers a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,8 @@ pub struct Rounds<'a> {
     order: Vec<usize>,
     tried: usize,
     round: u32,
+    /// The replicas that have failed, each with the end of its rest.
+    rests: Vec<(usize, Instant)>,
     backoff: Duration,
     /// When the last attempt began, and its timeout.
     sent: Instant,
@@ -76,6 +81,7 @@ impl Retries {
             order: first.map_or_else(|| self.health.order(), from),
             tried: 0,
             round: 0,
+            rests: Vec::new(),
             backoff: MIN_BACKOFF,
             sent: began,
             timeout: self.limits.timeout,
@@ -120,6 +126,8 @@ impl Rounds<'_> {
     /// call is to be given up.
     pub async fn back_off(&mut self, setback: Setback) -> bool {
         let Retries { health, budget, replicas, limits, .. } = self.client;
+        let rest_end = Instant::now() + REST_FACTOR * self.sent.elapsed();
+        self.rests.push((self.order[self.tried], rest_end));
         self.tried += 1;
         if self.tried == self.order.len() {
             budget.record_failed_round();
@@ -142,7 +150,9 @@ impl Rounds<'_> {
             return false;
         }
         (self.round, self.tried) = (self.round + 1, 0);
-        self.order = health.order_without_unresponsive();
+        self.rests.retain(|&(_, end)| Instant::now() < end);
+        let resting: Vec<_> = self.rests.iter().map(|&(replica, _)| replica).collect();
+        self.order = health.order_without(&resting);
         true
     }
 
@@ -173,7 +183,7 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
-    use crate::Limits;
+    use crate::{Condition, Limits};
 
     /// The attempts that 100 calls a second make in a minute, if all fail in this way.
     async fn attempts_of_6000_calls(setback: Setback) -> u32 {
@@ -250,6 +260,28 @@ mod tests {
                 rounds.succeeded();
             };
             join_all((0..512).map(call)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unresponsive_replica_is_asked_again_but_takes_little_of_the_time() {
+        for wait in [millis(0), millis(1000)] {
+            let client = Retries::new(2, Limits::default());
+            let mut rounds = client.begin(None, Access::Read, ExpectedLatency::Quick);
+            let mut attempts = [0_u32; 2];
+            loop {
+                let (replica, _) = rounds.next_attempt();
+                attempts[replica] += 1;
+                if replica == 1 {
+                    sleep(wait).await;
+                    client.health.set(replica, Condition::Unresponsive);
+                }
+                if !rounds.back_off(Setback::default()).await {
+                    break;
+                }
+            }
+            let expected = if wait.is_zero() { attempts[0] - 1..=attempts[0] } else { 3..=4 };
+            assert!(expected.contains(&attempts[1]), "{wait:?}: {attempts:?}");
         }
     }
 

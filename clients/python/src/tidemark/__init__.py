@@ -29,6 +29,7 @@ from ._errors import (
     WriteRefused,
     WriteUnknown,
 )
+from ._json import ExactNumber, parse_json, stringify_json
 from ._model import (
     Answer,
     Change,
@@ -47,11 +48,13 @@ from ._model import (
     TooLarge,
     Version,
 )
+from ._rows import AsyncRows, Rows
 from ._sync import Client, Watch
 
 __all__ = [
     "Answer",
     "AsyncClient",
+    "AsyncRows",
     "AsyncWatch",
     "Change",
     "Client",
@@ -59,6 +62,7 @@ __all__ = [
     "ConditionFailed",
     "Digest",
     "Event",
+    "ExactNumber",
     "Fields",
     "KeyChange",
     "KeyExpired",
@@ -72,6 +76,7 @@ __all__ = [
     "RowDeleted",
     "RowId",
     "RowTooLarge",
+    "Rows",
     "Saved",
     "TidemarkError",
     "TooLarge",
@@ -79,4 +84,6 @@ __all__ = [
     "Watch",
     "WriteRefused",
     "WriteUnknown",
+    "parse_json",
+    "stringify_json",
 ]

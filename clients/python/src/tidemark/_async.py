@@ -10,11 +10,12 @@ from . import _calls
 from ._admission import Admission, Permit
 from ._async_transport import Connection, Transport
 from ._batches import Batches
-from ._calls import Call, KeyRange, Pages, Query
+from ._calls import Call, KeyRange, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
+from ._rows import AsyncRows
 from ._session import Session
 from ._watch import WatchCursor
 
@@ -117,10 +118,10 @@ class AsyncClient:
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
-    ) -> AsyncIterator[Row]:
+    ) -> AsyncRows:
         """Every row whose key starts with `prefix`. A later page may be newer, but never older."""
         keys = KeyRange(prefix, after, before, reverse)
-        return self._rows(_calls.scan(table, keys, page_size, pull), on_too_large)
+        return AsyncRows(self._call, _calls.scan(table, keys, page_size, pull), on_too_large)
 
     async def query_page(
         self,
@@ -152,10 +153,10 @@ class AsyncClient:
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
-    ) -> AsyncIterator[Row]:
+    ) -> AsyncRows:
         """As `Client.query`."""
         query = Query(table, index, equals, from_, to, prefix)
-        return self._rows(_calls.query(query, after, page_size, pull), on_too_large)
+        return AsyncRows(self._call, _calls.query(query, after, page_size, pull), on_too_large)
 
     async def count(
         self,
@@ -221,13 +222,6 @@ class AsyncClient:
 
     async def __aexit__(self, *exception: object) -> None:
         await self.aclose()
-
-    async def _rows(
-        self, pages: Pages, on_too_large: Callable[[RowId], object] | None
-    ) -> AsyncIterator[Row]:
-        while pages.call is not None:
-            for row in pages.take((await self._call(pages.call)).value, on_too_large):
-                yield row
 
     def _call(self, call: Call[T]) -> Awaitable[T]:
         return self._call_in(call, self._session)

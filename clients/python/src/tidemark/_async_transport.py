@@ -7,7 +7,16 @@ import time
 from typing import cast
 
 from ._admission import Lanes, make_lanes
-from ._http import STREAM_TIMEOUT, NotSent, Origin, Parser, Request, Response, TransportError
+from ._http import (
+    STREAM_TIMEOUT,
+    NotSent,
+    Origin,
+    Parser,
+    Request,
+    Response,
+    TransportError,
+    connection_id,
+)
 from ._pool import Pool
 
 
@@ -29,7 +38,7 @@ class Connection(asyncio.Protocol):
 
     def exchange(self, request: Request) -> asyncio.Future[Response]:
         """Sends the request. Is done once its answer is complete, or its stream is open."""
-        self._response = self._parser.response = Response(request)
+        self._response = self._parser.response = Response(request, self._id)
         self._transport.write(request.data)
         return self._wait(request.head_deadline)
 
@@ -53,6 +62,9 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        # A connection that has been reset already has no peer.
+        ends = (transport.get_extra_info(name) or ("", 0) for name in ("sockname", "peername"))
+        self._id = connection_id(*ends)
 
     def data_received(self, data: bytes) -> None:
         try:

@@ -1,6 +1,5 @@
 """The HTTP API: each call's request, and how to read its answer."""
 
-import json
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
@@ -8,9 +7,9 @@ from functools import partial
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
-from . import _json
 from ._errors import RowTooLarge
 from ._http import Response
+from ._json import parse_json, stringify_json
 from ._model import (
     Answer,
     Change,
@@ -36,8 +35,6 @@ MALFORMED = (ValueError, LookupError, TypeError, AttributeError)
 EVENT_STREAM = "text/event-stream"
 MAX_KEY_BYTES = 255
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
-# A register is stored as the text it came in, so escapes would count against its limit.
-ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
 @dataclass(slots=True)
@@ -236,19 +233,19 @@ def watch(
 
 def change(data: bytes) -> Change:
     """Reads the data of a `change` event."""
-    body = _json.decode(data)
+    body = parse_json(data)
     return Change(body["table"], body["key"], _row_or_none(body["row"]), _version(body["version"]))
 
 
 def key_change(data: bytes) -> KeyChange:
     """Reads the data of a `change` event that was asked for with `rows=false`."""
-    body = _json.decode(data)
+    body = parse_json(data)
     return KeyChange(body["table"], body["key"], _version(body["version"]))
 
 
 def too_large(data: bytes) -> TooLarge:
     """Reads the data of a `too_large` event."""
-    body = _json.decode(data)
+    body = parse_json(data)
     return TooLarge(body["table"], body["key"], _version(body["version"]))
 
 
@@ -310,7 +307,7 @@ def _version(body: Any) -> Version:
 
 
 def _encode(body: object) -> bytes:
-    return ENCODER.encode(body).encode()
+    return stringify_json(body).encode()
 
 
 def _check_key(key: str) -> None:

@@ -56,6 +56,9 @@ MIN_RETRY_TIME = 1.0
 TIMER_SLACK = 0.05
 MIN_PAUSE = 0.05
 MAX_PAUSE = 1.0
+# A call leaves an unresponsive replica out for this many times as long as it waited for it. So a
+# replica that is down is in every round, and one that is paused takes little of the call's time.
+REST_FACTOR = 3
 
 REPLICA_FAULTS = {
     "unreachable": Condition.UNRESPONSIVE,
@@ -72,10 +75,12 @@ class Failure:
     code: str
     detail: str
     refused: bool = False
-    """Whether it is certain that the request had no effect."""
+    """Whether the request was refused, or never sent."""
     retry_after: float = 0.0
     problem: dict[str, Any] = field(default_factory=dict)
     """The replica's answer, if there was one."""
+    may_be_repeat: bool = False
+    """Whether a proxy may have sent the request before, with another outcome."""
 
     def as_error(self, attempts: Attempts | None, replica: str) -> TidemarkError:
         if attempts is None:
@@ -192,6 +197,7 @@ class Fleet:
             yield from self._is_ready(order[0], PROBE_TIMEOUT, deadline)
             self._has_asked_for_home = True
         rounds, made, is_in_doubt = 0, 0, False
+        rest_ends: dict[int, float] = {}
         while True:
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
@@ -220,11 +226,14 @@ class Fleet:
                 # Only a replica's answer makes a write refused. A proxy's 502 proves nothing.
                 failure = Failure("unanswered", f"something else answered: {reply!r}")
 
+            rest_ends[index] = time.monotonic() + REST_FACTOR * (time.monotonic() - sent)
             # An error such as `no_such_row` shows data, as an answer does.
             if isinstance(shown := failure.problem.get("session"), str):
                 session.advance(token, shown)
             has_clock = "clock" in failure.problem
-            is_misdated = attempts and attempts.failed(failure.code, failure.refused, has_clock)
+            is_misdated = attempts and attempts.failed(
+                failure.code, failure.refused, has_clock, failure.may_be_repeat
+            )
             error = failure.as_error(attempts, self.origins[index].url)
             is_behind_batch = call.is_batch and failure.code == "behind_session"
             if is_behind_batch or not (error.is_transient or is_misdated):
@@ -255,7 +264,8 @@ class Fleet:
             if made == len(order):
                 rounds, made = rounds + 1, 0
                 yield from self._probe_nearer_replica(deadline)
-                order = self._health.order_without_unresponsive()
+                resting = [at for at, end in rest_ends.items() if time.monotonic() < end]
+                order = self._health.order_without(resting)
 
     def _pause(self, rounds: int, failure: Failure, window: Window, deadline: float) -> Plan[bool]:
         """Waits after a failed round until the budget allows another. Says whether it does."""
@@ -362,4 +372,5 @@ def _failure(reply: Reply) -> Failure:
     seconds = reply.headers.get(b"retry-after", b"")
     retry_after = float(seconds) if seconds.isdigit() else 0.0
     refused = problem.get("outcome") == "refused"
-    return Failure(str(problem["code"]), str(problem["detail"]), refused, retry_after, problem)
+    code = "row_deleted" if problem.get("deleted") else str(problem["code"])
+    return Failure(code, str(problem["detail"]), refused, retry_after, problem, not reply.is_direct)

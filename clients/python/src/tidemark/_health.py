@@ -51,12 +51,11 @@ class Health:
         """Every replica: the better ones first, and among equals the nearer."""
         return sorted(range(len(self._replicas)), key=lambda at: self._replicas[at].condition)
 
-    def order_without_unresponsive(self) -> list[int]:
-        """As `order`, without the unresponsive ones unless all are."""
+    def order_without(self, resting: Collection[int]) -> list[int]:
+        """As `order`, without those of `resting` that are unresponsive, unless none is left."""
+        left_out = {at for at in resting if self._replicas[at].condition == Condition.UNRESPONSIVE}
         order = self.order()
-        return [
-            at for at in order if self._replicas[at].condition != Condition.UNRESPONSIVE
-        ] or order
+        return [at for at in order if at not in left_out] or order
 
     def take_alternative(self, asked: Collection[int]) -> int | None:
         """The best replica, besides those `asked`, that may give a fresher answer than they did.

@@ -1,5 +1,6 @@
 """HTTP/1.1 messages, for both transports. No I/O. `httptools` parses the answers."""
 
+import hashlib
 import os
 import ssl
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from urllib.parse import quote, urlsplit
 
 import httptools
 
-from . import _json
+from ._json import parse_json
 
 Trust: TypeAlias = str | os.PathLike[str] | ssl.SSLContext | None
 
@@ -60,6 +61,12 @@ def tls_context(origins: list[Origin], trust: Trust) -> ssl.SSLContext | None:
     return ssl.create_default_context(cafile=trust) if is_needed else None
 
 
+def connection_id(client: tuple[Any, ...], server: tuple[Any, ...]) -> bytes:
+    """Names a connection by its two ends, as `crates/api/src/connection.rs` does."""
+    ends = " ".join(f"{host} {port}" for host, port, *_ in (client, server))
+    return hashlib.sha256(ends.encode()).hexdigest().encode()
+
+
 @dataclass(slots=True)
 class Request:
     """A request, and its deadlines on the clock of `time.monotonic`."""
@@ -82,8 +89,9 @@ class Stream(Protocol):
 class Response:
     """An answer, as far as it has arrived."""
 
-    def __init__(self, request: Request) -> None:
+    def __init__(self, request: Request, connection_id: bytes) -> None:
         self.request = request
+        self._connection_id = connection_id
         self.status = 0
         """0 until all headers have arrived."""
         self.headers: dict[bytes, bytes] = {}
@@ -101,6 +109,11 @@ class Response:
         return 200 <= self.status < 300
 
     @property
+    def is_direct(self) -> bool:
+        """Whether it names this very connection, which shows that no proxy repeated the request."""
+        return self.headers.get(b"tidemark-connection") == self._connection_id
+
+    @property
     def is_open_stream(self) -> bool:
         return self.request.is_stream and self.is_success
 
@@ -113,7 +126,7 @@ class Response:
     @property
     def json(self) -> Any:
         if self._decoded is None:
-            self._decoded = _json.decode(self.take_body())
+            self._decoded = parse_json(self.take_body())
         return self._decoded
 
     def take_body(self) -> bytes:

@@ -89,8 +89,11 @@ class Attempts:
             self.key = self._keys.make(replica)
         return self.key
 
-    def failed(self, code: str, refused: bool, has_clock: bool) -> bool:
+    def failed(self, code: str, refused: bool, has_clock: bool, may_be_repeat: bool) -> bool:
         """Notes why the last attempt failed. Says whether a key with another time may do better."""
+        # Every replica rejects such a request, before it looks at the key and adds its clock.
+        is_malformed = code in ("invalid", "too_large") and not has_clock
+        self.may_be_stored |= may_be_repeat and not is_malformed
         # Until the first answer, keys are dated by this machine's clock, which may be wrong.
         if code in ("key_expired", "invalid") and has_clock and not self.may_be_stored:
             is_first, self._was_redated = not self._was_redated, True

@@ -8,11 +8,12 @@ from typing import Any, Self, TypeVar, cast
 
 from . import _calls
 from ._admission import Admission
-from ._calls import Call, KeyRange, Pages, Query
+from ._calls import Call, KeyRange, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
+from ._rows import Rows
 from ._session import Session
 from ._sync_transport import Connection, Transport
 from ._watch import WatchCursor
@@ -151,15 +152,15 @@ class Client:
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
-    ) -> Iterator[Row]:
+    ) -> Rows:
         """Every row whose key starts with `prefix`. A later page may be newer, but never older.
 
         A row of more than 64 MiB is passed to `on_too_large`, or else raises `RowTooLarge`.
 
-        The rows do not say whether they are stale: use `page` to know, or `pull="strong"`.
+        The iterator has the `version` of its latest page, and is `stale` if any page was.
         """
         keys = KeyRange(prefix, after, before, reverse)
-        return self._rows(_calls.scan(table, keys, page_size, pull), on_too_large)
+        return Rows(self._call, _calls.scan(table, keys, page_size, pull), on_too_large)
 
     def query_page(
         self,
@@ -195,13 +196,13 @@ class Client:
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
-    ) -> Iterator[Row]:
+    ) -> Rows:
         """Every row that `query_page` would find, fetched a page at a time as `scan` does.
 
         A row whose indexed values change between two pages may come twice, or not at all.
         """
         query = Query(table, index, equals, from_, to, prefix)
-        return self._rows(_calls.query(query, after, page_size, pull), on_too_large)
+        return Rows(self._call, _calls.query(query, after, page_size, pull), on_too_large)
 
     def count(
         self,
@@ -264,10 +265,6 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-    def _rows(self, pages: Pages, on_too_large: Callable[[RowId], object] | None) -> Iterator[Row]:
-        while pages.call is not None:
-            yield from pages.take(self._call(pages.call).value, on_too_large)
 
     def _call(self, call: Call[T]) -> T:
         return _execute(self._http.get(), self._fleet.plan(call, self._session))

@@ -9,7 +9,16 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any
 
-from ._http import STREAM_TIMEOUT, NotSent, Origin, Parser, Request, Response, TransportError
+from ._http import (
+    STREAM_TIMEOUT,
+    NotSent,
+    Origin,
+    Parser,
+    Request,
+    Response,
+    TransportError,
+    connection_id,
+)
 from ._pool import Pool
 
 READ_SIZE = 1 << 16
@@ -20,11 +29,12 @@ class Connection:
 
     def __init__(self, connected: socket.socket) -> None:
         self._socket = connected
+        self._id = connection_id(connected.getsockname(), connected.getpeername())
         self._parser = Parser()
 
     def exchange(self, request: Request) -> Response:
         """Sends the request. Returns once its answer is complete, or its stream is open."""
-        response = self._response = self._parser.response = Response(request)
+        response = self._response = self._parser.response = Response(request, self._id)
         try:
             self._socket.settimeout(_time_left(request.head_deadline))
             self._socket.sendall(request.data)

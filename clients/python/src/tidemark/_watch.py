@@ -80,6 +80,9 @@ class WatchCursor:
         self._partial_line, self._fields, self._messages = bytearray(), {}, deque()
         response = yield from self._fleet.plan(call, self.session, first)
         self._origin, self._connected_at = response.request.origin, time.monotonic()
+        # No event tells of what lies before the bookmark, so the session's reads must have it. This
+        # waits until a replica has accepted the bookmark, since a bad one would fail every call.
+        self._advance_session(Message(None, self.bookmark))
         assert response.stream is not None
         return response.stream
 

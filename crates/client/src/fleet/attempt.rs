@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpInfo;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
-use tidemark_api::Outcome;
+use tidemark_api::{CONNECTION_HEADER, Outcome, connection_id};
 use tidemark_retry::{Condition, Setback};
 use tokio::time::timeout;
 
@@ -32,8 +33,10 @@ pub(crate) struct Attempt<'a> {
 /// Why an attempt failed.
 pub(crate) struct Failure {
     pub error: Error,
-    /// Whether it is certain that the request had no effect.
+    /// Whether the request was refused, or never sent.
     pub refused: bool,
+    /// Whether a proxy may have sent it before, with another outcome.
+    pub may_be_repeat: bool,
     /// Whether every other attempt would fail in the same way.
     pub is_final: bool,
     /// Whether the call must go on even if the client fails fast.
@@ -158,22 +161,29 @@ impl Attempt<'_> {
             tide: Option<u64>,
             #[serde(default)]
             shedding: bool,
+            #[serde(default)]
+            deleted: bool,
             #[serde(flatten)]
             hints: Hints,
         }
         let (status, retry_after) = (response.status(), retry_after(&response));
+        let is_direct = is_direct(&response);
         // Only a replica's own answer makes a write refused. A proxy's 502 proves nothing.
-        let Ok(Problem { code, detail, outcome, session, index, tide, shedding, hints }) =
+        let Ok(Problem { code, detail, outcome, session, index, tide, shedding, deleted, hints }) =
             response.json().await
         else {
             return self.bare_status(status);
         };
+        let code = if deleted { Code::RowDeleted } else { code };
         let error = match (code, index.zip(tide)) {
             (Code::ConditionFailed, Some((index, tide))) => Error::ConditionFailed { index, tide },
             _ => Error::Answered { replica: self.url(), code, detail },
         };
         let refused = outcome == Some(Outcome::Refused);
-        Failure { refused, hints, session, retry_after, shedding, ..Failure::unsent(error) }
+        // Every replica rejects such a request, before it looks at the key and adds its clock.
+        let is_malformed = matches!(code, Code::Invalid | Code::TooLarge) && hints.clock.is_none();
+        let (may_be_repeat, unsent) = (!is_direct && !is_malformed, Failure::unsent(error));
+        Failure { refused, may_be_repeat, hints, session, retry_after, shedding, ..unsent }
     }
 
     /// The failure for an error that a proxy or the HTTP/2 layer has answered with.
@@ -202,6 +212,7 @@ impl Failure {
         Self {
             error,
             refused: true,
+            may_be_repeat: false,
             is_final,
             needs_retry: false,
             hints,
@@ -220,6 +231,13 @@ impl Failure {
             needs_retry: self.needs_retry,
         }
     }
+}
+
+/// Whether the answer names this very connection, which shows that the request was sent only once.
+fn is_direct(response: &Response) -> bool {
+    let named = response.headers().get(CONNECTION_HEADER);
+    let ends = response.extensions().get::<HttpInfo>();
+    named.zip(ends).is_some_and(|(id, it)| *id == connection_id(it.local_addr(), it.remote_addr()))
 }
 
 fn retry_after(response: &Response) -> Duration {

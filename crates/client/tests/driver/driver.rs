@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
-use futures::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{JsonCondition, JsonOp, JsonRow, OpKind};
 use tidemark_client::{
     Answer, Client, Code, Condition, Error, Event, Json, Op, Options, Pull, Query, Row, RowId,
-    Scan, Watch, WatchOptions, WriteError, WriteOptions,
+    Rows, Scan, Watch, WatchOptions, WriteError, WriteOptions,
 };
 
 /// The arguments of every call.
@@ -224,16 +224,16 @@ impl Call {
     }
 
     /// The rows, with its key in place of each that is too large.
-    async fn all_rows(
-        &self,
-        rows: impl Stream<Item = Result<Row, Error>>,
-    ) -> Result<Outcome, Error> {
+    async fn all_rows(&self, mut stream: Rows<'_>) -> Result<Outcome, Error> {
         let encode = |row: Result<Row, Error>| match row {
             Err(Error::RowTooLarge { key }) if self.skips_large => Ok(to_raw_value(&key).unwrap()),
             row => row.map(|row| to_raw_value(&row).unwrap()),
         };
-        let rows: Vec<_> = rows.map(encode).collect().await;
-        Ok(ok(rows.into_iter().collect::<Result<Vec<_>, _>>()?))
+        let rows: Vec<_> = stream.by_ref().map(encode).collect().await;
+        let value = rows.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let version = stream.version().unwrap().clone();
+        let read = Answer { value, version, stale: stream.stale(), age_ms: stream.age_ms() };
+        Ok(answer(read, |rows| rows))
     }
 }
 

@@ -79,6 +79,7 @@ struct WriteAnswer {
     responses(
         (status = 200, description = "Saved", body = WriteAnswer),
         (status = 409, description = "`no_such_row`: `if_exists` named a row that does not exist. \
+            With `deleted`, it is the `row_deleted` of a write with a dated key. \
             `condition_failed`: the condition `index` was false at `tide`",
             body = Problem, content_type = "application/problem+json"),
         (status = 410, description = "`key_expired`: a dated key is older than the database remembers",
@@ -183,6 +184,11 @@ async fn save(
             problem
         }
     };
+    // Programs that make dated keys make a new one after a refusal whose code they do not know. That
+    // would start a new row. They all know that `no_such_row` is final.
+    if key.is_some_and(|key| key.born().is_some()) {
+        problem = problem.with_deleted_as_missing();
+    }
     problem.keyed = keyed.map(Box::new);
     Err(problem)
 }

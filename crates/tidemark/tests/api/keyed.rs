@@ -68,6 +68,24 @@ async fn row_deleted_is_final_for_its_key() {
 }
 
 #[tokio::test]
+async fn a_dated_key_gets_row_deleted_as_no_such_row() {
+    const STRONG: &str = "/v1/write?timeout_ms=60000&pull=strong";
+    let (_cluster, client) = start(1, &[]).await;
+    let key = format!("tidemark:{}.scan", now());
+    let (keyed, body) = (client.with("Idempotency-Key", &key), json!({"ops": [incr(1)]}));
+    client.write(&[incr(1)]).await.ok();
+    let mut waiting = keyed.begin_post(STRONG, body.clone()).await;
+    client.write(&[json!({"op": "delete", "table": "t", "key": "k"})]).await.ok();
+    waiting.send("}").await;
+    waiting.answer().await.refused(409, "no_such_row");
+
+    let again = keyed.post(STRONG, body.to_string()).await;
+    let again = again.problem(409, "no_such_row");
+    assert_eq!([&again["replayed"], &again["deleted"]], [true, true]);
+    assert!(client.keys().await.is_empty());
+}
+
+#[tokio::test]
 async fn any_other_string_of_up_to_255_bytes_is_a_plain_key() {
     let (_cluster, client) = start(1, &[]).await;
     let (longest, uuid_v4) = ("k".repeat(255), "017f22e2-79b0-4cc3-98c4-dc0c0c07398f");

@@ -65,6 +65,8 @@ struct Problem {
     code: String,
     detail: String,
     outcome: Option<String>,
+    #[serde(default)]
+    deleted: bool,
 }
 
 /// A failure, with the outcome that it implies if the call was a write.
@@ -212,7 +214,14 @@ async fn send(request: RequestBuilder) -> Result<Vec<u8>, CallFailure> {
         return Ok(body.into());
     }
     Err(match serde_json::from_slice(&body) {
-        Ok(Problem { code, detail, outcome }) if is_problem => CallFailure {
+        // A dated key's form of `row_deleted` is recorded as that, and so is judged as that.
+        Ok(Problem { code, detail, outcome, deleted: true })
+            if is_problem && status == StatusCode::CONFLICT && code == "no_such_row" =>
+        {
+            let failure = Failure { status: Some(422), code: "row_deleted".into(), detail };
+            CallFailure { failure, outcome }
+        }
+        Ok(Problem { code, detail, outcome, .. }) if is_problem => CallFailure {
             failure: Failure { status: Some(status.as_u16()), code, detail },
             outcome,
         },

@@ -1,0 +1,37 @@
+"""Values that only Python has. `clients/tests/test_values.py` has those that all clients share."""
+
+import copy
+import json
+import pickle
+from decimal import Decimal
+from enum import IntEnum
+
+import pytest
+
+from tidemark import ExactNumber, parse_json, stringify_json
+
+LONG = "0.10000000000000001"
+
+
+def test_a_long_decimal_is_a_float_that_keeps_its_digits() -> None:
+    long, short = parse_json(f"[{LONG}, 0.10]")
+    assert (type(long), type(short)) == (ExactNumber, float)
+    assert (long * 10, json.dumps(long), long) == (1.0, "0.1", Decimal(LONG))
+    assert long != ExactNumber("0.10000000000000002")
+    for same in long, copy.deepcopy(long), pickle.loads(pickle.dumps(long)):
+        assert stringify_json(same) == str(same) == LONG
+    assert str(parse_json(huge := "1e" + "9" * 30)) == huge
+
+
+def test_python_types_are_written_as_the_json_that_they_equal() -> None:
+    twice = [IntEnum("Level", "LOW")(1), True]
+    value = {"é\n": (Decimal(LONG), twice, twice, {}, None)}
+    assert stringify_json(value) == f'{{"é\\n":[{LONG},[1,true],[1,true],{{}},null]}}'
+
+
+def test_what_would_be_read_back_as_something_else_is_refused() -> None:
+    circle: list[object] = []
+    circle.append(circle)
+    for value in float("nan"), Decimal("inf"), {1: "a"}, {"a"}, b"a", circle:
+        with pytest.raises((TypeError, ValueError), match="JSON"):
+            stringify_json([value])

@@ -1,0 +1,24 @@
+// What only JavaScript's values can show. clients/tests/test_values.py runs it, with a replica's URL.
+
+import assert from "node:assert/strict";
+import process from "node:process";
+
+import { Client, ExactNumber, RowId } from "tidemark-client";
+
+const db = new Client(process.argv[2]);
+const id = new RowId("t", "k");
+
+for (const value of [-0, 2 ** 53, -(2 ** 60), 1e21, 2n ** 60n, new ExactNumber("1e400")]) {
+  await db.write([id.set("v", value), id.incr("n", -0)]);
+  assert.deepEqual((await db.get(id)).value.registers.v, value);
+}
+for (const value of [NaN, new Map(), new Date(NaN), [undefined]]) {
+  await assert.rejects(db.write([id.set("v", value)]), TypeError);
+}
+assert.equal(new ExactNumber("0.10000000000000001") * 10, 1);
+
+await db.write([id.set("toString", 1), id.incr("__proto__")]);
+const { registers, counters, sets } = (await db.get(id)).value;
+assert.deepEqual([registers.toString, counters.__proto__], [1, 1n]);
+for (const fields of [registers, counters, sets]) assert.equal(fields.constructor, undefined);
+db.close();
