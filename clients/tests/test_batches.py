@@ -1,6 +1,9 @@
 """Concurrent `get`s share requests, and each still behaves as if it were alone."""
 
 import re
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from cluster import Cluster, send
@@ -69,3 +72,23 @@ def test_a_batch_moves_each_session_and_fails_over(cluster: Cluster, connect: ty
 
     cluster.kill(0)
     assert counters(sessions) == [None] * 10
+
+
+def test_the_time_in_a_batch_counts_towards_retry_for(connect: type[Client]) -> None:
+    class Behind(BaseHTTPRequestHandler):
+        """Takes most of `retry_for` over a batch."""
+
+        def do_POST(self) -> None:
+            if b"cached_only" in self.rfile.read(int(self.headers["Content-Length"])):
+                time.sleep(7)
+            self.send_response(503)
+            self.end_headers()
+            self.wfile.write(b'{"code":"behind_session","detail":""}')
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Behind) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        db = connect(f"http://127.0.0.1:{server.server_port}", timeout=10, retry_for=12)
+        began = time.monotonic()
+        assert counters([db.session() for _ in range(4)]) == ["behind_session"] * 4
+        assert 7 < time.monotonic() - began < 16
+        server.shutdown()

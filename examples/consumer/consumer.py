@@ -29,7 +29,9 @@ def handle(db: Client, queue: Queue, message: Message) -> str:
     # The operations depend only on the message, so that every delivery makes the same write.
     scan = RowId("shipments", message.body["shipment"]).incr("scans", message.body["parcels"])
     try:
-        saved = db.write([scan], idempotency_key=f"scans/{message.id}")
+        # In a session of its own, or a restored database would reject the session's token with
+        # `invalid`, and every message would look wrong.
+        saved = db.session().write([scan], idempotency_key=f"scans/{message.id}")
     except TidemarkError as error:
         if error.is_transient:
             # It may have been saved or not. The next delivery is right in both cases.

@@ -1,7 +1,9 @@
 """What only the Python client has, or what only Python can set up. `clients/tests` has the rest."""
 
 import asyncio
+import copy
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import Cluster
@@ -83,3 +85,21 @@ def test_mistakes_that_would_go_unnoticed_are_type_errors() -> None:
         db.count("shipments", "heavy", "SY")
     with pytest.raises(TypeError, match="only_if"):
         bool(S1.exists())
+
+
+def test_copies_of_a_client_make_different_keys(cluster: Cluster) -> None:
+    with Client(cluster.start(1, latency="none")) as original:
+        with copy.deepcopy(original) as one, copy.deepcopy(original) as other:
+            for db in [one, other] * 20:
+                db.write([S1.incr("scans")])
+        row = original.get(S1, pull="strong").value
+    assert row == Row(S1.table, S1.key, {}, {"scans": 40}, {})
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_the_event_loops_of_threads_may_share_a_client(cluster: Cluster) -> None:
+    db = AsyncClient(cluster.start(1, latency="none"), retry_for=60)
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(lambda _: asyncio.run(db.write([S1.incr("scans")])), range(1000)))
+    row = asyncio.run(db.get(S1, pull="strong")).value
+    assert row == Row(S1.table, S1.key, {}, {"scans": 1000}, {})

@@ -28,6 +28,8 @@ export interface Call<T> {
   readonly isStream?: boolean;
   /** Whether it takes only what a replica has at once. That one is behind is then no fault. */
   readonly isBatch?: boolean;
+  /** When its time started to run, if it has been in a batch. */
+  readonly began?: number;
 }
 
 interface WireRow {

@@ -65,9 +65,10 @@ export class Client {
 
   /** One row, or `null` if it does not exist. */
   async get(row: RowId, options: options.ReadOptions = {}): Promise<Answer<Row | null>> {
+    const began = performance.now();
     const batched = await this.#batches.get(row, options, this.#session);
     if (batched) return batched;
-    const answer = await this.read([row], options);
+    const answer = await this.#send({ ...calls.read([row], options), began });
     return { ...answer, value: answer.value[0] ?? null };
   }
 

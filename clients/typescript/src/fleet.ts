@@ -94,7 +94,7 @@ export class Fleet {
     if (call.write && this.#forWrites) return this.#forWrites.send(call, session);
     if (this.#isClosed) throw new Error("this client is closed");
     const limit = this.retryForMs - Math.min(TIMER_SLACK_MS, this.retryForMs / 10);
-    const deadline = performance.now() + (limit || Infinity);
+    const deadline = (call.began ?? performance.now()) + (limit || Infinity);
     const sending = { call, session, sent: session.token, deadline, permit: new Permit() };
     const host = call.index === undefined ? undefined : this.replicas.hostOf(call.index);
     try {
@@ -146,7 +146,8 @@ export class Fleet {
     }
     const lane = call.isSlow || call.write ? this.#lanes.slow : this.#lanes.reads;
     if (!(await permit.move(lane, this.#spareMs(deadline), call.signal))) {
-      const detail = "the client had too many calls in flight, and never sent this one";
+      const detail =
+        "the call waited for others in flight until its time was up, and was never sent";
       throw new Failure({ code: "overloaded", detail, replica: "the client" }, true).toError(
         attempts,
       );

@@ -8,6 +8,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::batches::Call;
 use crate::envelope::Envelope;
@@ -23,6 +24,8 @@ const DIGEST: &str = "/v1/digest";
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Needs<'a> {
     Rows,
+    /// Rows, for a call that began at this time, in a batch.
+    RowsSince(Instant),
     Index(&'a str),
     /// Only what it has at once. That it is behind is then no sign of a fault.
     NoWait,
@@ -111,13 +114,14 @@ impl Client {
     /// request.
     pub async fn get(&mut self, row: &RowId, pull: Pull) -> Result<Answer<Option<Row>>, Error> {
         let fleet = self.fleet.clone();
-        let call = Call::begin(&fleet);
+        let (call, began) = (Call::begin(&fleet), Instant::now());
         if let Some(result) = call.in_batch(&self.session, row, pull).await {
             return result;
         }
         // In a body and not in the path, where URL parsers would take the key `..` for the parent
         // directory.
-        let answer = self.read(std::slice::from_ref(row), pull).await?;
+        let answer =
+            self.read_for(Needs::RowsSince(began), std::slice::from_ref(row), pull).await?;
         Ok(answer.map(|rows| rows.into_iter().next().flatten()))
     }
 
@@ -127,13 +131,22 @@ impl Client {
         rows: &[RowId],
         pull: Pull,
     ) -> Result<Answer<Vec<Option<Row>>>, Error> {
+        self.read_for(Needs::Rows, rows, pull).await
+    }
+
+    async fn read_for(
+        &mut self,
+        needs: Needs<'_>,
+        rows: &[RowId],
+        pull: Pull,
+    ) -> Result<Answer<Vec<Option<Row>>>, Error> {
         #[derive(Serialize, Deserialize)]
         struct Listed<T> {
             rows: T,
         }
         let body = json_body(&Listed { rows });
         let answer: Answer<Listed<_>> =
-            self.send_read(Method::POST, "/v1/read", pull, body).await?;
+            self.send_read_of(needs, Method::POST, "/v1/read", pull, body).await?;
         Ok(answer.map(|found| found.rows))
     }
 
@@ -268,8 +281,10 @@ impl Client {
         };
         let index = if let Needs::Index(index) = needs { Some(index) } else { None };
         let host = index.and_then(|index| self.fleet.index_hosts.get(index));
+        let began = if let Needs::RowsSince(began) = needs { began } else { Instant::now() };
+        let begin = |first| self.fleet.begin(first, Access::Read, expected).since(began);
         let (mut answer, mut replica) =
-            self.fleet.retry_with(host, Access::Read, expected, attempt, on_failure).await?;
+            self.fleet.retry_with(begin(host), attempt, on_failure).await?;
         if needs != Needs::NoWait {
             self.fleet.record_freshness(replica, answer.0.stale);
         }
@@ -278,8 +293,7 @@ impl Client {
             && pull == Pull::Recent
             && let Some(first) = self.fleet.take_alternative(&asked)
         {
-            let retry =
-                self.fleet.retry_with(Some(first), Access::Read, expected, attempt, |_, _| {});
+            let retry = self.fleet.retry_with(begin(Some(first)), attempt, |_, _| {});
             // If no other replica answers, a stale answer is better than none.
             let Ok((other, from)) = retry.await else { break };
             asked.extend([first, from]);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reqwest::Url;
 pub(crate) use tidemark_retry::{Access, ExpectedLatency};
-use tidemark_retry::{Condition, Limits, Retries};
+use tidemark_retry::{Condition, Limits, Retries, Rounds};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
@@ -84,20 +84,27 @@ impl Fleet {
         expected: ExpectedLatency,
         attempt: impl Fn(Attempt<'a>) -> F,
     ) -> Result<(T, usize), Error> {
-        self.retry_with(None, Access::Read, expected, attempt, |_, _| {}).await
+        self.retry_with(self.begin(None, Access::Read, expected), attempt, |_, _| {}).await
     }
 
-    /// As [`Self::retry`], starting at the replica `first` if there is one. `on_failure` sees each
-    /// failure before the decision to retry, and may change it.
-    pub async fn retry_with<'a, T, F: Future<Output = Result<T, Failure>>>(
-        &'a self,
+    /// Begins a call, at the replica `first` or else at the best one.
+    pub fn begin(
+        &self,
         first: Option<usize>,
         access: Access,
         expected: ExpectedLatency,
+    ) -> Rounds<'_> {
+        self.retries.begin(first, access, expected)
+    }
+
+    /// As [`Self::retry`], for a call that has begun. `on_failure` sees each failure
+    /// before the decision to retry, and may change it.
+    pub async fn retry_with<'a, T, F: Future<Output = Result<T, Failure>>>(
+        &'a self,
+        mut rounds: Rounds<'a>,
         attempt: impl Fn(Attempt<'a>) -> F,
         on_failure: impl Fn(usize, &mut Failure),
     ) -> Result<(T, usize), Error> {
-        let mut rounds = self.retries.begin(first, access, expected);
         if !rounds.wait_for_room().await {
             let detail = "the replicas are shedding load, so this call was never sent".into();
             return Err(Error::Answered {

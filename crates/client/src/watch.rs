@@ -328,11 +328,8 @@ impl Subscription {
                 Ok((connection, start))
             }
         };
-        Ok(self
-            .fleet
-            .retry_with(Some(first), Access::Read, ExpectedLatency::Slow, attempt, |_, _| {})
-            .await?
-            .0)
+        let rounds = self.fleet.begin(Some(first), Access::Read, ExpectedLatency::Slow);
+        Ok(self.fleet.retry_with(rounds, attempt, |_, _| {}).await?.0)
     }
 }
 

@@ -177,7 +177,10 @@ impl Client {
         };
         let is_slow = pull == Pull::Strong || is_conditional;
         let expected = if is_slow { ExpectedLatency::Slow } else { ExpectedLatency::Quick };
-        match fleet.retry_with(None, Access::Write, expected, attempt, on_failure).await {
+        match fleet
+            .retry_with(fleet.begin(None, Access::Write, expected), attempt, on_failure)
+            .await
+        {
             Ok((Written { saved, session, replayed, .. }, replica)) => {
                 fleet.record_freshness(replica, false);
                 self.session.advance(sent, &session);

@@ -90,6 +90,12 @@ impl Retries {
 }
 
 impl Rounds<'_> {
+    /// Counts the call's time from `began`, for a call that has made other requests already.
+    #[must_use]
+    pub fn since(self, began: Instant) -> Self {
+        Self { began, ..self }
+    }
+
     /// Waits until the first attempt may go out. Returns false if the call is to be refused as
     /// overloaded, without one.
     pub async fn wait_for_room(&mut self) -> bool {

@@ -25,7 +25,7 @@ T = TypeVar("T")
 class AsyncClient:
     """One session with a database, as `Client` is, for `asyncio`.
 
-    Tasks may share one, and their calls run side by side.
+    Tasks may share one, even those of several event loops, and their calls run side by side.
     """
 
     def __init__(

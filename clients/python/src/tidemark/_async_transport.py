@@ -4,6 +4,7 @@ import asyncio
 import math
 import ssl
 import time
+from contextlib import suppress
 from typing import cast
 
 from ._admission import Lanes, make_lanes
@@ -129,36 +130,52 @@ class Connection(asyncio.Protocol):
 
 
 class Transport:
-    """The connections of one client in one process."""
+    """The connections of one client in one process.
+
+    Each event loop has its own, and its own lanes, since several may run at once in threads.
+    """
 
     def __init__(self, origins: list[Origin], tls: ssl.SSLContext | None) -> None:
-        self._pool = Pool[Connection](origins)
+        self._origins = origins
         self._tls = tls
-        self._loop: asyncio.AbstractEventLoop | None = None
+        self._by_loop: dict[asyncio.AbstractEventLoop, tuple[Pool[Connection], Lanes]] = {}
+        self._is_closed = False
 
     def lanes(self) -> Lanes:
-        """Each call starts with this. Nothing that belongs to an earlier event loop is used."""
-        if (loop := asyncio.get_running_loop()) is not self._loop:
-            self._pool.clear()
-            self._loop, self._lanes = loop, make_lanes()
-        return self._lanes
+        return self._of_running_loop()[1]
 
     async def send(self, request: Request) -> Response:
         """Sends the request once. Raises `TransportError`."""
-        origin = request.origin
-        connection = self._pool.take(origin) or await self._connect(
-            origin, request.connect_deadline
-        )
+        origin, pool = request.origin, self._of_running_loop()[0]
+        connection = pool.take(origin) or await self._connect(origin, request.connect_deadline)
         try:
             response = await connection.exchange(request)
         except BaseException as error:
-            self._pool.discard(connection, origin, error)
+            pool.discard(connection, origin, error)
             raise
-        self._pool.release(connection, response)
+        pool.release(connection, response)
         return response
 
     def close(self) -> None:
-        self._pool.close()
+        """Has each event loop close its own connections."""
+        self._is_closed = True
+        for loop, (pool, _) in self._by_loop.copy().items():
+            if loop is asyncio.get_running_loop():
+                pool.close()
+                continue
+            # The loop may have been closed.
+            with suppress(RuntimeError):
+                loop.call_soon_threadsafe(pool.close)
+
+    def _of_running_loop(self) -> tuple[Pool[Connection], Lanes]:
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        if (loop := asyncio.get_running_loop()) not in self._by_loop:
+            for earlier in self._by_loop.copy():
+                if earlier.is_closed():
+                    self._by_loop.pop(earlier, None)
+            self._by_loop[loop] = Pool(self._origins), make_lanes()
+        return self._by_loop[loop]
 
     async def _connect(self, origin: Origin, deadline: float) -> Connection:
         loop, tls = asyncio.get_running_loop(), self._tls if origin.is_tls else None

@@ -7,6 +7,7 @@ batch cannot settle, each call then does by itself.
 
 import asyncio
 import copy
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -80,12 +81,15 @@ class Batches:
     async def get(self, row: RowId, pull: Pull, session: Session) -> Answer[Row | None]:
         self._calls_in_progress += 1
         try:
+            began = time.monotonic()
             may_join = pull in ("recent", "none") and len(session.token or "") <= MAX_TOKENS_SIZE
             if may_join and self._calls_in_progress > 1:
                 answer = await self._get_in_batch(row, pull, session)
                 if answer is not None:
                     return answer
-            alone: Answer[Row | None] = await self._send(_calls.get(row, pull), session)
+            call = _calls.get(row, pull)
+            call.began = began
+            alone: Answer[Row | None] = await self._send(call, session)
             return alone
         finally:
             self._calls_in_progress -= 1

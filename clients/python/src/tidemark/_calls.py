@@ -57,6 +57,8 @@ class Call(Generic[T]):
 
     is_batch: bool = False
     """Whether it takes only what a replica has at once. That one is behind is then no fault."""
+    began: float | None = None
+    """When its time started to run, if it has been in a batch."""
 
     @property
     def is_read(self) -> bool:

@@ -142,7 +142,7 @@ class Fleet:
         if call.is_write and self._for_writes:
             return (yield from self._for_writes.plan(call, session))
         limit = self.retry_for - min(TIMER_SLACK, self.retry_for / 10)
-        deadline, sent = time.monotonic() + (limit or math.inf), session.token
+        deadline, sent = (call.began or time.monotonic()) + (limit or math.inf), session.token
         if call.index is not None:
             first = self._index_hosts.get(call.index)
         result, received, index = yield from self._retry(call, session, sent, first, deadline)
@@ -186,7 +186,9 @@ class Fleet:
                 raise held.as_error(attempts, "the client")
         lane = Lane.READS if call.is_quick and not call.is_write else Lane.SLOW
         if not (yield from self._admit(lane, deadline)):
-            detail = "the client had too many calls in flight, and never sent this one"
+            detail = (
+                "the call waited for others in flight until its time was up, and was never sent"
+            )
             raise Failure("overloaded", detail).as_error(attempts, "the client")
         yield from self._probe_nearer_replica(deadline)
         order = self._health.order()

@@ -5,13 +5,10 @@ the replica that gets the first attempt. Both come from `/readyz` or from earlie
 with no home, or with a wrong one, is just as safe, and its write takes longer.
 """
 
-import itertools
 import secrets
 import time
 from dataclasses import dataclass
 from typing import Any
-
-from ._process import PerProcess
 
 # The most answers in a row that must agree on a home before it is used.
 MAX_CONFIRMATIONS = 64
@@ -47,15 +44,14 @@ class Keys:
 
     def __init__(self, replicas: int) -> None:
         self._homes = [_Home() for _ in range(replicas)]
-        self._nonce = PerProcess(lambda: secrets.token_hex(6))
-        self._counter = itertools.count(1)
         # A replica's `clock` minus the monotonic one.
         self._offset: float | None = None
 
     def make(self, replica: int | None) -> str:
         """A new key, whose home is at `replica`, if there is one."""
         now = time.time() if self._offset is None else time.monotonic() + self._offset
-        name = f"{self._nonce.get()}{next(self._counter):x}"
+        # Drawn each time, since a fork or a copy of the client would repeat a counter.
+        name = secrets.token_urlsafe(12)
         home = "" if replica is None else self._homes[replica].suffix()
         return f"tidemark:{max(int(now), 0)}.{name}{home}"
 

@@ -59,13 +59,10 @@ class Pool(Generic[C]):
             # The other connections may have been lost without notice too, as in a firewall.
             self._close_idle(origin)
 
-    def clear(self) -> None:
-        for origin in self._idle:
-            self._close_idle(origin)
-
     def close(self) -> None:
         self._is_closed = True
-        self.clear()
+        for origin in self._idle:
+            self._close_idle(origin)
 
     def _close_idle(self, origin: Origin) -> None:
         with suppress(IndexError):

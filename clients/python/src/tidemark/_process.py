@@ -1,4 +1,4 @@
-"""State that a forked process must not share with its parent: connections, locks and key nonces."""
+"""State that a forked process must not share with its parent: connections and locks."""
 
 import os
 from collections.abc import Callable
