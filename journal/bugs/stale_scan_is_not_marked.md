@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What is left.** The libraries' `scan` gives bare rows too. Their `page` has the mark, and `pull=strong` never gives a stale row.
+The libraries' `scan` had [the same fault](scan_hides_that_it_is_stale.md).
 
 **Found by** an independent check of the clients and connectors.

@@ -1,10 +1,12 @@
 """The queue consumer in `examples/` counts each message once, whatever fails."""
 
+import importlib
 import sqlite3
 import subprocess
 import sys
 from collections import Counter
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 from cluster import ROOT, Cluster, wait_until
@@ -68,3 +70,25 @@ def test_each_message_counts_once_although_it_is_delivered_again(cluster: Cluste
         assert outcomes()["replayed"] > 0
         left = queue.execute("SELECT id FROM messages WHERE rejected_because NOTNULL ORDER BY id")
         assert left.fetchall() == [("invalid",), ("old",)]
+
+
+def test_a_move_to_another_database_rejects_no_message(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.syspath_prepend(EXAMPLE)
+    consumer = importlib.import_module("consumer")
+    queue = consumer.Queue(str(tmp_path / "queue"))
+    (folder := tmp_path / "restored").mkdir()
+    with ExitStack() as stack:
+        restored = Cluster(folder)
+        stack.callback(restored.stop)
+        urls = [it.start(1, latency="none")[0] for it in (cluster, restored)]
+        db = stack.enter_context(Client(urls, timeout=20))
+
+        def deliver() -> object:
+            queue.send({"shipment": "S1", "parcels": 1})
+            return consumer.handle(db, queue, queue.receive(60))
+
+        assert deliver() in ("saved", "replayed")
+        cluster.kill(0)
+        assert deliver() in ("saved", "replayed")
