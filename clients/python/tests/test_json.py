@@ -4,7 +4,7 @@ import copy
 import json
 import pickle
 from decimal import Decimal
-from enum import IntEnum
+from http import HTTPStatus
 
 import pytest
 
@@ -24,9 +24,9 @@ def test_a_long_decimal_is_a_float_that_keeps_its_digits() -> None:
 
 
 def test_python_types_are_written_as_the_json_that_they_equal() -> None:
-    twice = [IntEnum("Level", "LOW")(1), True]
-    value = {"é\n": (Decimal(LONG), twice, twice, {}, None)}
-    assert stringify_json(value) == f'{{"é\\n":[{LONG},[1,true],[1,true],{{}},null]}}'
+    twice = [HTTPStatus.OK, True]
+    value: object = {"é\n": (Decimal(LONG), twice, twice, {}, None)}
+    assert stringify_json(value) == f'{{"é\\n":[{LONG},[200,true],[200,true],{{}},null]}}'
 
 
 def test_what_would_be_read_back_as_something_else_is_refused() -> None:
