@@ -28,6 +28,8 @@ export interface Call<T> {
   readonly isStream?: boolean;
   /** Whether it takes only what a replica has at once. That one is behind is then no fault. */
   readonly isBatch?: boolean;
+  /** When its time started to run, if it has been in a batch. */
+  readonly began?: number;
 }
 
 interface WireRow {
@@ -171,7 +173,12 @@ function pageOf(table: string, body: unknown): Page {
 
 function rowOf({ table, key, registers, counters, sets }: WireRow): Row {
   const exact = Object.entries(counters).map(([name, count]) => [name, BigInt(count)] as const);
-  return new Row(table, key, registers, Object.fromEntries(exact), sets);
+  return new Row(table, key, bare(registers), bare(Object.fromEntries(exact)), bare(sets));
+}
+
+/** A field may be called `constructor`, so its absence must not show what `Object` has. */
+function bare<T extends object>(fields: T): T {
+  return Object.setPrototypeOf(fields, null) as T;
 }
 
 function rowOrNull(row: WireRow | null): Row | null {
