@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text};
+use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text, TideNo};
 
 use crate::op::present;
 
@@ -42,6 +42,12 @@ pub struct JsonCondition {
     /// For a counter.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub at_most: Option<i128>,
+    /// For the row: a tide after which nothing was written to it.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub unchanged_since: Option<TideNo>,
+    /// For the row: a tide after which it was not deleted.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub not_deleted_since: Option<TideNo>,
 }
 
 /// The precondition for a write's `if`.
@@ -61,27 +67,39 @@ impl JsonCondition {
     fn parse(self) -> Result<Condition, Invalid> {
         let row = RowKey::new(&self.table, &self.key)?;
         let subject = (self.register, self.counter, self.set, self.member);
-        let test = match (subject, (self.exists, self.equals, self.at_least, self.at_most)) {
-            ((None, None, None, None), (Some(exists), None, None, None)) => Test::Row { exists },
-            ((Some(field), None, None, None), (Some(exists), None, None, None)) => {
+        let value = (self.exists, self.equals, self.at_least, self.at_most);
+        let test = match (subject, value, (self.unchanged_since, self.not_deleted_since)) {
+            ((None, None, None, None), (Some(exists), None, None, None), (None, None)) => {
+                Test::Row { exists }
+            }
+            ((Some(field), None, None, None), (Some(exists), None, None, None), (None, None)) => {
                 Test::Register { field, exists }
             }
-            ((Some(field), None, None, None), (None, Some(value), None, None)) => {
+            ((Some(field), None, None, None), (None, Some(value), None, None), (None, None)) => {
                 Test::Equals { field, value }
             }
-            ((None, Some(field), None, None), (None, None, Some(bound), None)) => {
+            ((None, Some(field), None, None), (None, None, Some(bound), None), (None, None)) => {
                 Test::AtLeast { field, bound }
             }
-            ((None, Some(field), None, None), (None, None, None, Some(bound))) => {
+            ((None, Some(field), None, None), (None, None, None, Some(bound)), (None, None)) => {
                 Test::AtMost { field, bound }
             }
-            ((None, None, Some(field), Some(member)), (Some(exists), None, None, None)) => {
-                Test::Member { field, member, exists }
+            (
+                (None, None, Some(field), Some(member)),
+                (Some(exists), None, None, None),
+                (None, None),
+            ) => Test::Member { field, member, exists },
+            ((None, None, None, None), (None, None, None, None), (Some(since), None)) => {
+                Test::Unchanged { since }
+            }
+            ((None, None, None, None), (None, None, None, None), (None, Some(since))) => {
+                Test::NotDeleted { since }
             }
             _ => {
                 let why = "a condition takes `table`, `key` and exactly one test: `exists`; \
                            `register` with `exists` or `equals`; `counter` with `at_least` or \
-                           `at_most`; or `set` with `member` and `exists`";
+                           `at_most`; `set` with `member` and `exists`; `unchanged_since`; or \
+                           `not_deleted_since`";
                 return Err(Invalid::Malformed(why.into()));
             }
         };

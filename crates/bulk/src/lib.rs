@@ -1,20 +1,25 @@
-//! Commands that change many rows of a live database. They are clients like any other: they need
-//! only a replica and a token, and every write has an idempotency key. So each can be interrupted and
-//! run again.
+//! Commands that change many rows of a live database. They are clients like any other, and each can
+//! be interrupted and run again.
+//!
+//! They use optimistic concurrency control. A write that was computed from a read has the condition
+//! that no tide since that read has changed its row (`conditional`).
 //!
 //! - [`load`] writes the rows of a file.
 //! - [`revert`] puts rows back to what they were.
 //! - [`delete_prefix`] deletes rows.
 
+mod conditional;
 mod delete;
+mod live;
 pub mod load;
 mod ops;
 pub mod revert;
-mod scan;
+mod start;
 
 use tidemark_client::WriteError;
 
-pub use self::delete::delete_prefix;
+pub use self::delete::{Deleted, delete_prefix};
+pub use self::start::Start;
 
 /// Why a command could not finish. What it has written until then stays.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +33,9 @@ pub enum Error {
     /// The rows to write cannot be read.
     #[error(transparent)]
     Input(Box<dyn std::error::Error + Send + Sync>),
+    /// The command cannot know that its next write would be right.
+    #[error("{0}")]
+    InDoubt(String),
     /// A temporary file cannot be written or read back.
     #[error("cannot keep a copy of the rows: {0}. Choose another `--temp`")]
     Temp(std::io::Error),

@@ -1,7 +1,7 @@
 //! Turning changes into writes that are within the limits. No I/O.
 
 use tidemark_client::{Op, RowId};
-use tidemark_crdt::{Change, Text, limits};
+use tidemark_crdt::{Change, CheckedOp, Invalid, Json, Text, limits};
 
 /// A write's operations have at most this many bytes, which leaves room for JSON's escapes.
 const MAX_WRITE_SIZE: usize = limits::WRITE / 8;
@@ -10,21 +10,22 @@ const OP_OVERHEAD: usize = 64;
 /// About what an operation takes in a replica until a tide has it, beyond its JSON.
 const OP_MEMORY: usize = 240;
 
-/// The operations of one write.
+/// The changes of one write.
 #[derive(Clone, Default)]
 pub(crate) struct Ops {
-    pub ops: Vec<Op>,
+    pub rows: Vec<(RowId, Vec<Change>)>,
+    count: usize,
     size: usize,
 }
 
 impl Ops {
-    pub fn is_full(&self) -> bool {
-        self.ops.len() >= limits::OPS || self.size >= MAX_WRITE_SIZE
+    fn is_full(&self) -> bool {
+        self.count >= limits::OPS || self.size >= MAX_WRITE_SIZE
     }
 
     /// About the memory that the write takes in a replica.
     pub fn memory(&self) -> usize {
-        self.size + self.ops.len() * OP_MEMORY
+        self.size + self.count * OP_MEMORY
     }
 
     /// About the bytes of the write's request.
@@ -37,39 +38,65 @@ impl Ops {
         let mut writes = Vec::new();
         for change in changes {
             if writes.last().is_none_or(Self::is_full) {
-                writes.push(Self::default());
+                writes.push(Self { rows: vec![(row.clone(), Vec::new())], count: 0, size: 0 });
             }
-            writes.last_mut().expect("there is one").push(row, change);
+            let last = writes.last_mut().expect("there is one");
+            last.count += 1;
+            last.size += OP_OVERHEAD + row.table.len() + row.key.len() + size_of_change(&change);
+            last.rows[0].1.push(change);
         }
         writes
     }
 
     pub fn has_room_for(&self, other: &Self) -> bool {
-        self.ops.len() + other.ops.len() <= limits::OPS && self.size + other.size <= MAX_WRITE_SIZE
+        self.count + other.count <= limits::OPS && self.size + other.size <= MAX_WRITE_SIZE
     }
 
     pub fn append(&mut self, other: Self) {
-        self.ops.extend(other.ops);
+        self.rows.extend(other.rows);
+        self.count += other.count;
         self.size += other.size;
     }
+}
 
-    pub fn push(&mut self, row: &RowId, change: Change) {
-        let (op, size) = match change {
-            Change::Set { field, value } => {
-                let size = field.len() + value.as_str().len();
-                (row.set_json(&field, value), size)
-            }
-            Change::Unset { field } => (row.unset(&field), field.len()),
-            Change::Incr { field, by } => (row.incr(&field, by), field.len()),
-            Change::Add { field, member } => (row.add(&field, &member), field.len() + member.len()),
-            Change::Remove { field, member } => {
-                (row.remove(&field, &member), field.len() + member.len())
-            }
-            Change::Delete => (row.delete(), 0),
-        };
-        self.size += OP_OVERHEAD + row.table.len() + row.key.len() + size;
-        self.ops.push(op);
+/// The operations that make the changes to these `rows`.
+pub(crate) fn encode(rows: &[(RowId, Vec<Change>)]) -> Vec<Op> {
+    let op = |row: &RowId, change: &Change| match change {
+        Change::Set { field, value } => row.set_json(field, value.clone()),
+        Change::Unset { field } => row.unset(field),
+        Change::Incr { field, by } => row.incr(field, *by),
+        Change::Add { field, member } => row.add(field, member),
+        Change::Remove { field, member } => row.remove(field, member),
+        Change::Delete => row.delete(),
+    };
+    rows.iter().flat_map(|(row, changes)| changes.iter().map(move |it| op(row, it))).collect()
+}
+
+/// The bytes of a change's name and value.
+fn size_of_change(change: &Change) -> usize {
+    match change {
+        Change::Set { field, value } => field.len() + value.as_str().len(),
+        Change::Unset { field } | Change::Incr { field, .. } => field.len(),
+        Change::Add { field, member } | Change::Remove { field, member } => {
+            field.len() + member.len()
+        }
+        Change::Delete => 0,
     }
+}
+
+/// Checks `changes` by the rules of a replica.
+pub(crate) fn check(
+    table: &str,
+    key: &str,
+    mut changes: impl Iterator<Item = Change>,
+) -> Result<(), Invalid> {
+    changes.try_for_each(|change| CheckedOp::new(table, key, change).map(drop))
+}
+
+/// Whether `value` is a deadline that has passed at `time_ms`.
+pub(crate) fn is_due(value: &Json, time_ms: u64) -> bool {
+    let has_passed = |seconds: f64| seconds * 1000.0 <= time_ms as f64;
+    value.is_deadline() && value.as_str().parse().is_ok_and(has_passed)
 }
 
 /// The increments that add `total` to a counter. There is at least one.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::key::check_length;
-use crate::{ElementKey, FieldKind, Invalid, Json, Op, RowKey, Text, check_name, limits};
+use crate::{ElementKey, FieldKind, Invalid, Json, Op, RowKey, Text, TideNo, check_name, limits};
 
 /// What a write requires of the database.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,13 +44,17 @@ pub enum Test {
     AtMost { field: Text, bound: i128 },
     /// Whether `member` `exists` in the set `field`.
     Member { field: Text, member: Text, exists: bool },
+    /// No tide after `since` has a write to the row. False if the replica cannot tell.
+    Unchanged { since: TideNo },
+    /// No tide after `since` deletes the row. False if the replica cannot tell.
+    NotDeleted { since: TideNo },
 }
 
 impl Test {
     /// The only element that the test looks at, unless it concerns the whole row.
     pub fn element(&self) -> Option<ElementKey> {
         let (kind, field, member) = match self {
-            Self::Row { .. } => return None,
+            Self::Row { .. } | Self::Unchanged { .. } | Self::NotDeleted { .. } => return None,
             Self::Register { field, .. } | Self::Equals { field, .. } => {
                 (FieldKind::Register, field, "")
             }

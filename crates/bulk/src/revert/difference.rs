@@ -4,10 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidemark_client::Row;
-use tidemark_crdt::{Change, Json, RowValue, Text};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, RowValue, Text, limits};
 
 use super::Options;
-use crate::ops::increments;
+use crate::ops::{self, increments, is_due};
+
+/// A deadline that is this near counts as passed. It would pass while the command runs, or has by
+/// another clock.
+const DEADLINE_MARGIN_MS: u64 = 15_000;
+/// The most bytes of JSON that one change adds to a row, beside its name and value.
+const ELEMENT_OVERHEAD: usize = 7;
 
 /// What a revert does to a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -23,8 +29,47 @@ pub enum Action {
     KeepDeleted,
     /// It did not exist, and is left as it is.
     KeepNew,
-    /// It is too large to be compared, and is left as it is.
+    /// Only its deadline differs, and the earlier one has passed. It is left as it is.
+    KeepDeadline,
+    /// It cannot be put back, since it is or would be too large to be compared.
     TooLarge,
+    /// It cannot be created again, since its deadline has passed.
+    Overdue,
+    /// It cannot be put back, since it had a value that no write may have.
+    Invalid,
+    /// It could not be put back, since it changed between each read and its write.
+    Busy,
+}
+
+impl Action {
+    /// Why the row is not put back although it should be, if that is so.
+    pub fn failure(self) -> Option<&'static str> {
+        match self {
+            Self::TooLarge => Some("they have more than 64 MiB, or would on the way"),
+            Self::Overdue => Some(
+                "their `_expires` has passed, so they would be deleted again; name their other \
+                 fields with --field",
+            ),
+            Self::Invalid => Some(
+                "they had a value that no write may have; name their other fields with --field",
+            ),
+            Self::Busy => {
+                Some("they keep changing; run this again once they are written less often")
+            }
+            _ => None,
+        }
+    }
+}
+
+/// What is known of a row beside its two values.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Facts {
+    /// Whether it has been deleted since the earlier version, or must be taken to have been.
+    pub was_deleted: bool,
+    /// Whether it has been written to since the command began.
+    pub is_written_meanwhile: bool,
+    /// The store's time.
+    pub now_ms: u64,
 }
 
 /// How one row differs.
@@ -40,6 +85,12 @@ pub struct Difference {
     counters: BTreeMap<Text, Values<i128>>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     sets: BTreeMap<Text, Members>,
+    /// The earlier `_expires`, if it is not put back because it has passed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub passed_deadline: Option<Json>,
+    /// What is wrong with a row that is [`Action::Invalid`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    why: Option<String>,
 }
 
 /// A field's two values. It may lack either.
@@ -60,8 +111,8 @@ struct Members {
 impl Difference {
     /// A difference of which no field is shown.
     pub(super) fn of_row(key: &str, action: Action) -> Self {
-        let (registers, counters, sets) = Default::default();
-        Self { key: key.into(), action, registers, counters, sets }
+        let (registers, counters, sets, passed_deadline, why) = Default::default();
+        Self { key: key.into(), action, registers, counters, sets, passed_deadline, why }
     }
 
     /// How the row `key` differs `now` from `then`, if it does in any field that `options` name.
@@ -69,27 +120,60 @@ impl Difference {
         key: &str,
         then: Option<&RowValue>,
         now: Option<&Row>,
+        facts: Facts,
         options: &Options,
     ) -> Option<Self> {
-        let Some(then) = then else { return Self::of_new_row(key, now?, options) };
-        let difference = Self::of_fields(key, then, now, options)?;
-        let was_deleted = now.is_none() || options.deleted_since.contains(key);
-        Some(match was_deleted && !options.undelete {
-            true => Self::of_row(key, Action::KeepDeleted),
-            false => difference,
-        })
+        let Some(then) = then else {
+            let difference = Self::of_new_row(key, now?, options)?;
+            let goes = options.delete_new && !facts.is_written_meanwhile;
+            return Some(if goes { difference } else { Self::of_row(key, Action::KeepNew) });
+        };
+        let mut difference = Self::of_fields(key, then, now, options)?;
+        if facts.was_deleted && !options.undelete {
+            return Some(Self::of_row(key, Action::KeepDeleted));
+        }
+        if facts.was_deleted && now.is_none() {
+            difference.action = Action::Undelete;
+        }
+        let deadline = difference.registers.get(DEADLINE_FIELD).and_then(|it| it.then.clone());
+        difference.passed_deadline =
+            deadline.filter(|it| is_due(it, facts.now_ms + DEADLINE_MARGIN_MS));
+        if difference.passed_deadline.is_some() {
+            if now.is_none() {
+                return Some(Self::of_row(key, Action::Overdue));
+            }
+            difference.registers.remove(DEADLINE_FIELD);
+            if difference.changes().next().is_none() {
+                difference.action = Action::KeepDeadline;
+            }
+        }
+        Some(difference.checked(then, options))
+    }
+
+    /// This difference, if all of it can be written, and the row can be read at each step.
+    fn checked(self, then: &RowValue, options: &Options) -> Self {
+        if let Err(why) = ops::check(&options.table, &self.key, self.changes()) {
+            return Self { why: Some(why.to_string()), ..Self::of_row(&self.key, Action::Invalid) };
+        }
+        // What is taken away goes last, so the row has that and all its earlier fields at once.
+        let size = |text: &str| text.len() + ELEMENT_OVERHEAD;
+        let removed = self.sets.values().flat_map(|set| &set.remove).map(|it| size(it));
+        let replaced = self.registers.values().filter_map(|it| it.now.as_ref());
+        let going: usize = removed.chain(replaced.map(|it| size(it.as_str()))).sum();
+        match then.json_size() + going > limits::ROW {
+            true => Self::of_row(&self.key, Action::TooLarge),
+            false => self,
+        }
     }
 
     /// If `options` name fields, a row that did not exist loses only those.
     fn of_new_row(key: &str, now: &Row, options: &Options) -> Option<Self> {
-        let difference = if options.fields.is_empty() {
-            Self::of_row(key, Action::Delete)
-        } else {
-            let (table, registers, counters, sets) = Default::default();
-            let empty = RowValue { table, key: key.into(), registers, counters, sets };
-            Self::of_fields(key, &empty, Some(now), options)?
-        };
-        Some(if options.delete_new { difference } else { Self::of_row(key, Action::KeepNew) })
+        if options.fields.is_empty() {
+            return Some(Self::of_row(key, Action::Delete));
+        }
+        let (table, registers, counters, sets) = Default::default();
+        let empty = RowValue { table, key: key.into(), registers, counters, sets };
+        Self::of_fields(key, &empty, Some(now), options)
     }
 
     fn of_fields(key: &str, then: &RowValue, now: Option<&Row>, options: &Options) -> Option<Self> {
@@ -107,7 +191,7 @@ impl Difference {
             sets: sets
                 .filter_map(|(field, then, now)| Some((field, members(then, now)?)))
                 .collect(),
-            ..Self::of_row(key, if now.is_some() { Action::Revert } else { Action::Undelete })
+            ..Self::of_row(key, Action::Revert)
         };
         difference.changes().next()?;
         Some(difference)
@@ -182,8 +266,12 @@ mod tests {
         row(json!({"a": 2, "c": 3, "same": 0}), json!({"n": 9, "z": 0}), json!({"s": ["y", "z"]}))
     }
 
+    fn options() -> Options {
+        Options { table: "t".into(), ..Options::default() }
+    }
+
     fn shown(then: Option<&RowValue>, now: Option<&Row>, options: &Options) -> Value {
-        let difference = Difference::between("k", then, now, options);
+        let difference = Difference::between("k", then, now, Facts::default(), options);
         serde_json::from_str(&serde_json::to_string(&difference).unwrap()).unwrap()
     }
 
@@ -195,25 +283,32 @@ mod tests {
             "counters": {"n": {"now": 9, "then": 5}},
             "sets": {"s": {"add": ["x"], "remove": ["z"]}},
         });
-        assert_eq!(shown(Some(&then()), Some(&now()), &Options::default()), all);
-        let only = |field: &str| Options { fields: [field.into()].into(), ..Options::default() };
-        let counter = Difference::between("k", Some(&then()), Some(&now()), &only("n")).unwrap();
+        assert_eq!(shown(Some(&then()), Some(&now()), &options()), all);
+        let only = |field: &str| Options { fields: [field.into()].into(), ..options() };
+        let counter =
+            Difference::between("k", Some(&then()), Some(&now()), Facts::default(), &only("n"))
+                .unwrap();
         assert_eq!(Vec::from_iter(counter.changes()), [Change::Incr { field: "n".into(), by: -4 }]);
         assert_eq!(shown(Some(&then()), Some(&now()), &only("same")), Value::Null);
     }
 
     #[test]
     fn rows_come_back_or_go_only_if_that_is_asked_for() {
-        let asked = Options { undelete: true, delete_new: true, ..Options::default() };
-        let erased = Options { deleted_since: ["k".into()].into(), ..Options::default() };
-        for (then, now, options, action, ops) in [
-            (Some(then()), None, &Options::default(), Action::KeepDeleted, 0),
-            (Some(then()), Some(now()), &erased, Action::KeepDeleted, 0),
-            (Some(then()), None, &asked, Action::Undelete, 6),
-            (None, Some(now()), &Options::default(), Action::KeepNew, 0),
-            (None, Some(now()), &asked, Action::Delete, 1),
+        let asked = Options { undelete: true, delete_new: true, ..options() };
+        let none = Facts::default();
+        let erased = Facts { was_deleted: true, ..none };
+        let written = Facts { is_written_meanwhile: true, ..none };
+        for (then, now, facts, options, action, ops) in [
+            (Some(then()), None, erased, &options(), Action::KeepDeleted, 0),
+            (Some(then()), Some(now()), erased, &options(), Action::KeepDeleted, 0),
+            (Some(then()), None, none, &options(), Action::Revert, 6),
+            (Some(then()), None, erased, &asked, Action::Undelete, 6),
+            (None, Some(now()), none, &options(), Action::KeepNew, 0),
+            (None, Some(now()), written, &asked, Action::KeepNew, 0),
+            (None, Some(now()), none, &asked, Action::Delete, 1),
         ] {
-            let found = Difference::between("k", then.as_ref(), now.as_ref(), options).unwrap();
+            let found =
+                Difference::between("k", then.as_ref(), now.as_ref(), facts, options).unwrap();
             assert_eq!((found.action, found.changes().count()), (action, ops));
         }
     }
@@ -221,14 +316,31 @@ mod tests {
     #[test]
     fn a_new_row_loses_only_the_fields_that_are_named() {
         let only = |field: &str| {
-            let options =
-                Options { fields: [field.into()].into(), delete_new: true, ..Options::default() };
-            let found = Difference::between("k", None, Some(&now()), &options);
+            let options = Options { fields: [field.into()].into(), delete_new: true, ..options() };
+            let found = Difference::between("k", None, Some(&now()), Facts::default(), &options);
             found.map(|it| Vec::from_iter(it.changes()))
         };
         assert_eq!(only("a"), Some(vec![Change::Unset { field: "a".into() }]));
         assert_eq!(only("n"), Some(vec![Change::Incr { field: "n".into(), by: -9 }]));
         assert_eq!(only("absent"), None);
+    }
+
+    #[test]
+    fn a_row_that_would_be_too_large_to_read_is_left_whole() {
+        let members = |of: &str, count| {
+            let all = (0..count).map(|n| format!("{of}{n:01000}"));
+            json!({"s": Vec::from_iter(all)})
+        };
+        let action = |then_count, now_count| {
+            let then: RowValue = row(json!({}), json!({}), members("a", then_count));
+            let now: Row = row(json!({}), json!({}), members("b", now_count));
+            let found =
+                Difference::between("k", Some(&then), Some(&now), Facts::default(), &options());
+            found.unwrap().action
+        };
+        assert_eq!(action(70_000, 1), Action::TooLarge);
+        assert_eq!(action(35_000, 35_000), Action::TooLarge);
+        assert_eq!(action(35_000, 1), Action::Revert);
     }
 
     #[test]

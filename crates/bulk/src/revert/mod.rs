@@ -1,30 +1,34 @@
-//! Putting rows back: a merge join of an earlier version with a scan of the live table, and one write
-//! for each row that differs.
+//! Putting rows back: one conditional write for each row that differs from an earlier version.
 //!
-//! A counter is put back by an increment, which must not count twice, even if a revert that was
-//! killed still has that write on its way. So the reverts of one row take turns, by numbered
-//! idempotency keys. Only one write counts under each key, and whoever finds a key used reads the row
-//! again before it takes the next.
+//! A write has two conditions: that no delete is newer than those which are known, and that the row
+//! has not changed since it was read. If one is false, the command reads again, and compares again. So
+//! neither a pause nor another writer, even another revert, can make a write wrong.
 
+mod deletes;
 mod difference;
+mod join;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::pin;
 
-use futures::stream::{self, FuturesUnordered};
-use futures::{Stream, StreamExt, TryStreamExt};
-use tidemark_client::{Client, Code, Pull, RowId, WriteError, WriteOptions};
-use tidemark_crdt::RowValue;
-use xxhash_rust::xxh3::xxh3_128;
+use futures::{Stream, TryStreamExt, future};
+use tidemark_client::{Client, Condition, RowId};
+use tidemark_crdt::{RowValue, TideNo};
 
+use self::deletes::Deletes;
+use self::difference::Facts;
 pub use self::difference::{Action, Difference};
-use crate::Error;
-use crate::ops::Ops;
-use crate::scan::{Live, LivePage, scan};
+use self::join::{Pair, join};
+use crate::conditional::{
+    MAX_ATTEMPTS, Verdict, WRITE_CONCURRENCY, not_deleted, unchanged, write_if,
+};
+use crate::live::{self, Live, scan};
+use crate::ops::{Ops, encode};
+use crate::{Error, Start};
 
-/// A write with a plain key waits for a tide, so many must be in flight.
-const WRITE_CONCURRENCY: usize = 512;
+/// A report names this many rows for each action.
+const MAX_NAMED_ROWS: usize = 5;
 
 /// What to revert.
 #[derive(Clone, Debug, Default)]
@@ -39,122 +43,163 @@ pub struct Options {
     pub undelete: bool,
     /// Whether to delete the rows that did not exist, or only their `fields` if there are any.
     pub delete_new: bool,
-    /// The keys of rows that are known to have been deleted since. They may exist again.
-    pub deleted_since: BTreeSet<String>,
+    /// Whether to write although it is unknown which rows have been deleted and written to again.
+    pub without_history: bool,
     /// Whether to write anything.
     pub apply: bool,
 }
 
-/// One key, with its row in the earlier version and in the live table.
-struct Pair {
-    key: String,
-    then: Option<RowValue>,
-    now: Live,
+impl Options {
+    /// The start of a revert with these options.
+    pub async fn start(&self, client: Client) -> Result<Start, tidemark_client::Error> {
+        Start::now(client, &self.table, &self.prefix, self.apply && self.delete_new).await
+    }
+}
+
+/// What a revert needs from the bucket, beside the earlier rows.
+pub trait History {
+    /// The last tide of the earlier version.
+    fn tide(&self) -> TideNo;
+
+    /// The store's time.
+    fn now_ms(&self) -> u64;
+
+    /// The keys that the tides from after `tide` until now delete, if those tides are all kept.
+    fn deleted_since(
+        &self,
+        tide: TideNo,
+    ) -> impl Future<Output = Result<Option<BTreeSet<String>>, Error>>;
+}
+
+/// What a revert has done, or would do.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// How many rows had each action in the end, and the keys of the first few.
+    pub actions: BTreeMap<Action, (u64, Vec<String>)>,
+    /// How many rows keep their deadline, because the earlier one has passed.
+    pub passed_deadlines: u64,
+    /// Whether some tides since the earlier version were no longer kept.
+    pub lacks_history: bool,
 }
 
 /// Compares the `earlier` rows, which come in key order, with the live ones, and puts those back if
-/// `options` say so. Each difference is shown before its write is sent. Returns how many rows had
-/// each action.
+/// `options` say so. Each difference is shown before its write is sent, and again if it changes.
 pub async fn revert(
-    client: &Client,
+    start: &Start,
     earlier: impl Stream<Item = Result<RowValue, Error>>,
+    history: &impl History,
     options: &Options,
-    mut show: impl FnMut(&Difference) -> io::Result<()>,
-) -> Result<BTreeMap<Action, u64>, Error> {
-    let mut pairs = pin!(join(earlier, scan(client.clone(), &options.table, &options.prefix)));
-    let (mut counts, mut writes) = (BTreeMap::new(), FuturesUnordered::new());
-    loop {
-        let next = match writes.len() {
-            0 => pairs.try_next().await?,
-            WRITE_CONCURRENCY.. => {
-                writes.try_next().await?;
-                continue;
-            }
-            // The writes must go on while the scan waits.
-            _ => match futures::future::select(writes.try_next(), pairs.try_next()).await {
-                futures::future::Either::Left((written, _)) => {
-                    written?;
-                    continue;
-                }
-                futures::future::Either::Right((next, _)) => next?,
-            },
-        };
-        let Some((Pair { key, then, now }, session)) = next else { break };
-        let difference = match &now {
-            Live::Row(now) => Difference::between(&key, then.as_ref(), now.as_ref(), options),
-            Live::TooLarge => Some(Difference::of_row(&key, Action::TooLarge)),
-        };
-        let Some(difference) = difference else { continue };
-        show(&difference).map_err(Error::Output)?;
-        *counts.entry(difference.action).or_default() += 1;
-        if options.apply {
-            writes.push(put_back(client.resume(session), then, difference, options));
-        }
+    show: impl Fn(&Difference) -> io::Result<()>,
+) -> Result<Report, Error> {
+    let may_have_gap = options.without_history || !options.apply;
+    let deletes = Deletes::new(history, history.tide(), may_have_gap);
+    if !options.undelete {
+        deletes.reach(start.tide).await?;
     }
-    writes.try_collect().await.map(|()| counts)
+    let revert = Revert { start, history, deletes, options, show };
+    let pairs = join(earlier, scan(start.client.clone(), &options.table, &options.prefix));
+    let differing = pairs.try_filter_map(|pair| {
+        let step = revert.compare(&pair);
+        future::ok(step.map(|step| revert.put_back(pair, step)))
+    });
+    let (mut done, mut report) =
+        (pin!(differing.try_buffered(WRITE_CONCURRENCY)), Report::default());
+    while let Some(last) = done.try_next().await? {
+        let Some(Difference { key, action, passed_deadline, .. }) = last else { continue };
+        start.forget_upto(&key);
+        report.passed_deadlines += u64::from(passed_deadline.is_some());
+        let (count, keys) = report.actions.entry(action).or_default();
+        *count += 1;
+        keys.extend((keys.len() < MAX_NAMED_ROWS).then_some(key));
+    }
+    Ok(Report { lacks_history: revert.deletes.has_gap(), ..report })
 }
 
-async fn put_back(
-    mut client: Client,
-    then: Option<RowValue>,
-    mut difference: Difference,
-    options: &Options,
-) -> Result<(), Error> {
-    let row = RowId::new(&options.table, &difference.key);
-    let hash = xxh3_128(format!("{}/{}", row.table, row.key).as_bytes());
-    for turn in 0u64.. {
-        let (mut ops, mut is_all) = (Ops::default(), true);
-        for change in difference.changes() {
-            is_all = !ops.is_full();
-            if !is_all {
-                break;
-            }
-            ops.push(&row, change);
-        }
-        if ops.ops.is_empty() {
-            break;
-        }
-        let how = WriteOptions {
-            key: Some(format!("revert/{hash:032x}/{turn}")),
-            if_exists: difference.action == Action::Revert,
-            ..WriteOptions::default()
-        };
-        match client.write_with(ops.ops, how).await {
-            Ok(saved) if is_all && !saved.replayed => break,
-            Ok(_) => {}
-            Err(WriteError::Refused(why)) if why.code().is_some_and(Code::is_from_receipt) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let now = client.get(&row, Pull::Strong).await?.value;
-        let Some(left) = Difference::between(&row.key, then.as_ref(), now.as_ref(), options) else {
-            break;
-        };
-        difference = left;
-    }
-    Ok(())
+struct Revert<'a, H, S> {
+    start: &'a Start,
+    history: &'a H,
+    deletes: Deletes<'a, H>,
+    options: &'a Options,
+    show: S,
 }
 
-/// Each key of either stream, with a session that has seen the live row, or its absence.
-fn join(
-    earlier: impl Stream<Item = Result<RowValue, Error>>,
-    pages: impl Stream<Item = Result<LivePage, Error>>,
-) -> impl Stream<Item = Result<(Pair, String), Error>> {
-    let (earlier, pages) = (Box::pin(earlier.fuse()), Box::pin(pages.fuse()));
-    let start =
-        (earlier, None::<RowValue>, pages, Vec::new().into_iter().peekable(), String::new());
-    stream::try_unfold(start, async |(mut earlier, mut then, mut pages, mut page, mut session)| {
+/// A difference, and the tides as of which all that it was computed from is known.
+struct Step {
+    difference: Difference,
+    /// Of the row's deletes, if they matter.
+    deletes_tide: Option<TideNo>,
+    /// Of the row's writes.
+    writes_tide: TideNo,
+}
+
+impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
+    fn compare(&self, Pair { key, then, now, tide, .. }: &Pair) -> Option<Step> {
+        let mut step = Step {
+            difference: Difference::of_row(key, Action::TooLarge),
+            deletes_tide: (then.is_some() && !self.options.undelete).then(|| self.deletes.tide()),
+            writes_tide: *tide,
+        };
+        let Live::Row(now) = now else { return Some(step) };
+        let was_deleted =
+            self.deletes.includes(key, now.is_none()) || self.options.undelete && now.is_none();
+        let mut facts = Facts { was_deleted, now_ms: self.history.now_ms(), ..Facts::default() };
         if then.is_none() {
-            then = earlier.try_next().await?;
+            match self.start.untouched_until(key) {
+                Some(tide) => step.writes_tide = step.writes_tide.min(tide),
+                None => facts.is_written_meanwhile = true,
+            }
         }
-        while page.peek().is_none()
-            && let Some((rows, seen)) = pages.try_next().await?
-        {
-            (page, session) = (rows.into_iter().peekable(), seen);
+        step.difference =
+            Difference::between(key, then.as_ref(), now.as_ref(), facts, self.options)?;
+        Some(step)
+    }
+
+    /// Returns the row's last difference, unless another writer has put the row back.
+    async fn put_back(&self, mut pair: Pair, mut step: Step) -> Result<Option<Difference>, Error> {
+        let show = |difference: &Difference| (self.show)(difference).map_err(Error::Output);
+        show(&step.difference)?;
+        if !self.options.apply {
+            return Ok(Some(step.difference));
         }
-        let keys = [then.as_ref().map(|row| &*row.key), page.peek().map(|(key, _)| &**key)];
-        let Some(key) = keys.into_iter().flatten().min().map(String::from) else { return Ok(None) };
-        let now = page.next_if(|(live, _)| *live == key).map_or(Live::Row(None), |(_, now)| now);
-        let pair = Pair { then: then.take_if(|row| row.key == key), now, key };
-        Ok(Some(((pair, session.clone()), (earlier, then, pages, page, session))))
-    })
+        let mut client = self.start.client.resume(&pair.session);
+        let row = RowId::new(&self.options.table, &pair.key);
+        for _ in 0..MAX_ATTEMPTS {
+            match write(&mut client, &row, &step).await? {
+                Verdict::Saved(_) => return Ok(Some(step.difference)),
+                Verdict::Contended => break,
+                Verdict::False { tide, .. } if pair.then.is_none() => {
+                    self.start.reach(tide).await?
+                }
+                Verdict::False { index: 0, tide } if step.deletes_tide.is_some() => {
+                    self.deletes.reach(tide).await?;
+                }
+                Verdict::False { .. } => {}
+            }
+            (pair.now, pair.tide) = live::get(&mut client, &row).await?;
+            let Some(next) = self.compare(&pair) else { return Ok(None) };
+            if next.difference != step.difference {
+                show(&next.difference)?;
+            }
+            step = next;
+        }
+        let busy = Difference::of_row(&pair.key, Action::Busy);
+        show(&busy).map(|()| Some(busy))
+    }
+}
+
+/// Makes the changes of `step`, if there are any. Each write but the first is tied to the one before.
+async fn write(client: &mut Client, row: &RowId, step: &Step) -> Result<Verdict, Error> {
+    let tied_to = |deletes: Option<TideNo>, writes| -> Vec<Condition> {
+        let deletes = deletes.map(|tide| not_deleted(row, tide));
+        deletes.into_iter().chain([unchanged(row, writes)]).collect()
+    };
+    let (mut deletes_tide, mut writes_tide) = (step.deletes_tide, step.writes_tide);
+    for ops in Ops::split(row, step.difference.changes()) {
+        match write_if(client, tied_to(deletes_tide, writes_tide), encode(&ops.rows)).await? {
+            // A concurrent delete may be in the same tide.
+            Verdict::Saved(tide) => (deletes_tide, writes_tide) = (Some(tide - 1), tide),
+            failed => return Ok(failed),
+        }
+    }
+    Ok(Verdict::Saved(writes_tide))
 }

@@ -3,13 +3,15 @@
 //!
 //! A row that is too large to be held whole is judged without the lock, on the one element that the
 //! test names. That verdict stands if no tide has changed the row meanwhile.
+//!
+//! A test of the tides since an earlier read needs no row. It is false if one of them has left memory.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use tidemark_crdt::{Condition, Row, Test};
+use tidemark_crdt::{Condition, Past, Row, RowKey, Test};
 use tokio::time::Instant;
 
 use super::fetch::{Fetched, with_rows_from};
@@ -33,7 +35,8 @@ pub(crate) async fn check_conditions<T>(
     deadline: Instant,
     finish: impl FnOnce(&mut State, Verdict<'_>) -> T,
 ) -> Result<T, Error> {
-    let keys = Vec::from_iter(BTreeSet::from_iter(conditions.iter().map(|it| it.row.clone())));
+    let of_values = conditions.iter().filter(|it| needs_row(&it.test));
+    let keys = Vec::from_iter(BTreeSet::from_iter(of_values.map(|it| it.row.clone())));
     let (mut finish, mut rows) = (finish, vec![None; keys.len()]);
     // A condition on a large row, with what it found and the tide as of which that is.
     let mut of_large = vec![None; conditions.len()];
@@ -41,9 +44,10 @@ pub(crate) async fn check_conditions<T>(
     loop {
         let check = |state: &mut State, rows: Vec<Fetched>| {
             for (index, Condition { row, test }) in conditions.iter().enumerate() {
-                let fetched = &rows[keys.partition_point(|key| key < row)];
+                let fetched = || &rows[keys.partition_point(|key| key < row)];
                 let finding = match of_large[index] {
-                    _ if fetched.is_whole() => find(test, &fetched.row),
+                    _ if !needs_row(test) => find_in_tides(test, row, state),
+                    _ if fetched().is_whole() => find(test, &fetched().row),
                     Some((finding, tide)) if !state.layers().may_have_changed(row, tide) => finding,
                     _ => {
                         _pin = Some(state.pin_new_tides());
@@ -69,7 +73,8 @@ pub(crate) async fn check_conditions<T>(
             return Err(Error::Contended);
         }
         let is_large = |&index: &usize| {
-            !held[keys.partition_point(|key| *key < conditions[index].row)].is_whole()
+            let Condition { row, test } = &conditions[index];
+            needs_row(test) && !held[keys.partition_point(|key| key < row)].is_whole()
         };
         let large = Vec::from_iter((next..conditions.len()).filter(is_large));
         let reads = Vec::from_iter(large.iter().map(|&at| find_in_large(&view, &conditions[at])));
@@ -79,6 +84,22 @@ pub(crate) async fn check_conditions<T>(
         }
         rows = held.into_iter().map(Some).collect();
     }
+}
+
+fn needs_row(test: &Test) -> bool {
+    !matches!(test, Test::Unchanged { .. } | Test::NotDeleted { .. })
+}
+
+fn find_in_tides(test: &Test, row: &RowKey, state: &State) -> Finding {
+    let holds = match *test {
+        Test::Unchanged { since } => state.layers().is_unchanged_since(row, since),
+        Test::NotDeleted { since } => {
+            let deletes = state.layers().unseen_deletes(row, &Past::of_tides(since));
+            deletes.is_some_and(|deletes| deletes.is_empty())
+        }
+        _ => unreachable!("this test needs the row"),
+    };
+    Finding { holds, is_row_missing: false }
 }
 
 /// What `test` finds in the whole `row`.
@@ -92,6 +113,7 @@ fn find(test: &Test, row: &Row) -> Finding {
         Test::AtLeast { field, bound } => row.counter(field).unwrap_or(0) >= *bound,
         Test::AtMost { field, bound } => row.counter(field).unwrap_or(0) <= *bound,
         Test::Member { field, member, exists } => row.has_member(field, member) == *exists,
+        Test::Unchanged { .. } | Test::NotDeleted { .. } => unreachable!("this test needs no row"),
     };
     Finding { holds, is_row_missing: !row.exists() }
 }

@@ -91,6 +91,10 @@ pub enum Condition {
     AtMost { table: Name, key: Key, counter: FieldName, at_most: i128 },
     /// Whether a set has a member.
     Member { table: Name, key: Key, set: FieldName, member: Member, exists: bool },
+    /// No tide after this one has a write to the row. False if the replica no longer has them all.
+    Unchanged { table: Name, key: Key, unchanged_since: u64 },
+    /// No tide after this one deletes the row. False if the replica no longer has them all.
+    NotDeleted { table: Name, key: Key, not_deleted_since: u64 },
 }
 
 #[derive(Serialize, ToSchema)]

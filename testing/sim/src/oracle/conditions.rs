@@ -168,6 +168,9 @@ fn first_false(conditions: &[Condition], rows: &Rows) -> Option<usize> {
             Test::Member { field, member, exists } => {
                 row.sets.get(field).is_some_and(|set| set.contains(member)) == *exists
             }
+            Test::Unchanged { .. } | Test::NotDeleted { .. } => {
+                unreachable!("no workload tests tides")
+            }
         }
     })
 }

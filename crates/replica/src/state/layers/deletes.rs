@@ -1,11 +1,21 @@
-//! The deletes that came in the tides while a write was waiting.
+//! What came in the tides while a write was waiting, or since the read from which it was computed.
 
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Delete, Op, Past, RowKey, changed_rows};
+use tidemark_crdt::{Delete, ElementRange, Op, Past, RowKey, TideNo, changed_rows};
 
 use super::Layers;
 
 impl Layers {
+    /// Whether the tides after `since` are known to have no write to the row `key`.
+    pub fn is_unchanged_since(&self, key: &RowKey, since: TideNo) -> bool {
+        let hash = KeyHash::of(key.as_bytes());
+        self.tides_after(since).is_some_and(|tides| {
+            tides.filter(|(_, tide)| tide.may_contain(key, hash)).all(|(_, tide)| {
+                matches!(tide.resident_row(key, &ElementRange::EMPTY), Some(Ok(None)))
+            })
+        })
+    }
+
     /// The deletes of the row `key` that a write with `past` has not seen, if the tides that can
     /// have any are in memory.
     pub fn unseen_deletes(&self, key: &RowKey, past: &Past) -> Option<Vec<Delete>> {

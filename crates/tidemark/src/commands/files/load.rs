@@ -1,15 +1,15 @@
 //! `tidemark load`
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
-use tidemark_bulk::load::{Loaded, check, default_window, load};
+use tidemark_bulk::load::{Existing, Loaded, check, default_window, load, survey};
 
 use super::FileFlags;
 use super::rows::rows;
-use crate::commands::shell::Target;
+use crate::commands::shell::{Target, unfinished};
 use crate::output::{note, say};
 use crate::{bar, flags, process};
 
@@ -17,6 +17,19 @@ use crate::{bar, flags, process};
 pub struct Args {
     #[command(flatten)]
     file: FileFlags,
+
+    /// Add to the counters that exist. Give the present Unix second, and the same again to finish an
+    /// interrupted run
+    // Off because a counter that exists may have this file's value already, which has no figure. Turn
+    // it on for a file of differences. See journal/bulk-writes.md.
+    #[arg(long, env = "TIDEMARK_ADD", value_name = "SECOND", conflicts_with = "keep_counters")]
+    add: Option<u64>,
+
+    /// Leave the counters that exist as they are, and create only the others
+    // Off because it would ignore a file of differences, which has no figure. Turn it on to finish a
+    // load that was interrupted longer ago than `remember`. See journal/bulk-writes.md.
+    #[arg(long, env = "TIDEMARK_KEEP_COUNTERS")]
+    keep_counters: bool,
 
     /// Where to keep a compressed copy of the rows [default: the system's]
     #[arg(long, env = "TIDEMARK_TEMP", value_name = "DIR")]
@@ -33,7 +46,14 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (Self { file, temp, window, target }, began) = (self, Instant::now());
+        let (Self { file, add, keep_counters, temp, window, target }, began) =
+            (self, Instant::now());
+        let temp = temp.unwrap_or_else(std::env::temp_dir);
+        let existing = match add {
+            Some(second) => Existing::Add(second),
+            None if keep_counters => Existing::Keep,
+            None => Existing::Refuse,
+        };
         let (input, size) = file.open()?;
         process::run(4, async {
             let client = target.bulk_client()?;
@@ -44,31 +64,45 @@ impl Args {
                     size += bytes;
                     bar.advance(bytes);
                 };
-                let checked = check(rows(input, on_read), &temp.unwrap_or_else(std::env::temp_dir));
+                let checked = check(rows(input, on_read), &temp);
                 let checked = checked.context("nothing was written")?;
                 let window = match window {
                     Some(window) => window,
                     None => default_window(&client).await,
                 };
-                let row_size = size / checked.count().max(1);
-                bar.begin("writing", Some(row_size * checked.count()));
-                load(&client, checked, window as usize, || bar.advance(row_size)).await.context(
-                    "the load is not complete; run it again with the same file, within the \
-                     database's `remember`",
-                )
+                let (count, now) = (checked.count(), SystemTime::UNIX_EPOCH.elapsed()?);
+                bar.begin("comparing", None);
+                let surveyed = survey(client, checked, existing, now.as_millis() as u64, &temp);
+                let surveyed = surveyed.await.context("nothing was written")?;
+                let row_size = size / count;
+                bar.begin("writing", Some(row_size * count));
+                load(surveyed, window as usize, || bar.advance(row_size))
+                    .await
+                    .map_err(|why| unfinished("load", why))
             });
-            summarize(loaded.await?, began.elapsed().as_secs_f64());
+            summarize(loaded.await?, existing, began.elapsed().as_secs_f64());
             Ok(())
         })
     }
 }
 
-fn summarize(loaded: Loaded, took: f64) {
+fn summarize(loaded: Loaded, existing: Existing, took: f64) {
     let [rows, rate] = [loaded.rows, (loaded.rows as f64 / took) as u64].map(HumanCount);
     say!("Loaded {rows} rows in {took:.1} s ({rate} a second).");
-    if loaded.replayed > 0 {
+    if loaded.replayed > 0 && existing != Existing::Keep {
         let [replayed, writes] = [loaded.replayed, loaded.writes].map(HumanCount);
         note!("{replayed} of the {writes} writes had been made before, and counted only once.");
+    }
+    if let counters @ HumanCount(1..) = HumanCount(loaded.other_counters) {
+        note!(
+            "{counters} counters were not added to again, and have another value than the file's."
+        );
+    }
+    if let rows @ HumanCount(1..) = HumanCount(loaded.overdue) {
+        note!(
+            "warning: the `_expires` of {rows} rows has passed, so a compactor with --expire \
+             deletes them."
+        );
     }
     if let rows @ HumanCount(1..) = HumanCount(loaded.without_fields) {
         note!("{rows} rows have no field, and were left out.");

@@ -1,23 +1,22 @@
 //! `tidemark revert`
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::stream;
 use indicatif::HumanCount;
 use tidemark_admin::export::{self, Rows};
 use tidemark_admin::history::{At, changes};
 use tidemark_admin::{Error, Selection};
-use tidemark_bucket::{Env, Nonce};
-use tidemark_bulk::revert::{Action, Difference, Options, revert};
-use tidemark_client::{Client, Scan};
+use tidemark_bucket::Env;
+use tidemark_bulk::revert::{Action, Difference, History, Options, Report, revert};
 use tidemark_crdt::{TideNo, check_name};
 use tidemark_places::Places;
 use tidemark_replica::Session;
 
-use crate::commands::shell::{Target, advise};
+use crate::commands::shell::{Target, advise, unfinished};
 use crate::flags::BucketFlag;
 use crate::output::note;
 use crate::{bar, process};
@@ -55,6 +54,13 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_DELETE_NEW")]
     delete_new: bool,
 
+    /// Go on although the tides since that version are gone. A row that was erased, and then written
+    /// to again, gets its erased fields back
+    // It lets an old snapshot be used without --undelete, which has no figure. Off because it can bring
+    // back erased data. Turn it on if no erased row is ever written to again. See journal/bulk-writes.md.
+    #[arg(long, env = "TIDEMARK_WITHOUT_HISTORY")]
+    without_history: bool,
+
     /// Make the changes. Without this they are only printed
     // Off so that the operator reads the differences first. See journal/history.md.
     #[arg(long, env = "TIDEMARK_APPLY")]
@@ -70,86 +76,101 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, at, table, prefix, field, undelete, delete_new, apply, temp, target } =
-            self;
-        field.iter().try_for_each(|field| check_name("field", field))?;
-        let (prefix, fields) = (prefix.unwrap_or_default(), field.into_iter().collect());
+        self.field.iter().try_for_each(|field| check_name("field", field))?;
+        let Self { table, undelete, delete_new, without_history, apply, .. } = self;
+        let (prefix, fields) = (self.prefix.unwrap_or_default(), self.field.into_iter().collect());
         let rows = Selection::new(Some(&table), &prefix)?;
-        let mut version = export::Options { at: Some(at), rows, ..export::Options::default() };
-        version.temp = temp.unwrap_or(version.temp);
-        let mut options =
-            Options { table, prefix, fields, undelete, delete_new, apply, ..Options::default() };
+        let mut version = export::Options { at: Some(self.at), rows, ..export::Options::default() };
+        version.temp = self.temp.unwrap_or(version.temp);
+        let options =
+            Options { table, prefix, fields, undelete, delete_new, without_history, apply };
         process::run(4, async {
-            let places = bucket.places_for_command(Env::system(1)).await?;
-            let mut client = target.bulk_client()?;
-            check_same_database(&mut client, places.home().database().await?, &options).await?;
+            let start = options.start(self.target.bulk_client()?).await.map_err(advise)?;
+            let places = self.bucket.places_for_command(Env::system(1)).await?;
+            let session: Session = start.client.session_token().unwrap_or_default().parse()?;
+            ensure!(
+                session.database() == places.home().database().await?,
+                "--url and --bucket name different databases"
+            );
             let rows =
                 bar::with_progress(async |bar| Rows::open(&places, &version, bar).await).await?;
-            if !undelete {
-                options.deleted_since = deleted_since(&places, rows.tide, &version.rows).await?;
-            }
+            let history = InBucket { places: &places, rows: &version.rows, tide: rows.tide };
             let earlier = stream::try_unfold(rows, async |mut rows| {
-                let row =
-                    rows.next().await.map_err(|why| tidemark_bulk::Error::Input(why.into()))?;
-                Ok(row.map(|row| (row, rows)))
+                Ok(rows.next().await.map_err(unreadable)?.map(|row| (row, rows)))
             });
             let show = |it: &Difference| writeln!(io::stdout(), "{}", serde_json::to_string(it)?);
-            let done = revert(&client, earlier, &options, show).await;
-            summarize(
-                &done.context("the revert is not complete; it is safe to run it again")?,
-                apply,
-            )
+            let report = revert(&start, earlier, &history, &options, show).await;
+            summarize(&report.map_err(|why| unfinished("revert", why))?, &options)
         })
     }
 }
 
-async fn check_same_database(
-    client: &mut Client,
-    database: Nonce,
-    options: &Options,
-) -> Result<()> {
-    let first = Scan { prefix: options.prefix.clone(), limit: Some(1), ..Scan::default() };
-    client.page(&options.table, &first).await.map_err(advise)?;
-    let session: Session = client.session_token().unwrap_or_default().parse()?;
-    ensure!(session.database() == database, "--url and --bucket name different databases");
-    Ok(())
+struct InBucket<'a> {
+    places: &'a Places,
+    rows: &'a Selection,
+    tide: TideNo,
 }
 
-async fn deleted_since(
-    places: &Places,
-    tide: TideNo,
-    rows: &Selection,
-) -> Result<BTreeSet<String>> {
-    match changes::deleted_since(places, tide, rows).await {
-        Err(Error::NotKept(_)) => {
-            note!(
-                "The history does not reach back to that version. So a row that was deleted, and \
-                 then written to again, counts as changed."
-            );
-            Ok(BTreeSet::new())
+impl History for InBucket<'_> {
+    fn tide(&self) -> TideNo {
+        self.tide
+    }
+
+    fn now_ms(&self) -> u64 {
+        let bucket = self.places.home();
+        bucket.corrected_time_ms(bucket.env().wall_clock_ms(), 0)
+    }
+
+    async fn deleted_since(
+        &self,
+        tide: TideNo,
+    ) -> Result<Option<BTreeSet<String>>, tidemark_bulk::Error> {
+        match changes::deleted_since(self.places, tide, self.rows).await {
+            Ok(found) => Ok(Some(found.iter().map(|row| row.key().into()).collect())),
+            Err(Error::NotKept(_)) => Ok(None),
+            Err(error) => Err(unreadable(error)),
         }
-        found => Ok(found?.iter().map(|row| row.key().into()).collect()),
     }
 }
 
-fn summarize(counts: &BTreeMap<Action, u64>, apply: bool) -> Result<()> {
-    let count = |action| HumanCount(counts.get(&action).copied().unwrap_or(0));
+fn unreadable(error: Error) -> tidemark_bulk::Error {
+    tidemark_bulk::Error::Input(error.into())
+}
+
+fn summarize(report: &Report, options: &Options) -> Result<()> {
+    let count = |action| HumanCount(report.actions.get(&action).map_or(0, |(count, _)| *count));
     let [reverted, created, deleted] =
         [Action::Revert, Action::Undelete, Action::Delete].map(count);
-    match apply {
+    match options.apply {
         true => note!("Reverted {reverted} rows, created {created} again, and deleted {deleted}."),
         false => note!(
             "Nothing was changed. With --apply this would revert {reverted} rows, create {created} \
              again, and delete {deleted}."
         ),
     }
+    if report.lacks_history && !options.without_history {
+        note!(
+            "The tides since that version are no longer kept, so some of these rows may have been \
+             erased and then written to again. --apply needs --without-history."
+        );
+    }
     if let rows @ HumanCount(1..) = count(Action::KeepDeleted) {
         note!("{rows} rows were deleted since, and come back only with --undelete.");
     }
     if let rows @ HumanCount(1..) = count(Action::KeepNew) {
-        note!("{rows} rows are newer, and go only with --delete-new.");
+        match options.delete_new {
+            true => note!("{rows} newer rows stay: they were written after the command began."),
+            false => note!("{rows} rows are newer, and go only with --delete-new."),
+        }
     }
-    let too_large = count(Action::TooLarge);
-    ensure!(too_large.0 == 0, "{too_large} rows have more than 64 MiB, and were left as they are");
+    if let rows @ HumanCount(1..) = HumanCount(report.passed_deadlines) {
+        note!("{rows} rows do not get their earlier `_expires` back, since it has passed.");
+    }
+    let failures = report.actions.iter().filter_map(|(action, (count, keys))| {
+        let (why, count) = (action.failure()?, HumanCount(*count));
+        Some(format!("{count} rows cannot be put back, such as {keys:?}: {why}"))
+    });
+    let failures = Vec::from_iter(failures);
+    ensure!(failures.is_empty(), failures.join(". "));
     Ok(())
 }

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tidemark_client::{RowId, WriteError};
 
-pub(super) use self::target::{Target, advise};
+pub(super) use self::target::{Target, advise, unfinished};
 use crate::process;
 
 /// The exit status of a write that may have been saved, so that a script can tell it from one

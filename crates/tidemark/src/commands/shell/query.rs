@@ -1,13 +1,14 @@
 //! `tidemark query` and `tables`
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
-use tidemark_client::{Json, Pull};
+use tidemark_client::{Client, Json, Pull};
 
 use super::print;
 use super::read::{print_answer, print_too_large, warn_if_stale};
 use super::target::{Target, advise};
 use super::write::json_or_string;
+use crate::output::note;
 
 #[derive(Debug, clap::Args)]
 pub struct Query {
@@ -67,8 +68,9 @@ impl Query {
             .prefix(&self.prefix.unwrap_or_default())
             .limit(self.limit);
         (query.equals, query.from, query.to) = (self.equals, self.from, self.to);
-        query.after = self.after.map(Into::into);
         let (mut client, mut pull) = (self.target.client()?, self.pull);
+        check_for_text(&mut client, &query, pull).await?;
+        query.after = self.after.map(Into::into);
         if self.count {
             let answer = client.count(&query, pull).await.map_err(advise)?;
             return print_answer(json!({"count": answer.value}), &answer, &client);
@@ -85,6 +87,52 @@ impl Query {
             (query, pull) = (query.after(&next), pull.for_later_pages());
         }
     }
+}
+
+/// A shell removes quotes, so `2000` may have been meant as text. Fails if only the text is in the index,
+/// and warns if both are.
+async fn check_for_text(
+    client: &mut Client,
+    query: &tidemark_client::Query,
+    pull: Pull,
+) -> Result<()> {
+    let as_text = |value: &Json| match value.as_str().starts_with(['"', '[', '{']) {
+        true => value.clone(),
+        false => Json::of(&value.as_str()).expect("a string is JSON"),
+    };
+    let mut readings = Vec::new();
+    for (at, value) in query.equals.iter().enumerate() {
+        let mut given = query.clone();
+        given.equals.truncate(at + 1);
+        (given.from, given.to) = (None, None);
+        let mut text = given.clone();
+        text.equals[at] = as_text(value);
+        readings.push((value, given, text));
+    }
+    let mut text = query.clone();
+    // Numbers sort before all strings, so a range of strings must begin at the first of those.
+    text.from = Some(query.from.as_ref().map_or_else(|| Json::of(&""), |it| Ok(as_text(it)))?);
+    text.to = query.to.as_ref().map(as_text);
+    readings.extend(query.to.as_ref().map(|to| (to, query.clone(), text)));
+
+    let mut has_rows = async |query: tidemark_client::Query| {
+        let page = client.query_page(&query.limit(1), pull).await.map_err(advise)?.value;
+        anyhow::Ok(!page.rows.is_empty() || !page.too_large.is_empty())
+    };
+    for (value, given, text) in readings {
+        if as_text(value) != *value && has_rows(text).await? {
+            let value = value.as_str();
+            let advice = format!("write '\"{value}\"' for the text");
+            ensure!(
+                has_rows(given).await?,
+                "{value} is read as JSON, and only text matches; {advice}"
+            );
+            note!(
+                "warning: {value} is read as JSON, and rows that have it as text are left out; {advice}"
+            );
+        }
+    }
+    Ok(())
 }
 
 #[derive(Debug, clap::Args)]

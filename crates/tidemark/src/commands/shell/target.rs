@@ -80,6 +80,15 @@ pub fn advise(error: Error) -> anyhow::Error {
     }
 }
 
+/// The failure of a `command` that changes many rows.
+pub fn unfinished(command: &str, error: tidemark_bulk::Error) -> anyhow::Error {
+    let advice = match error {
+        tidemark_bulk::Error::InDoubt(_) => "",
+        _ => "; it is safe to run the same command again",
+    };
+    anyhow::Error::from(error).context(format!("the {command} is not complete{advice}"))
+}
+
 pub const UNREACHABLE_ADVICE: &str = match cfg!(feature = "dev") {
     true => "Check --url (and --tls-ca, for https), or start replicas with `tidemark dev`",
     false => "Check --url (and --tls-ca, for https)",

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tidemark_bulk::delete_prefix;
+use tidemark_bulk::{Deleted, delete_prefix};
 use tidemark_client::{Code, Condition, Error, Json, Op, RowId, WriteError, WriteOptions};
 
 use super::RowArgs;
-use super::target::{Target, UNREACHABLE_ADVICE};
+use super::target::{Target, UNREACHABLE_ADVICE, unfinished};
 use crate::flags;
 use crate::output::{note, say};
 
@@ -112,8 +112,11 @@ impl Delete {
             return self.write.save(row.clone(), row.delete()).await;
         };
         let client = self.write.target.bulk_client()?;
-        let rows = delete_prefix(&client, &self.table, &prefix, self.yes).await?;
-        say!(r#"{{"rows":{rows},"deleted":{}}}"#, self.yes);
+        let on_kept = |key: &str| note!("{key:?} stays: it was written after the command began.");
+        let done = delete_prefix(client, &self.table, &prefix, self.yes, on_kept).await;
+        let Deleted { rows, kept } = done.map_err(|why| unfinished("delete", why))?;
+        let kept = if kept > 0 { format!(r#","kept":{kept}"#) } else { String::new() };
+        say!(r#"{{"rows":{rows},"deleted":{}{kept}}}"#, self.yes);
         if !self.yes {
             note!("Nothing was deleted. Add --yes to delete these rows.");
         }

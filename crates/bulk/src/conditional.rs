@@ -1,0 +1,57 @@
+//! Writes that count only if their rows are still as they were read.
+
+use tidemark_api::JsonCondition;
+use tidemark_client::{Client, Code, Condition, Op, RowId, WriteError};
+use tidemark_crdt::TideNo;
+
+use crate::Error;
+
+/// How often a row is read and written before it counts as too busy.
+pub(crate) const MAX_ATTEMPTS: usize = 12;
+/// A conditional write waits for a tide, so many must be in flight.
+pub(crate) const WRITE_CONCURRENCY: usize = 512;
+
+/// What became of a conditional write.
+pub(crate) enum Verdict {
+    /// It is saved in this tide.
+    Saved(TideNo),
+    /// The condition `index` was false at `tide`, which the client's session now covers.
+    False { index: usize, tide: TideNo },
+    /// Its rows changed too often for it to be judged. It may still be saved, if they stop.
+    Contended,
+}
+
+pub(crate) async fn write_if(
+    client: &mut Client,
+    conditions: Vec<Condition>,
+    ops: Vec<Op>,
+) -> Result<Verdict, Error> {
+    match client.write_if(conditions, ops).await {
+        Ok(saved) => Ok(Verdict::Saved(saved.seq)),
+        Err(WriteError::Refused(tidemark_client::Error::ConditionFailed { index, tide })) => {
+            Ok(Verdict::False { index, tide })
+        }
+        Err(WriteError::Refused(cause) | WriteError::Unknown { cause, .. })
+            if cause.code() == Some(Code::Contended) =>
+        {
+            Ok(Verdict::Contended)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// No tide after `since` has a write to `row`.
+pub(crate) fn unchanged(row: &RowId, since: TideNo) -> Condition {
+    on(row, JsonCondition { unchanged_since: Some(since), ..JsonCondition::default() })
+}
+
+/// No tide after `since` deletes `row`.
+pub(crate) fn not_deleted(row: &RowId, since: TideNo) -> Condition {
+    on(row, JsonCondition { not_deleted_since: Some(since), ..JsonCondition::default() })
+}
+
+fn on(row: &RowId, test: JsonCondition) -> Condition {
+    let (table, key) = (row.table.as_str().into(), row.key.as_str().into());
+    let json = serde_json::to_string(&JsonCondition { table, key, ..test });
+    json.and_then(|json| serde_json::from_str(&json)).expect("a `Condition` is a `JsonCondition`")
+}

@@ -1,0 +1,115 @@
+//! The first pass, which checks every row of the file, and the writes that the rows become.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+
+use tidemark_client::RowId;
+use tidemark_crdt::{Change, RowValue, Text};
+use tidemark_formats::Spool;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+
+use super::Loaded;
+use crate::Error;
+use crate::ops::{self, Ops};
+
+/// A row is remembered as the hash of its key, with its line in this many low bits.
+const LINE_BITS: u32 = 40;
+
+/// Rows that have passed the first pass.
+pub struct Checked {
+    pub(super) rows: Spool,
+    pub(super) digest: u128,
+    pub(super) counts: Loaded,
+    /// The first and the last row of each table.
+    pub(super) bounds: Vec<RowId>,
+}
+
+impl Checked {
+    /// How many rows there are, with or without fields.
+    pub fn count(&self) -> u64 {
+        self.counts.rows + self.counts.without_fields
+    }
+}
+
+/// Checks that a replica would take each of `rows`, which come with their lines, and that no key comes
+/// twice. That takes 16 bytes of memory for each. Their copy is kept in the folder `temp`.
+pub fn check(
+    rows: impl Iterator<Item = Result<(u64, RowValue), Error>>,
+    temp: &Path,
+) -> Result<Checked, Error> {
+    let (mut counts, mut digest, mut keys) = (Loaded::default(), Xxh3::new(), Vec::new());
+    let mut tables = BTreeMap::<Text, [Text; 2]>::new();
+    let mut copy = Spool::new(temp).map_err(Error::Temp)?;
+    for row in rows {
+        let (line, row) = row?;
+        let key = xxh3_128([&row.table, "/", &row.key].concat().as_bytes());
+        keys.push(key << LINE_BITS | u128::from(line));
+        if row.counters.values().any(|count| i64::try_from(*count).is_err()) {
+            let why = format!("line {line}: a counter does not fit in the 64 bits of an increment");
+            return Err(Error::Input(why.into()));
+        }
+        digest.update(copy.push(&row).map_err(Error::Temp)?);
+        let (table, key) = (row.table.clone(), row.key.clone());
+        let mut changes = changes(row).peekable();
+        if changes.peek().is_none() {
+            counts.without_fields += 1;
+            continue;
+        }
+        ops::check(&table, &key, changes)
+            .map_err(|why| Error::Input(format!("line {line}: {why}").into()))?;
+        counts.rows += 1;
+        let [first, last] = tables.entry(table).or_insert_with(|| [key.clone(), key.clone()]);
+        if key < *first {
+            *first = key;
+        } else if key > *last {
+            *last = key;
+        }
+    }
+    if counts.rows == 0 {
+        return Err(Error::Input("the input has no row with a field".into()));
+    }
+    let of_table = |(table, keys): (Text, [Text; 2])| keys.map(|key| RowId::new(&*table, &*key));
+    let bounds = tables.into_iter().flat_map(of_table).collect();
+    keys.sort_unstable();
+    let twice = keys.windows(2).filter(|pair| pair[0] >> LINE_BITS == pair[1] >> LINE_BITS);
+    let line = |key: u128| key as u64 % (1 << LINE_BITS);
+    match twice.map(|pair| (line(pair[1]), line(pair[0]))).min() {
+        Some((second, first)) => {
+            Err(Error::Input(format!("lines {first} and {second} have the same key").into()))
+        }
+        None => Ok(Checked { rows: copy, digest: digest.digest128(), counts, bounds }),
+    }
+}
+
+/// The same rows always give the same writes. Only a row that fills a write by itself is split.
+pub(super) fn batches(
+    mut rows: impl Iterator<Item = std::io::Result<RowValue>>,
+) -> impl Iterator<Item = Result<Ops, Error>> {
+    let mut parts = VecDeque::<Ops>::new();
+    std::iter::from_fn(move || {
+        while parts.len() < 2 {
+            let row = match rows.next() {
+                Some(Ok(row)) => row,
+                Some(Err(error)) => return Some(Err(Error::Temp(error))),
+                None => break,
+            };
+            for part in Ops::split(&RowId::new(&*row.table, &*row.key), changes(row)) {
+                match parts.back_mut() {
+                    Some(last) if last.has_room_for(&part) => last.append(part),
+                    _ => parts.push_back(part),
+                }
+            }
+        }
+        parts.pop_front().map(Ok)
+    })
+}
+
+fn changes(row: RowValue) -> impl Iterator<Item = Change> {
+    let registers = row.registers.into_iter().map(|(field, value)| Change::Set { field, value });
+    let counters =
+        row.counters.into_iter().map(|(field, by)| Change::Incr { field, by: by as i64 });
+    let members = row.sets.into_iter().flat_map(|(field, members)| {
+        members.into_iter().map(move |member| Change::Add { field: field.clone(), member })
+    });
+    registers.chain(counters).chain(members)
+}

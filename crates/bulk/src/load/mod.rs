@@ -1,0 +1,143 @@
+//! Writing the rows of a file into a live database, in three passes.
+//!
+//! 1. [`check`] tests every row, so that a bad line writes nothing. It takes a digest, and keeps a
+//!    private copy, so the other passes see exactly what was checked.
+//! 2. [`survey`] reads the live rows, and refuses a load that might count twice or have a row deleted.
+//! 3. [`load`] writes.
+//!
+//! Only an increment must not be repeated. A write that has one is keyed by the digest and its number.
+//! Its receipt shows that it was made, but not that the rows still have it, and the receipt expires. So
+//! a counter that exists without a receipt is refused, and a write that has a receipt is compared with
+//! the live rows (`missing`).
+
+mod file;
+mod missing;
+mod survey;
+
+use tidemark_client::{Client, Code, WriteError, WriteOptions};
+use tidemark_crdt::Change;
+use tokio::task::JoinSet;
+
+use self::file::batches;
+pub use self::file::{Checked, check};
+use self::missing::write_missing;
+pub use self::survey::{Surveyed, survey};
+use crate::Error;
+use crate::ops::{Ops, encode};
+
+/// Every replica has this much memory for writes that are in no tide yet.
+const MIN_WRITE_BUFFER: u64 = 32 << 20;
+/// A larger window only makes writes queue for the replica's thread.
+const MAX_DEFAULT_WINDOW: u64 = 128 << 20;
+/// Half of what a replica allows for requests' bodies by default.
+const MAX_BODIES_SIZE: usize = 32 << 20;
+
+/// What to do with a counter that exists, unless a receipt shows that this file has been added to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Existing {
+    /// Write nothing at all.
+    Refuse,
+    /// Leave it as it is.
+    Keep,
+    /// Add to it. The writes' keys are dated with this Unix second, so a late repeat is rejected.
+    Add(u64),
+}
+
+/// What a load has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Loaded {
+    /// The rows that have a field.
+    pub rows: u64,
+    /// The rows that have none, and so cannot exist.
+    pub without_fields: u64,
+    /// The rows whose deadline has passed.
+    pub overdue: u64,
+    /// The writes that the rows make.
+    pub writes: u64,
+    /// Those that an earlier run had made, or may have.
+    pub replayed: u64,
+    /// The counters of those that were left with another value than the file's.
+    pub other_counters: u64,
+}
+
+/// The window that leaves an eighth of the replica's write buffer to other clients. A token with
+/// limits may not read the status, so the smallest buffer is then assumed.
+pub async fn default_window(client: &Client) -> u64 {
+    let buffer = client.status().await.ok().and_then(|it| it["write_buffer_bytes"].as_u64());
+    (buffer.unwrap_or(MIN_WRITE_BUFFER) / 8 * 7).min(MAX_DEFAULT_WINDOW)
+}
+
+/// Sets the rows' registers, adds their members, and increments their counters. `on_row` is called
+/// for each that is read. That blocks, so the writes run as tasks of their own.
+///
+/// A write with a plain key waits for a tide, so many must be in flight. They take at most `window`
+/// bytes of the replica's memory. A replica that has no room refuses other clients' writes too.
+pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Result<Loaded, Error> {
+    let Surveyed { client, file: Checked { rows, digest, mut counts, .. }, existing, made } =
+        surveyed;
+    let rows = rows.into_rows().map_err(Error::Temp)?.inspect(|_| on_row());
+    let mut writes = batches(rows).zip(0u64..);
+    let (mut in_flight, mut memory, mut size) = (JoinSet::new(), 0, 0);
+    loop {
+        while memory < window.max(1)
+            && size < MAX_BODIES_SIZE
+            && let Some((ops, number)) = writes.next()
+        {
+            let (ops, client) = (ops?, client.clone());
+            let key = match existing {
+                _ if made.contains(&number) => None,
+                Existing::Keep => None,
+                Existing::Refuse => Some(plain_key(digest, number)),
+                Existing::Add(born) => {
+                    Some(format!("tidemark:{born}.{}", plain_key(digest, number)))
+                }
+            };
+            let taken = (ops.memory(), ops.size());
+            (memory, size) = (memory + taken.0, size + taken.1);
+            in_flight.spawn(async move { (taken, write(client, ops, key).await) });
+        }
+        let Some(joined) = in_flight.join_next().await else { return Ok(counts) };
+        let (taken, written) = joined.expect("a write does not panic");
+        (memory, size) = (memory - taken.0, size - taken.1);
+        counts.writes += 1;
+        if let Some(other_counters) = written? {
+            counts.replayed += 1;
+            counts.other_counters += other_counters;
+        }
+    }
+}
+
+fn plain_key(digest: u128, number: u64) -> String {
+    format!("load/{digest:032x}/{number}")
+}
+
+fn is_increment(change: &Change) -> bool {
+    matches!(change, Change::Incr { .. })
+}
+
+/// Makes a write, whose increments count once under `key`. Without a key, or if that has been used, only
+/// what is missing is written. The result then says how many counters differ from the file's.
+async fn write(mut client: Client, ops: Ops, key: Option<String>) -> Result<Option<u64>, Error> {
+    if !ops.rows.iter().flat_map(|(_, changes)| changes).any(is_increment) {
+        return Ok(client.write(encode(&ops.rows)).await.map(|_| None)?);
+    }
+    if key.is_some() {
+        let how = WriteOptions { key, ..WriteOptions::default() };
+        match client.write_with(encode(&ops.rows), how).await {
+            Ok(saved) if !saved.replayed => return Ok(None),
+            Ok(_) => {}
+            // The survey of a load that was refused has used the key.
+            Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => {}
+            Err(WriteError::KeyExpired(_)) => {
+                return Err(Error::InDoubt(
+                    "the time of --add is older than the database's `remember`, so nothing shows \
+                     which counters an earlier run has added to. Compare them with the file, and \
+                     load the rows that are missing with a new time"
+                        .into(),
+                ));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    write_missing(client, ops.rows).await.map(Some)
+}
