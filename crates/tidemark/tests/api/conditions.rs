@@ -40,6 +40,31 @@ async fn one_of_many_claims_wins_and_the_others_can_read_who() {
 }
 
 #[tokio::test]
+async fn a_test_of_the_tides_sees_a_row_that_came_back_with_equal_values() {
+    let (_cluster, client) = start(1, &[]).await;
+    client.write(&["same", "written", "erased"].map(|key| set(key, 1))).await.ok();
+    let read = client.get("/v1/tables/t/rows/same?pull=strong").await.ok();
+    let tide = &read["version"]["tide"];
+    client.write(&[json!({"op": "delete", "table": "t", "key": "erased"})]).await.ok();
+    client.write(&["written", "erased"].map(|key| set(key, 1))).await.ok();
+    for (key, test, since, holds) in [
+        ("same", "unchanged_since", tide, true),
+        ("absent", "unchanged_since", tide, true),
+        ("written", "unchanged_since", tide, false),
+        ("erased", "unchanged_since", tide, false),
+        ("written", "not_deleted_since", tide, true),
+        ("erased", "not_deleted_since", tide, false),
+        // No replica has the first tide in memory.
+        ("absent", "unchanged_since", &json!(0), false),
+        ("absent", "not_deleted_since", &json!(0), false),
+    ] {
+        let conditions = [on(key, json!({test: since})), on("same", json!({"exists": true}))];
+        let answer = write_if(&client, &conditions, &[set("target", 1)]).await;
+        assert_eq!(answer.status, if holds { 200 } else { 409 }, "{key}: {test} {since}");
+    }
+}
+
+#[tokio::test]
 async fn each_test_tells_true_from_false() {
     let (_cluster, client) = start(1, &[]).await;
     let ops = [

@@ -124,4 +124,19 @@ async fn the_shell_queries_an_index_that_dev_was_given() {
             printed.map(|it| it.unwrap().pointer(field).unwrap().to_string()).collect();
         assert_eq!(fields.join(" "), expected, "{}", String::from_utf8_lossy(&output.stderr));
     }
+
+    members[0].write(&[set("e", "2000"), set("f", "9")]).await.ok();
+    for (values, succeeds, advice) in [
+        ("2000", false, r#"'"2000"'"#),
+        ("--from 1000 --to 3000", false, r#"'"3000"'"#),
+        ("9", true, r#"'"9"'"#),
+        (r#""2000""#, true, ""),
+        ("2001", true, ""),
+    ] {
+        let line = format!("query t by_f {values} --pull=strong --url=http://{}", port.address());
+        let output = Command::new(BINARY).args(line.split(' ')).output().await.unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.success(), succeeds, "{values}: {said}");
+        assert!(said.contains(advice) && said.is_empty() == advice.is_empty(), "{values}: {said}");
+    }
 }

@@ -1,5 +1,6 @@
 //! The operator's commands as a person runs them: backup and restore, finding damage, upgrading.
 
+mod bulk;
 mod check;
 mod files;
 mod history;
