@@ -84,6 +84,10 @@ fn size_of_change(change: &Change) -> usize {
     }
 }
 
+pub(crate) fn is_increment(change: &Change) -> bool {
+    matches!(change, Change::Incr { .. })
+}
+
 /// Checks `changes` by the rules of a replica.
 pub(crate) fn check(
     table: &str,

@@ -4,9 +4,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Row, RowId};
 use tidemark_crdt::{Change, limits};
 
-use super::is_increment;
 use crate::conditional::{MAX_ATTEMPTS, Verdict, unchanged, write_if};
-use crate::ops::encode;
+use crate::ops::{encode, is_increment};
 use crate::{Error, live};
 
 /// For each of the writes that a load has in flight.

@@ -15,7 +15,6 @@ mod missing;
 mod survey;
 
 use tidemark_client::{Client, Code, WriteError, WriteOptions};
-use tidemark_crdt::Change;
 use tokio::task::JoinSet;
 
 use self::file::batches;
@@ -23,7 +22,7 @@ pub use self::file::{Checked, check};
 use self::missing::write_missing;
 pub use self::survey::{Surveyed, survey};
 use crate::Error;
-use crate::ops::{Ops, encode};
+use crate::ops::{Ops, encode, is_increment};
 
 /// Every replica has this much memory for writes that are in no tide yet.
 const MIN_WRITE_BUFFER: u64 = 32 << 20;
@@ -109,10 +108,6 @@ pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Resul
 
 fn plain_key(digest: u128, number: u64) -> String {
     format!("load/{digest:032x}/{number}")
-}
-
-fn is_increment(change: &Change) -> bool {
-    matches!(change, Change::Incr { .. })
 }
 
 /// Makes a write, whose increments count once under `key`. Without a key, or if that has been used, only

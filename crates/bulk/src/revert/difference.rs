@@ -53,9 +53,10 @@ impl Action {
             Self::Invalid => Some(
                 "they had a value that no write may have; name their other fields with --field",
             ),
-            Self::Busy => {
-                Some("they keep changing; run this again once they are written less often")
-            }
+            Self::Busy => Some(
+                "they keep changing; run this again once they are written less often, or name \
+                 their registers and sets with --field",
+            ),
             _ => None,
         }
     }

@@ -3,6 +3,9 @@
 //! A write has two conditions: that no delete is newer than those which are known, and that the row
 //! has not changed since it was read. If one is false, the command reads again, and compares again. So
 //! neither a pause nor another writer, even another revert, can make a write wrong.
+//!
+//! A busy row never meets the second condition. Unless its write has an increment or deletes new data,
+//! the write is right for any value of the row, so it is then sent with the first condition alone.
 
 mod deletes;
 mod difference;
@@ -24,11 +27,13 @@ use crate::conditional::{
     MAX_ATTEMPTS, Verdict, WRITE_CONCURRENCY, not_deleted, unchanged, write_if,
 };
 use crate::live::{self, Live, scan};
-use crate::ops::{Ops, encode};
+use crate::ops::{Ops, encode, is_increment};
 use crate::{Error, Start};
 
 /// A report names this many rows for each action.
 const MAX_NAMED_ROWS: usize = 5;
+/// A row counts as busy once it has changed this often between its read and its write.
+const MAX_CONFLICTS: usize = 2;
 
 /// What to revert.
 #[derive(Clone, Debug, Default)]
@@ -163,9 +168,14 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
         }
         let mut client = self.start.client.resume(&pair.session);
         let row = RowId::new(&self.options.table, &pair.key);
+        let mut conflicts = 0;
         for _ in 0..MAX_ATTEMPTS {
-            match write(&mut client, &row, &step).await? {
+            let fits_any_value =
+                pair.then.is_some() && !step.difference.changes().any(|it| is_increment(&it));
+            let allows_changes = fits_any_value && conflicts >= MAX_CONFLICTS;
+            match write(&mut client, &row, &step, allows_changes).await? {
                 Verdict::Saved(_) => return Ok(Some(step.difference)),
+                Verdict::Contended if fits_any_value => conflicts = MAX_CONFLICTS,
                 Verdict::Contended => break,
                 Verdict::False { tide, .. } if pair.then.is_none() => {
                     self.start.reach(tide).await?
@@ -173,7 +183,7 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
                 Verdict::False { index: 0, tide } if step.deletes_tide.is_some() => {
                     self.deletes.reach(tide).await?;
                 }
-                Verdict::False { .. } => {}
+                Verdict::False { .. } => conflicts += 1,
             }
             (pair.now, pair.tide) = live::get(&mut client, &row).await?;
             let Some(next) = self.compare(&pair) else { return Ok(None) };
@@ -188,15 +198,24 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
 }
 
 /// Makes the changes of `step`, if there are any. Each write but the first is tied to the one before.
-async fn write(client: &mut Client, row: &RowId, step: &Step) -> Result<Verdict, Error> {
+async fn write(
+    client: &mut Client,
+    row: &RowId,
+    step: &Step,
+    allows_changes: bool,
+) -> Result<Verdict, Error> {
     let tied_to = |deletes: Option<TideNo>, writes| -> Vec<Condition> {
+        if allows_changes {
+            return vec![not_deleted(row, deletes.unwrap_or(writes))];
+        }
         let deletes = deletes.map(|tide| not_deleted(row, tide));
         deletes.into_iter().chain([unchanged(row, writes)]).collect()
     };
     let (mut deletes_tide, mut writes_tide) = (step.deletes_tide, step.writes_tide);
     for ops in Ops::split(row, step.difference.changes()) {
         match write_if(client, tied_to(deletes_tide, writes_tide), encode(&ops.rows)).await? {
-            // A concurrent delete may be in the same tide.
+            // A concurrent delete may be in the same tide or, without a guard, in an earlier one.
+            Verdict::Saved(_) if allows_changes => {}
             Verdict::Saved(tide) => (deletes_tide, writes_tide) = (Some(tide - 1), tide),
             failed => return Ok(failed),
         }

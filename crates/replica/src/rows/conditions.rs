@@ -95,7 +95,9 @@ fn find_in_tides(test: &Test, row: &RowKey, state: &State) -> Finding {
         Test::Unchanged { since } => state.layers().is_unchanged_since(row, since),
         Test::NotDeleted { since } => {
             let deletes = state.layers().unseen_deletes(row, &Past::of_tides(since));
-            deletes.is_some_and(|deletes| deletes.is_empty())
+            // The write would see a delete in the own log too, and it may have no guard.
+            let own = state.shown_layer(row).and_then(|layer| layer.tombstone());
+            own.is_none() && deletes.is_some_and(|deletes| deletes.is_empty())
         }
         _ => unreachable!("this test needs the row"),
     };

@@ -65,6 +65,18 @@ async fn a_test_of_the_tides_sees_a_row_that_came_back_with_equal_values() {
 }
 
 #[tokio::test]
+async fn a_write_without_guards_misses_no_delete_that_is_in_no_tide_yet() {
+    let (_cluster, client) = start(1, &[]).await;
+    for key in (0..20).map(|n| n.to_string()) {
+        let read = client.get("/v1/tables/t/rows/any?pull=strong").await.ok();
+        let not_deleted = [on(&key, json!({"not_deleted_since": read["version"]["tide"]}))];
+        write_if(&client, &not_deleted, &[set(&key, 1)]).await.ok();
+        client.write(&[json!({"op": "delete", "table": "t", "key": key})]).await.ok();
+        write_if(&client, &not_deleted, &[set(&key, 2)]).await.refused(409, "condition_failed");
+    }
+}
+
+#[tokio::test]
 async fn each_test_tells_true_from_false() {
     let (_cluster, client) = start(1, &[]).await;
     let ops = [

@@ -185,6 +185,21 @@ async fn a_revert_names_the_rows_that_it_cannot_put_back_and_puts_back_the_other
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_revert_puts_back_the_registers_of_a_row_that_never_rests() {
+    let mut db = Database::start("--history 1h", other()).await;
+    db.write([row("other").set("s", 2)]).await;
+    let mut client = db.client.clone();
+    let writer = tokio::spawn(async move {
+        loop {
+            client.write([row("other").incr("n", 1)]).await.unwrap();
+        }
+    });
+    db.operator.succeeds(&db.revert("--apply --field s"), "");
+    assert_eq!(db.get("other").await["s"], 1);
+    assert!(!writer.is_finished());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_revert_refuses_once_the_tides_that_show_deletes_are_gone() {
     let rows = alike(3, json!({"registers": {"name": "Ann"}}));
     let mut db = Database::start("--snapshot-every 300ms --keep 0s", rows).await;

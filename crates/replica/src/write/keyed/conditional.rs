@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Dot, ElementRange, Op, Position, Precondition, RowKey, TideNo, WriteKey};
+use tidemark_crdt::{
+    Condition, Dot, ElementRange, Op, Position, Precondition, RowKey, Test, TideNo, WriteKey,
+};
 use tokio::time::Instant;
 
 use super::KeyedAnswer;
@@ -45,7 +47,13 @@ impl Guards {
         if precondition.conditions().is_empty() {
             return Self::default();
         }
-        let rows = BTreeSet::from_iter(precondition.named_rows(ops)).into_iter().cloned().collect();
+        let rows = BTreeSet::from_iter(precondition.named_rows(ops));
+        // A delete that such a write has not seen overrules it, so a busy row need not hold it up.
+        let tests_deletes = |it: &Condition| matches!(it.test, Test::NotDeleted { .. });
+        if rows.len() == 1 && precondition.conditions().iter().all(tests_deletes) {
+            return Self::default();
+        }
+        let rows = rows.into_iter().cloned().collect();
         Self { rows, ..Self::default() }
     }
 
