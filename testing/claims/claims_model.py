@@ -101,7 +101,7 @@ def load_twice(cluster, url, rows):
         for key in (f"{n % 3:02}/{n:07}" for n in range(30_000)):
             print(json.dumps({"table": "a", "key": key, "counters": {"f0": 7}}), file=out)
             apply(rows, {"op": "incr", "table": "a", "key": key, "field": "f0", "by": 7})
-    command = "load", url, f"--temp={cluster.folder}", file
+    command = "load", url, f"--add={int(time.time())}", f"--temp={cluster.folder}", file
     with subprocess.Popen([cluster.program, *command], env=cluster.environment()) as first:
         time.sleep(random.uniform(0.3, 1.5))
         first.kill()

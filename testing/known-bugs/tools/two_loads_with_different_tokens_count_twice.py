@@ -1,4 +1,4 @@
-"""Two first loads of one file at the same moment count twice, if their tokens have different limits.
+"""Two first loads of one file at once count twice, if their tokens have different limits.
 
 Promise O19: a load counts nothing twice.
 
