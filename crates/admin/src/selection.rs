@@ -3,6 +3,8 @@
 use tidemark_bucket::sst::{KeyRange, SstMeta};
 use tidemark_crdt::{Invalid, RowKey};
 
+use crate::Error;
+
 /// The rows of one table or of all, whose keys start with a prefix. The default is every row.
 #[derive(Clone, Debug, Default)]
 pub struct Selection {
@@ -27,6 +29,31 @@ impl Selection {
     pub(crate) fn range(&self) -> KeyRange {
         let of_table = |start: &RowKey| KeyRange::with_prefix(start.as_bytes());
         self.start.as_ref().map_or_else(KeyRange::without_receipts, of_table)
+    }
+
+    /// Ranges that have all the other rows, and no receipt.
+    pub(crate) fn ranges_of_others(&self) -> Vec<KeyRange> {
+        let (all, KeyRange { from, until }) = (KeyRange::without_receipts(), self.range());
+        match until.filter(|_| self.start.is_some()) {
+            Some(until) => {
+                vec![
+                    KeyRange { from: Vec::new(), until: Some(from) },
+                    KeyRange { from: until, ..all },
+                ]
+            }
+            None => Vec::from_iter((!self.is_all()).then_some(all)),
+        }
+    }
+
+    /// Fails if a file of the `found` rows would be empty because of the selection. A mistyped name must
+    /// not replace a backup.
+    pub(crate) fn check_found(&self, found: u64) -> Result<(), Error> {
+        if found > 0 || self.is_all() {
+            return Ok(());
+        }
+        Err(Error::Refused(
+            "no row matches `--table` and `--prefix`, so no file was written".into(),
+        ))
     }
 
     /// Whether the stored `key` is one of the rows.

@@ -1,4 +1,7 @@
 //! Reading the tides once, from a manifest to their end.
+//!
+//! The last tides that can be read may yet lose their slots. A command that reports or keeps rows
+//! goes by [`Walk::decided`], or by [`read_saved`](crate::export::read_saved).
 
 use std::collections::BTreeSet;
 
@@ -22,7 +25,7 @@ const MAX_ATTEMPTS: usize = 50;
 /// How long a walk waits until a slot that it has read is decided. With one home, the slot can get other
 /// bytes than its copy had. In a quorum, a takeover can cut off a tide that only one place has.
 const SLOT_TIMEOUT: Duration = Duration::from_secs(5);
-const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Receives the tides of a [`Walk`].
 pub(crate) trait Visitor {
@@ -43,7 +46,8 @@ impl Visitor for () {
 pub(crate) struct Walk {
     /// The manifest at which the walk began.
     pub manifest: Arc<Manifest>,
-    /// The header of the last tide read. Without `damage`, there was no newer when the walk began.
+    /// The header of the last tide read, which may not count. Without `damage`, there was no newer
+    /// when the walk began.
     pub head: Arc<TideHeader>,
     /// The terms that the walk went through, ending with that of [`Self::end`].
     pub terms: Vec<Nonce>,
@@ -51,11 +55,22 @@ pub(crate) struct Walk {
     pub damage: Option<Damage>,
     /// The tides whose copies are read if their slots are free.
     copies: BTreeSet<ObjectKey>,
-    /// The slots that may yet get something else than the walk has read, the seal if it has read one,
-    /// and when. It has read only their copies, or found them in only one place.
-    undecided: Vec<(TideId, Option<Seal>, Instant)>,
+    /// In the order in which they were read.
+    undecided: Vec<Undecided>,
+    /// The last tide of the walk that has rows, or 0.
+    last_with_rows: TideNo,
     /// What has led the walk from term to term.
     pub chain: Chain,
+}
+
+/// A slot that may yet get something else than the walk has read. The walk has read only its copy, or
+/// may have found it in only one place.
+struct Undecided {
+    slot: TideId,
+    /// The seal that was read, unless it was a tide.
+    seal: Option<Seal>,
+    before: Arc<TideHeader>,
+    read_at: Instant,
 }
 
 /// How a tide that some replica had applied relates to the tides of a [`Walk`].
@@ -101,8 +116,8 @@ impl Walk {
 
     fn at(manifest: Arc<Manifest>, copies: BTreeSet<ObjectKey>) -> Self {
         let head = manifest.header.clone();
-        let (terms, undecided) = (vec![head.term], Vec::new());
-        Self { manifest, terms, head, damage: None, copies, undecided, chain: Chain::Seals }
+        let (terms, undecided, chain) = (vec![head.term], Vec::new(), Chain::Seals);
+        Self { manifest, terms, head, damage: None, copies, undecided, last_with_rows: 0, chain }
     }
 
     /// Passes to `visitor` the tides that have been stored since the walk ended.
@@ -119,7 +134,7 @@ impl Walk {
                 is_beaten = self.has_read_loser(store).await?;
             }
             let manifest = store.manifest().await?;
-            if manifest.header.tide <= self.head.tide && !is_beaten {
+            if manifest.header.tide <= self.last_stored_tide() && !is_beaten {
                 return Ok(());
             }
             *self = Self::at(manifest, std::mem::take(&mut self.copies));
@@ -130,9 +145,46 @@ impl Walk {
         ))
     }
 
-    /// The last tide that is sure to count.
+    /// Resumes the walk until another tide is sure to count. Returns `false` at `deadline` or at damage,
+    /// which says nothing about the tides that are still to come.
+    pub async fn wait_for_tide(
+        &mut self,
+        store: &Store,
+        visitor: &mut impl Visitor,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let last = self.last_stored_tide();
+        while self.last_stored_tide() <= last && self.damage.is_none() && Instant::now() < deadline
+        {
+            sleep(POLL_INTERVAL).await;
+            self.resume(store, visitor).await?;
+        }
+        Ok(self.last_stored_tide() > last)
+    }
+
+    /// The header of the last tide that is sure to count.
+    pub fn decided(&self) -> &Arc<TideHeader> {
+        self.undecided.first().map_or(&self.head, |first| &first.before)
+    }
+
+    /// The number of [`Self::decided`].
     pub fn last_stored_tide(&self) -> TideNo {
-        self.undecided.first().map_or(self.head.tide, |(slot, ..)| slot.tide - 1)
+        self.decided().tide
+    }
+
+    /// The slots on which the tides after [`Self::decided`] depend, in order.
+    pub fn undecided_slots(&self) -> impl Iterator<Item = TideId> {
+        self.undecided.iter().map(|it| it.slot)
+    }
+
+    /// The last tide that the visitor has had rows of, or 0.
+    pub fn last_with_rows(&self) -> TideNo {
+        self.last_with_rows
+    }
+
+    /// Whether the visitor has had rows of a tide after [`Self::decided`].
+    pub fn has_undecided_rows(&self) -> bool {
+        self.last_with_rows > self.last_stored_tide()
     }
 
     /// The slot at which the walk ended.
@@ -170,31 +222,44 @@ impl Walk {
         if self.damage.is_some() || !self.copies.contains(&key) || !self.follows_seals() {
             return Ok(false);
         }
-        let seal = match read_copy(store.home(), id).await? {
+        match read_copy(store.home(), id).await? {
             Some((Slot::Filled(tide), _)) => {
-                visitor.visit(&self.head, &tide).await?;
-                self.head = tide.header;
-                None
+                self.note_undecided(id, None);
+                self.pass(tide, visitor).await?;
             }
             Some((Slot::Sealed(seal), _)) if !self.terms.contains(&seal.successor) => {
+                self.note_undecided(id, Some(seal));
                 self.terms.push(seal.successor);
-                Some(seal)
             }
             _ => return Ok(false),
-        };
-        self.undecided.push((id, seal, Instant::now()));
+        }
         Ok(true)
+    }
+
+    fn note_undecided(&mut self, slot: TideId, seal: Option<Seal>) {
+        let (before, read_at) = (self.head.clone(), Instant::now());
+        self.undecided.push(Undecided { slot, seal, before, read_at });
+    }
+
+    async fn pass(&mut self, tide: Tide, visitor: &mut impl Visitor) -> Result<()> {
+        visitor.visit(&self.head, &tide).await?;
+        if tide.rows.is_some() {
+            self.last_with_rows = tide.header.tide;
+        }
+        self.head = tide.header;
+        self.undecided.retain(|it| it.slot.tide > self.head.acknowledged);
+        Ok(())
     }
 
     /// Whether an undecided slot has gone to something else. This waits for up to [`SLOT_TIMEOUT`].
     async fn has_read_loser(&mut self, store: &Store) -> Result<bool> {
-        for (slot, seal, read_at) in std::mem::take(&mut self.undecided) {
+        for undecided in std::mem::take(&mut self.undecided) {
             loop {
-                let is_last_look = read_at.elapsed() >= SLOT_TIMEOUT;
-                match store.has_won(slot, seal).await? {
+                let is_last_look = undecided.read_at.elapsed() >= SLOT_TIMEOUT;
+                match store.has_won(undecided.slot, undecided.seal).await? {
                     Some(false) => return Ok(true),
-                    None if !is_last_look => sleep(SLOT_POLL_INTERVAL).await,
-                    None => break self.undecided.push((slot, seal, read_at)),
+                    None if !is_last_look => sleep(POLL_INTERVAL).await,
+                    None => break self.undecided.push(undecided),
                     Some(true) => break,
                 }
             }
@@ -211,12 +276,10 @@ impl Walk {
         {
             match slot {
                 Ok(Slot::Filled(tide)) => {
-                    visitor.visit(&self.head, &tide).await?;
-                    self.head = tide.header;
                     if !self.follows_seals() {
-                        self.undecided.retain(|(slot, ..)| slot.tide > self.head.acknowledged);
-                        self.undecided.push((self.head.id(), None, Instant::now()));
+                        self.note_undecided(tide.header.id(), None);
                     }
+                    self.pass(tide, visitor).await?;
                 }
                 Err(BucketError::Gone(_)) => self.damage = Some(Damage::Missing),
                 Ok(Slot::Sealed(seal)) => self.terms.push(seal.successor),

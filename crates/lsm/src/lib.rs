@@ -53,7 +53,7 @@ use tidemark_bucket::Result;
 pub use tidemark_bucket::format::Ages;
 use tidemark_bucket::format::{Run, TideHeader};
 use tidemark_bucket::sst::{KeyRange, TideInterval};
-use tidemark_crdt::Span;
+use tidemark_crdt::{Span, TideNo};
 use tidemark_places::Places;
 use tokio::time::{Instant, sleep_until};
 
@@ -82,6 +82,8 @@ pub struct Tree {
     bottom_merged_at: Instant,
     /// The part of each age that passed before those instants, in other processes.
     inherited: Ages,
+    /// The tide at which the tree took over. The inherited budget is for a merge that reaches it.
+    inherited_at: TideNo,
     totals: Totals,
 }
 
@@ -131,6 +133,7 @@ impl Tree {
                 large_rows: Arc::new(LargeRows::of(&runs)),
                 expired: ExpiredReceipts::at(&header),
             },
+            inherited_at: header.tide,
             header,
             tiers: Tier::group(runs.clone()),
             runs,
@@ -321,8 +324,12 @@ impl Tree {
                 self.totals.compactions += u64::from(until.is_none());
                 self.tiers[at].advance(files, until);
                 if at == 0 {
-                    (self.bottom_merged_at, self.inherited.bottom) =
-                        (Instant::now(), Duration::ZERO);
+                    self.bottom_merged_at = Instant::now();
+                    // An operator asks for a full compaction by that budget. A merge that was under way
+                    // then, or that takes only some runs, lacks the deletes which it is meant for.
+                    if self.tiers[0].run.span.upto >= self.inherited_at {
+                        self.inherited.bottom = Duration::ZERO;
+                    }
                 }
             }
         }

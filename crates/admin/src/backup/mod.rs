@@ -18,7 +18,8 @@
 //! `next_log`, and every earlier home counts as retired. `remember_ms` is the database's setting.
 //! Older backups lack some of these, and the import then takes safe values.
 //!
-//! If the export has left out what was damaged, the header has `"incomplete":true`.
+//! If the export has left out what was damaged, the header has `"incomplete":true`. If it has left
+//! out rows that were not selected, it has `"part":true`.
 
 pub(crate) mod receipt;
 
@@ -53,6 +54,8 @@ pub(crate) struct KeySettings {
     next_log: Option<LogId>,
     #[serde(default)]
     pub incomplete: bool,
+    #[serde(default)]
+    pub part: bool,
 }
 
 /// What an export puts in a header.
@@ -62,6 +65,7 @@ pub(crate) struct Origin {
     pub keys: KeyWindow,
     pub next_log: LogId,
     pub is_complete: bool,
+    pub is_part: bool,
 }
 
 /// Where an incomplete export is kept, if the backup was to be at `path`.
@@ -135,15 +139,16 @@ impl BackupWriter {
 
     /// Writes the header, and returns a writer for the rows.
     pub fn begin(&self, origin: Origin) -> io::Result<Appender> {
-        let Origin { database, tide, keys, next_log, is_complete } = origin;
+        let Origin { database, tide, keys, next_log, is_complete, is_part } = origin;
         let mut rows = Appender(self.0.clone());
         let clock = keys.horizon.saturating_sub(1);
         let header = format!(
             "{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide},\"clock\":{clock},\
-             \"remember_ms\":{},\"uptime_ms\":{},\"next_log\":{next_log}{}}}\n",
+             \"remember_ms\":{},\"uptime_ms\":{},\"next_log\":{next_log}{}{}}}\n",
             keys.remember.as_millis(),
             keys.uptime.as_millis(),
             if is_complete { "" } else { r#","incomplete":true"# },
+            if is_part { r#","part":true"# } else { "" },
         );
         rows.write_all(header.as_bytes())?;
         Ok(rows)
@@ -205,7 +210,10 @@ pub(crate) fn read_rows<T>(
     let mut reader = BackupReader::after_header(&first, input);
     // A header that cannot be parsed also fails the checksum.
     let mut keys: KeySettings = serde_json::from_slice(&first).unwrap_or_default();
-    let receipts = receipt::Parser::new(&keys.window(KeyWindow::DEFAULT_REMEMBER));
+    let receipts = receipt::Parser::new(
+        &keys.window(KeyWindow::DEFAULT_REMEMBER),
+        !keys.part && !keys.incomplete,
+    );
     // An empty line in place of the header keeps the line numbers in error messages right.
     let consumed = consume(&mut b"\n".chain(&mut reader), Some(&receipts));
     keys.next_log.get_or_insert(receipts.last_home().saturating_add(1));

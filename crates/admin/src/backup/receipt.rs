@@ -2,6 +2,10 @@
 //!
 //! The line leaves out where the write was saved, and which attempt was the first. Neither means
 //! anything in another database. There, the write is part of tide 1, and every attempt is a repeat.
+//!
+//! A receipt does not name the rows of its write. So if a backup lacks some rows, nobody can tell
+//! whether it has a given write, and a repeat must be neither applied nor answered as saved. Its
+//! receipts are imported with a checksum that the write does not have, which refuses the repeat.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +16,8 @@ use tidemark_crdt::{Decision, KeyWindow, LogId, Receipt, Row, RowKey, TideNo, Wr
 const LINE_START: &[u8] = br#"{"tidemark_receipt":"#;
 /// The tide that stands for all that was imported.
 const IMPORTED_TIDE: TideNo = 1;
+/// A checksum that matches no write.
+const NO_WRITE: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,14 +73,15 @@ pub(crate) fn is_line(line: &[u8]) -> bool {
 pub(crate) struct Parser {
     /// No plain key's receipt expires before this second of uptime.
     min_until: u64,
+    has_all_rows: bool,
     last_home: AtomicU32,
 }
 
 impl Parser {
     /// For a database that begins with `window`. Every plain key gets a whole `remember` again, since
     /// a replay of the oldest writes can only begin some time after the restore.
-    pub fn new(window: &KeyWindow) -> Self {
-        Self { min_until: window.new_receipts_until(), last_home: AtomicU32::new(0) }
+    pub fn new(window: &KeyWindow, has_all_rows: bool) -> Self {
+        Self { min_until: window.new_receipts_until(), has_all_rows, last_home: AtomicU32::new(0) }
     }
 
     /// The highest log that a key has named as its home, or 0.
@@ -98,6 +105,8 @@ impl Parser {
         let failed =
             condition_failed.map(|index| Decision::ConditionFailed { index, tide: IMPORTED_TIDE });
         let decision = refusal.or(failed).unwrap_or(Decision::SavedInTide(IMPORTED_TIDE));
+        let is_known = self.has_all_rows || refusal.or(failed).is_some();
+        let checksum = if is_known { checksum } else { NO_WRITE };
         let receipt = Receipt { decision, checksum, proposal: None, until };
         Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
-use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey};
+use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
@@ -30,7 +30,7 @@ pub(super) struct Version {
     pub database: Nonce,
     /// The key window of the last tide, with the setting `remember` of the manifest.
     pub keys: KeyWindow,
-    /// The last tide in this version.
+    /// The last tide that is in this version, and is sure to count.
     pub tide: TideNo,
     /// A time by which nearly all dated keys in this version were born.
     pub clock_ms: u64,
@@ -40,6 +40,10 @@ pub(super) struct Version {
     pub layers: Vec<CapturedLayer>,
     pub lost: Vec<LostRange>,
     pub stopped_at: Vec<ObjectKey>,
+    /// An object whose writes are in this version, although they may never count.
+    pub in_doubt: Option<ObjectKey>,
+    /// Whether files with rows were left out, since they have no selected row.
+    pub lacks_files: bool,
 }
 
 /// What could be read of a file, and the keys that could not.
@@ -77,22 +81,25 @@ pub(super) async fn capture(
         let mut manifest = store.manifest().await?;
         let mut tides = TideFolder::new(store.env(), &scratch);
         let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
+        let mut last_read = tide;
         // Once the snapshot has passed that version, it is enough on its own.
         if sufficient.as_ref().is_none_or(|it| tide < it.0 || !rest.vector.descends_from(&it.1)) {
             let walk;
             (walk, rest) = read_listed(store, &listing, &mut later, &mut tides).await?;
-            (manifest, tide) = (walk.manifest, walk.head.tide);
-            match rest.damage.first() {
-                None => sufficient = sufficient.or_else(|| Some((tide, rest.vector.clone()))),
-                Some(_) if options.skip_corrupt => {}
-                Some(problem) => return Err(BucketError::from(problem).into()),
+            (tide, last_read, manifest) = (walk.last_stored_tide(), walk.head.tide, walk.manifest);
+            match rest.check(store) {
+                Ok(()) => {
+                    sufficient = sufficient.or_else(|| Some((last_read, rest.vector.clone())))
+                }
+                Err(_) if options.skip_corrupt => {}
+                Err(error) => return Err(error),
             }
         }
-        let manifest = needed_part(&manifest, options, format);
+        let (manifest, lacks_files) = needed_part(&manifest, options, format);
         if files.round(store, &manifest, progress, fetch).await? {
-            let Ungathered { writes, vector, clock_ms, keys, damage } = rest;
+            let Ungathered { writes, vector, clock_ms, keys, damage, doubt, .. } = rest;
             let (mut layers, lost) = runs(&manifest, &files);
-            let span = Span { after: manifest.header.tide, upto: tide };
+            let span = Span { after: manifest.header.tide, upto: last_read };
             layers.extend(tides.finish(span, writes).await?);
             let stopped_at = damage.iter().map(|problem| problem.key).collect();
             let keys = KeyWindow { remember: manifest.settings.remember, ..keys };
@@ -105,22 +112,22 @@ pub(super) async fn capture(
                 layers,
                 lost,
                 stopped_at,
+                in_doubt: doubt.map(|it| it.key),
+                lacks_files,
             });
         }
     }
 }
 
 /// Passes the tides after the snapshot to `visitor`, and returns the saved writes that they lack.
+/// Together they have every write that was saved before this call, and none that may never count.
 pub(crate) async fn read_saved(
     store: &Store,
     visitor: &mut impl Visitor,
 ) -> Result<(Walk, Ungathered)> {
     let (listing, mut later) = futures::try_join!(Listing::take(store), LaterObjects::list(store))?;
     let (walk, rest) = read_listed(store, &listing, &mut later, visitor).await?;
-    match rest.damage.first() {
-        Some(problem) => Err(BucketError::from(problem).into()),
-        None => Ok((walk, rest)),
-    }
+    rest.check(store).map(|()| (walk, rest))
 }
 
 async fn read_listed(
@@ -147,7 +154,7 @@ async fn capture_earlier(
 ) -> Result<Version> {
     let places = store.places();
     let moment = Moment::find(places, at).await?;
-    let base = needed_part(&moment.base, options, format);
+    let (base, lacks_files) = needed_part(&moment.base, options, format);
     let fetch =
         |file, missing| fetch(store.clone(), file, missing, scratch.clone(), options.clone());
     let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
@@ -171,13 +178,23 @@ async fn capture_earlier(
     let (mut layers, lost) = runs(&base, &files);
     layers.extend(folder.finish(Span { after: base.header.tide, upto: last.tide }, vec![]).await?);
     let Ungathered { vector, clock_ms, keys, .. } = Ungathered::none(&last);
-    let (database, tide, stopped_at) = (base.database, moment.tide, Vec::new());
-    Ok(Version { database, keys, tide, clock_ms, vector, layers, lost, stopped_at })
+    Ok(Version {
+        database: base.database,
+        keys,
+        tide: moment.tide,
+        clock_ms,
+        vector,
+        layers,
+        lost,
+        stopped_at: Vec::new(),
+        in_doubt: None,
+        lacks_files,
+    })
 }
 
-/// `manifest`, without the files that have nothing to export. An export of every row reads them all,
-/// so that it also reports damaged receipts.
-fn needed_part(manifest: &Manifest, options: &Options, format: Format) -> Manifest {
+/// `manifest` without the files that have nothing to export, and whether any of those has rows. An
+/// export of every row reads them all, so that it also reports damaged receipts.
+fn needed_part(manifest: &Manifest, options: &Options, format: Format) -> (Manifest, bool) {
     let is_needed = |File { meta, .. }: &File| {
         options.rows.is_all()
             || options.rows.overlaps(meta)
@@ -185,7 +202,7 @@ fn needed_part(manifest: &Manifest, options: &Options, format: Format) -> Manife
     };
     let mut part = manifest.clone();
     part.runs.iter_mut().for_each(|run| run.files.retain(is_needed));
-    part
+    (part, manifest.files().any(|file| !is_needed(file) && file.meta.data_rows() > 0))
 }
 
 fn runs(

@@ -6,12 +6,14 @@
 //!
 //! - `capture` copies a whole version, still compressed, to the local disk. `captured_sst` is one
 //!   SST of that version, and `fold` makes a few SSTs out of many tides. `ungathered` adds the
-//!   saved writes that are in no tide yet, and `later` looks for signs of a loss.
+//!   saved writes that are in no tide yet, `later` looks for signs of a loss, and `doubts` decides
+//!   the ends of the logs.
 //! - `print` merges the SSTs by key range on every core, and writes the ranges out in order. `line`
 //!   prints a large row without holding it whole. `rows` yields the rows one by one instead.
 
 mod capture;
 mod captured_sst;
+mod doubts;
 mod fold;
 mod later;
 mod line;
@@ -30,6 +32,7 @@ use self::capture::Version;
 pub(crate) use self::capture::read_saved;
 use self::print::Format;
 pub use self::rows::Rows;
+pub(crate) use self::ungathered::Ungathered;
 use crate::Store;
 pub use crate::backup::incomplete_path;
 use crate::backup::{BackupWriter, Origin};
@@ -83,10 +86,15 @@ pub struct Exported {
     pub skipped: Vec<LostRange>,
     /// The damaged tide or segments before which [`Options::skip_corrupt`] made the export stop.
     pub stopped_at: Vec<ObjectKey>,
+    /// The first object whose writes [`Options::skip_corrupt`] included, although they may never count.
+    pub in_doubt: Option<ObjectKey>,
+    /// Whether this is a backup that lacks rows which were not selected.
+    pub is_part: bool,
 }
 
 /// Writes every row to `out` as JSON Lines, in key order, at one version that includes every write
-/// that was saved before the call. It only reads from the bucket, and needs no running process.
+/// that was saved before the call. It needs no running process. It writes to the bucket only to decide
+/// whether a last write counts, which nobody else has done.
 pub async fn export(
     store: impl Into<Store>,
     out: impl Write + Send + 'static,
@@ -113,16 +121,22 @@ pub async fn export_to_file(
     let mut version = capture::capture(store, options, Format::Backup, &*progress).await?;
     // Nearly all receipts of dated keys are left out, so the horizon passes those keys.
     version.keys.horizon = version.keys.horizon.max(version.clock_ms.div_ceil(1000));
-    let is_complete = version.lost.is_empty() && version.stopped_at.is_empty();
+    let is_complete =
+        version.lost.is_empty() && version.stopped_at.is_empty() && version.in_doubt.is_none();
     if !is_complete {
         backup = BackupWriter::create(&incomplete_path(path)).map_err(Error::Output)?;
     }
-    let Version { database, tide, keys, .. } = version;
-    let origin = Origin { database, tide, keys, next_log: version.vector.next_log, is_complete };
+    let is_part = version.lacks_files || rows::has_others(store, &version, &options.rows).await?;
+    let (Version { database, tide, keys, .. }, next_log) = (&version, version.vector.next_log);
+    let origin =
+        Origin { database: *database, tide: *tide, keys: *keys, next_log, is_complete, is_part };
     let out = backup.begin(origin).map_err(Error::Output)?;
     let exported = write_rows(store, version, Format::Backup, out, options, &*progress).await?;
+    if is_complete {
+        options.rows.check_found(exported.rows)?;
+    }
     crate::run_blocking(|| backup.finish()).await.map_err(Error::Output)?;
-    Ok(exported)
+    Ok(Exported { is_part, ..exported })
 }
 
 async fn write_rows(
@@ -140,6 +154,6 @@ async fn write_rows(
         )),
         printed => printed,
     }?;
-    let Version { tide, vector, lost: skipped, stopped_at, .. } = version;
-    Ok(Exported { rows, tide, vector, skipped, stopped_at })
+    let Version { tide, vector, lost: skipped, stopped_at, in_doubt, .. } = version;
+    Ok(Exported { rows, tide, vector, skipped, stopped_at, in_doubt, is_part: false })
 }

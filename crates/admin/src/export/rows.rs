@@ -6,7 +6,7 @@ use tidemark_bucket::Nonce;
 use tidemark_bucket::sst::{Merge, Readahead};
 use tidemark_crdt::{RowValue, TideNo};
 
-use super::capture::capture;
+use super::capture::{Version, capture};
 use super::captured_sst::CapturedLayer;
 use super::print::Format;
 use super::{Options, Selection};
@@ -52,4 +52,22 @@ impl Rows {
         }
         Ok(None)
     }
+}
+
+/// Whether `version` has stored anything of a row outside `selection`.
+pub(super) async fn has_others(
+    store: &Store,
+    version: &Version,
+    selection: &Selection,
+) -> Result<bool> {
+    for keys in selection.ranges_of_others() {
+        let layers = Vec::from_iter(version.layers.iter().map(CapturedLayer::readable));
+        let mut merge = Merge::open(store.env(), layers, &keys, READAHEAD).await?;
+        while let Some(versions) = merge.next().await? {
+            if !selection.contains(versions.key()) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

@@ -1,7 +1,6 @@
 //! Reading the saved writes that are in no tide yet.
 //!
-//! The order of the steps makes the result exact, although the export writes nothing and the
-//! database may be in full use:
+//! The order of the steps makes the result exact, although the database may be in full use:
 //!
 //! 1. Read the logs' marks, and then list the logs. Every segment that was saved before the export
 //!    began, or that a mark covers, is in that listing, unless it has been swept or lost. So is the
@@ -11,8 +10,7 @@
 //! 3. Read the listed slots that the last tide does not include.
 //! 4. Read the tides to their end again, and ignore the slots that they include by then. Only such
 //!    a slot can have been swept, hold a false seal, or hold a refused write in place of a seal.
-//! 5. In a quorum, repeat step 4 while a write rests on a segment that only one place shows. A
-//!    gatherer that cannot reach that place ends the log without it.
+//! 5. Repeat step 4 while there are [`doubts`](super::doubts) whether some write counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,14 +23,14 @@ use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write, Write
 use tidemark_log::{Witness, last_stored};
 use tokio::time::{Instant, sleep};
 
+use super::doubts::{Ends, make_count};
 use super::later::LaterObjects;
-use crate::Result;
-use crate::Store;
 use crate::verify::{Damage, Problem, read_marks};
 use crate::walk::{Ancestry, Visitor, Walk};
+use crate::{Error, Result, Store};
 
 const MAX_CONCURRENT_READS: usize = 128;
-/// After this long without a tide, no process is left to gather.
+/// After this long without a tide, the command decides by itself what a gatherer would have.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A gatherer ends a silent log within `retire_after` and this time.
 const RETIREMENT_MARGIN: Duration = Duration::from_secs(60);
@@ -61,11 +59,22 @@ pub(crate) struct Ungathered {
     pub keys: KeyWindow,
     /// The damaged or missing objects at which reading had to stop.
     pub damage: Vec<Problem>,
+    /// Whether the segments also have proposals, which a later tide may accept.
+    pub has_proposals: bool,
+    /// What could not be decided. The version then has writes that may never count.
+    pub doubt: Option<Doubt>,
 }
 
-type Slots = BTreeMap<Position, Found>;
+/// An object of which it is unknown whether it counts.
+pub(crate) struct Doubt {
+    pub key: ObjectKey,
+    /// Why it stays so.
+    why: String,
+}
 
-enum Found {
+pub(super) type Slots = BTreeMap<Position, Found>;
+
+pub(super) enum Found {
     Segment(Segment),
     Seal(Seal),
     Free,
@@ -85,17 +94,22 @@ impl Ungathered {
             clock_ms: clocks.store.time_s.min(limit_s).saturating_mul(1000).saturating_add(999),
             keys: header.keys,
             damage: Vec::new(),
+            has_proposals: false,
+            doubt: None,
         }
     }
 
-    /// A segment after the tide with this `header` that only one place shows, if its log adds writes.
-    fn first_undecided(&self, store: &Store, header: &TideHeader) -> Option<ObjectKey> {
-        let logs = BTreeSet::from_iter(self.writes.iter().map(|&(log, _)| log));
-        let is_added = |at: Position| {
-            logs.contains(&at.log) && self.vector.includes(at) && !header.vector.includes(at)
-        };
-        let mut weak = store.weak_objects().into_iter();
-        weak.find(|&key| matches!(key, ObjectKey::Segment(at) if is_added(at)))
+    /// Fails unless the version has every saved write, and none that may never count.
+    pub fn check(&self, store: &Store) -> Result<()> {
+        if let Some(problem) = self.damage.first() {
+            return Err(BucketError::from(problem).into());
+        }
+        let Some(Doubt { key, why }) = &self.doubt else { return Ok(()) };
+        Err(Error::Refused(format!(
+            "it is not decided whether the writes in {} count, and {why}. Start a compactor that \
+             reaches every bucket, and run this again. `export --skip-corrupt` includes them anyway",
+            store.home().name_of(*key)
+        )))
     }
 }
 
@@ -127,24 +141,36 @@ impl Listing {
         visitor: &mut impl Visitor,
     ) -> Result<Ungathered> {
         let (mut slots, began) = (Slots::new(), Instant::now());
-        let (mut tide, mut tide_found_at) = (walk.head.tide, began);
+        let (mut tide, mut tide_found_at) = (walk.last_stored_tide(), began);
+        let mut made_to_count = BTreeSet::new();
         loop {
             self.read_slots(store, later, walk, visitor, &mut slots).await?;
-            let ungathered = self.take_logs(later, walk, &slots);
-            if std::mem::replace(&mut tide, walk.head.tide) != tide {
+            let mut ungathered = self.take_logs(later, walk, &slots);
+            if std::mem::replace(&mut tide, walk.last_stored_tide()) != tide {
                 tide_found_at = Instant::now();
             }
-            let Some(segment) = ungathered.first_undecided(store, &walk.head) else {
+            let weak = store.weak_objects();
+            let weak = weak.difference(&made_to_count).filter_map(|key| match *key {
+                ObjectKey::Segment(at) if slots.contains_key(&at) => Some(at),
+                _ => None,
+            });
+            let ends =
+                Ends { walk, slots: &slots, vector: &ungathered.vector, weak: weak.collect() };
+            let doubts = ends.doubts();
+            let Some(&key) = doubts.first().filter(|_| ungathered.damage.is_empty()) else {
                 return Ok(ungathered);
             };
-            // Nobody will decide it. It may be saved, in a second place that is down or has lost it.
-            if tide_found_at.elapsed() > MAX_SILENCE || !ungathered.damage.is_empty() {
+            if began.elapsed() > walk.manifest.settings.retire_after + RETIREMENT_MARGIN {
+                ungathered.doubt = Some(Doubt { key, why: "no gatherer decides it".into() });
                 return Ok(ungathered);
             }
-            if began.elapsed() > walk.manifest.settings.retire_after + RETIREMENT_MARGIN {
-                let why =
-                    format!("only one place shows {segment}, and the gatherer does not read it");
-                return Err(BucketError::Unreachable(why).into());
+            for key in doubts.into_iter().filter(|_| tide_found_at.elapsed() > MAX_SILENCE) {
+                if let Err(error) = make_count(store, key).await {
+                    let why = format!("this command could not store it a second time ({error})");
+                    ungathered.doubt = Some(Doubt { key, why });
+                    return Ok(ungathered);
+                }
+                made_to_count.insert(key);
             }
             sleep(POLL_INTERVAL).await;
             walk.resume(store, visitor).await?;
@@ -161,8 +187,8 @@ impl Listing {
         slots: &mut Slots,
     ) -> Result<()> {
         loop {
-            let unread = self.wanted(&walk.head.vector).filter(|it| !slots.contains_key(it));
-            let unread: Vec<_> = unread.collect();
+            let wanted = self.wanted(&walk.decided().vector).chain(self.wanted(&walk.head.vector));
+            let unread = BTreeSet::from_iter(wanted.filter(|it| !slots.contains_key(it)));
             let has_read_later = later.read_after(store, walk.head.tide).await?;
             if unread.is_empty() && !has_read_later {
                 break;
@@ -170,7 +196,7 @@ impl Listing {
             slots.extend(read_all(store, unread).await?);
             walk.resume(store, visitor).await?;
         }
-        slots.retain(|&position, _| !walk.head.vector.includes(position));
+        slots.retain(|&position, _| !walk.decided().vector.includes(position));
         Ok(())
     }
 
@@ -215,6 +241,8 @@ impl Listing {
                     Ancestry::Shared => {
                         // A proposal is saved only once a tide has accepted it.
                         let saved = segment.writes.iter().filter(|write| !write.is_proposal());
+                        ungathered.has_proposals |=
+                            segment.writes.iter().any(|it| it.is_proposal());
                         let dates = saved.clone().filter_map(|write| dated_at_ms(write));
                         ungathered.clock_ms = dates.fold(ungathered.clock_ms, u64::max);
                         ungathered.writes.extend(saved.map(|it| (log, it.clone())));
@@ -271,7 +299,7 @@ fn carried(position: Position, slots: &Slots) -> Option<Found> {
     }
 }
 
-async fn read_all(store: &Store, slots: Vec<Position>) -> Result<Vec<(Position, Found)>> {
+async fn read_all(store: &Store, slots: BTreeSet<Position>) -> Result<Vec<(Position, Found)>> {
     let start = |position| store.env().spawn(read(store.clone(), position));
     let reads = futures::stream::iter(slots).map(start);
     reads.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await

@@ -10,10 +10,12 @@ use tidemark_bucket::sst::{Block, InMemorySst, Source};
 use tidemark_crdt::{ElementRange, RowChanges, RowKey, Span, TideNo};
 use tidemark_places::Places;
 
+use super::gathered::{Gathered, TAKEOVER_TIMEOUT, wait_for_saved};
 use super::moment::last_tide;
 use super::tides::Tides;
-use super::{At, format_time, now_ms};
-use crate::{Error, Result, Selection};
+use super::{At, format_time};
+use crate::walk::Walk;
+use crate::{Error, Result, Selection, Store};
 
 /// One line of the output.
 #[derive(Serialize)]
@@ -27,7 +29,8 @@ struct Line<'a> {
 }
 
 /// Writes a JSON line for each tide and each of its `rows`, from after the version `from` up to the
-/// version `to`, or else up to now. Returns the number of lines.
+/// version `to`, or else up to now. Returns the number of lines. If some saved write is in no tide
+/// yet, it writes all the lines that there are, and then fails.
 pub async fn print(
     places: &Places,
     from: &At,
@@ -36,7 +39,8 @@ pub async fn print(
     mut out: impl Write,
 ) -> Result<u64> {
     let (after, _) = last_tide(places, from).await?;
-    let (mut tides, mut lines, mut text) = (between(places, after, to).await?, 0, Vec::new());
+    let (mut tides, is_whole) = between(places, after, to).await?;
+    let (mut lines, mut text) = (0, Vec::new());
     while let Some(tide) = tides.next().await? {
         let time = &format_time(tide.time_ms());
         for_each_block(&tide, rows, |sst, block| {
@@ -52,7 +56,8 @@ pub async fn print(
             out.write_all(&text).map(|()| text.clear()).map_err(Error::Output)
         })?;
     }
-    out.flush().map(|()| lines).map_err(Error::Output)
+    out.flush().map_err(Error::Output)?;
+    is_whole.map(|()| lines)
 }
 
 /// Those of `rows` that have been deleted since the tide `after`, whether or not they exist again.
@@ -61,7 +66,9 @@ pub async fn deleted_since(
     after: TideNo,
     rows: &Selection,
 ) -> Result<BTreeSet<RowKey>> {
-    let (mut tides, mut deleted) = (between(places, after, None).await?, BTreeSet::new());
+    let (mut tides, is_whole) = between(places, after, None).await?;
+    is_whole?;
+    let mut deleted = BTreeSet::new();
     while let Some(tide) = tides.next().await? {
         for_each_block(&tide, rows, |sst, block| {
             for (key, _) in block.tombstones(|key| rows.contains(key)) {
@@ -73,15 +80,34 @@ pub async fn deleted_since(
     Ok(deleted)
 }
 
-async fn between(places: &Places, after: TideNo, to: Option<&At>) -> Result<Tides> {
-    let now_ms = now_ms(places.home());
-    let to = to.filter(|to| !matches!(to, &&At::Time(ms) if ms > now_ms));
-    let (upto, head) = last_tide(places, to.unwrap_or(&At::Time(now_ms))).await?;
-    let upto = if to.is_some() { upto } else { head.tide };
+/// The tides after `after`, up to `to` or else the newest, and the reason if they lack a saved write.
+async fn between(places: &Places, after: TideNo, to: Option<&At>) -> Result<(Tides, Result<()>)> {
+    let ((upto, head), is_whole) = match to {
+        Some(to) => (last_tide(places, to).await?, Ok(())),
+        None => {
+            let (walk, is_whole) = walk_to_now(&places.into()).await?;
+            ((walk.last_stored_tide(), walk.decided().clone()), is_whole)
+        }
+    };
     if upto < after {
         return Err(Error::Refused("`--to` is before `--from`".into()));
     }
-    Ok(Tides::of_chain(places, &head, Span { after, upto }))
+    Ok((Tides::of_chain(places, &head, Span { after, upto }), is_whole))
+}
+
+async fn walk_to_now(store: &Store) -> Result<(Walk, Result<()>)> {
+    Ok(match wait_for_saved(store, &mut (), TAKEOVER_TIMEOUT).await {
+        Ok(Gathered::All(walk)) => (walk, Ok(())),
+        Ok(Gathered::Partly(walk)) => {
+            let why = format!(
+                "the changes end with tide:{}, and lack saved writes that wait for a gatherer. \
+                 Start a compactor, and run this again",
+                walk.last_stored_tide()
+            );
+            (walk, Err(Error::Refused(why)))
+        }
+        Err(error) => (Walk::to_end(store, &mut ()).await?, Err(error)),
+    })
 }
 
 /// Calls `visit` with each block of `tide` that may have some of `rows`.

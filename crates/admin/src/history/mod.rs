@@ -2,12 +2,14 @@
 //!
 //! - [`snapshots`] creates, lists and drops named snapshots, and [`set_window`] changes the setting.
 //! - `moment` finds the version that an [`At`] names: a pinned snapshot, and the `tides` after it.
+//!   `gathered` waits until those have all its writes.
 //! - [`restore`] makes a new database of such a version, and [`changes`] prints what came between two.
 //! - `cost` says how much all this keeps.
 
 mod at;
 pub mod changes;
 mod cost;
+mod gathered;
 mod moment;
 pub mod restore;
 pub mod snapshots;

@@ -8,16 +8,11 @@ use tidemark_crdt::{Span, TideNo};
 use tidemark_history::{pin, unswept};
 use tidemark_places::Places;
 
+use super::gathered::{date_ms, wait_for_time};
 use super::tides::Tides;
-use super::{At, format_time, now_ms};
-use crate::status::is_gathering;
+use super::{At, format_time};
 use crate::walk::Walk;
-use crate::{Error, Result, Store};
-
-/// A write is in a tide this long after its arrival, while all is well.
-const GATHERING_TIME_MS: u64 = 1000;
-/// A time may be this far ahead of the store's clock, since the operator's may differ.
-const MAX_AHEAD_MS: u64 = 5000;
+use crate::{Error, Result};
 
 /// A version: a snapshot, and the tides that follow it.
 pub(crate) struct Moment {
@@ -30,7 +25,11 @@ pub(crate) struct Moment {
 
 impl Moment {
     pub async fn find(places: &Places, at: &At) -> Result<Self> {
-        let manifest = places.home().manifest().await?.value;
+        Self::find_in(places, places.home().manifest().await?.value, at).await
+    }
+
+    /// As [`Self::find`], by the pins of a `manifest` that has just been read.
+    pub async fn find_in(places: &Places, manifest: Arc<Manifest>, at: &At) -> Result<Self> {
         if let At::Snapshot(name) = at {
             return Self::of_snapshot(places, named(&manifest, name)?).await;
         }
@@ -77,9 +76,11 @@ impl Moment {
 
 /// The last tide of the version `at`, and the newest tide. Only tides need to be kept for this.
 pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<TideHeader>)> {
-    let walk = walk_past(&places.into(), at).await?;
-    let head =
-        Arc::new(TideHeader { tide: walk.last_stored_tide(), ..TideHeader::clone(&walk.head) });
+    let (walk, is_final) = match *at {
+        At::Time(time_ms) => wait_for_time(&places.into(), time_ms).await?,
+        _ => (Walk::to_end(&places.into(), &mut ()).await?, true),
+    };
+    let head = walk.decided().clone();
     let manifest = &walk.manifest;
     let tide = match *at {
         At::Snapshot(ref name) => {
@@ -108,24 +109,13 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
     };
     match walk.problem() {
         Some(problem) if tide >= head.tide => Err(BucketError::from(&problem).into()),
+        _ if tide >= head.tide && !is_final => Err(Error::Refused(format!(
+            "the tides do not reach {at} yet, and some writes wait for a gatherer. Start a \
+             compactor and run this again, or give tide:{tide} for the last tide that there is"
+        ))),
         _ if (1..=head.tide).contains(&tide) => Ok((tide, head)),
         _ => Err(Error::Refused(format!("there is no tide {tide}; the newest is {}", head.tide))),
     }
-}
-
-/// A walk to the newest tide, once the tides have the writes that arrived by the time `at`.
-async fn walk_past(store: &Store, at: &At) -> Result<Walk> {
-    let mut walk = Walk::to_end(store, &mut ()).await?;
-    let &At::Time(time_ms) = at else { return Ok(walk) };
-    let now_ms = now_ms(store.home());
-    if time_ms > now_ms.saturating_add(MAX_AHEAD_MS) {
-        let now = format_time(now_ms);
-        return Err(Error::Refused(format!("{at} is in the future; the store's time is {now}")));
-    }
-    while date_ms(&walk.head) < time_ms + GATHERING_TIME_MS && is_gathering(store, &walk).await? {
-        walk.resume(store, &mut ()).await?;
-    }
-    Ok(walk)
 }
 
 /// A tide with no later time than `time_ms`, from which on the tides are still in their slots. This
@@ -157,10 +147,6 @@ async fn read_numbered(
     let header = unswept::header_for(places, head.clone(), tide).await?;
     let Some(term) = header.and_then(|header| header.term_of(tide)) else { return Ok(None) };
     Ok(unswept::read(places, TideId { term, tide }).await?)
-}
-
-fn date_ms(header: &TideHeader) -> u64 {
-    header.clocks.store.time_s.saturating_mul(1000)
 }
 
 pub(super) fn named<'a>(manifest: &'a Manifest, name: &str) -> Result<&'a Pin> {

@@ -14,21 +14,20 @@ use tidemark_bucket::{Bucket, FileName, Nonce};
 use tidemark_crdt::{TideNo, VersionVector, gather};
 use tidemark_history::{pack, pin};
 use tidemark_places::Places;
-use tokio::time::{Instant, sleep};
 
 use super::at::is_name;
+use super::gathered::{Gathered, wait_for_saved};
 use super::moment::named;
 use super::{format_time, now_ms};
 use crate::change::{MAX_ATTEMPTS, TOO_SLOW, change_manifest, request_turn};
-use crate::export::read_saved;
-use crate::walk::{Visitor, Walk};
+use crate::export::{Ungathered, read_saved};
+use crate::walk::Visitor;
 use crate::{Error, Result, Store};
 
 /// Every replica fetches the list with the manifest.
 const MAX_SNAPSHOTS: usize = 256;
 /// How long the saved writes get to reach a tide. A takeover by a compactor is quicker.
 const GATHERING_TIMEOUT: Duration = Duration::from_secs(4);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A named snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -149,24 +148,24 @@ struct Saved {
 impl Saved {
     async fn read(store: &Store) -> Result<Self> {
         let mut saved = Self::default();
-        let (mut walk, mut rest) = read_saved(store, &mut saved).await?;
         // If a gatherer runs, the snapshot ends exactly with a tide, from which `changes` can go on.
-        let (first, deadline) = (walk.head.tide, Instant::now() + GATHERING_TIMEOUT);
-        let has_all =
-            |walk: &Walk| rest.writes.is_empty() || walk.head.vector.descends_from(&rest.vector);
-        while !has_all(&walk) && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-            walk.resume(store, &mut saved).await?;
-        }
-        if has_all(&walk) {
-            (rest.writes, rest.vector) = (Vec::new(), walk.head.vector.clone());
-        } else if walk.head.tide > first {
-            saved.restart();
-            (walk, rest) = read_saved(store, &mut saved).await?;
-        }
-        (saved.head, saved.vector) = (walk.last_stored_tide(), rest.vector.clone());
-        let (tide, vector) = (walk.head.tide + 1, rest.vector);
-        let header = TideHeader { tide, vector, ..Arc::unwrap_or_clone(walk.head) };
+        let (head, rest) = match wait_for_saved(store, &mut saved, GATHERING_TIMEOUT).await? {
+            Gathered::All(walk) => {
+                saved.head = walk.last_stored_tide();
+                saved.tides.retain(|tide| tide.header.tide <= saved.head);
+                (walk.decided().clone(), Ungathered::none(walk.decided()))
+            }
+            // The tides may have changed in any way during the wait.
+            Gathered::Partly(_) => {
+                saved.restart();
+                let (walk, rest) = read_saved(store, &mut saved).await?;
+                saved.head = walk.last_stored_tide();
+                (walk.head, rest)
+            }
+        };
+        saved.vector = rest.vector.clone();
+        let header =
+            TideHeader { tide: head.tide + 1, vector: rest.vector, ..Arc::unwrap_or_clone(head) };
         let rows = gather(header.tide, rest.writes.iter().map(|(log, write)| (*log, &**write)));
         let bytes = Tide::encode(&header, SendTiming::default(), rows);
         saved.tides.push(Tide::decode(header.id().key(), bytes)?);

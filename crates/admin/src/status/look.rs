@@ -94,7 +94,8 @@ async fn gatherer(newest: NewestTide<'_>) -> Result<Option<GathererStatus>> {
     }))
 }
 
-/// Whether a tide soon comes in the slot at which `walk` ended.
+/// Whether the gatherer of the term in which `walk` ended soon stores another tide. `false` says
+/// nothing about a successor.
 pub(crate) async fn is_gathering(store: &Store, walk: &Walk) -> Result<bool> {
     let deadline = tokio::time::Instant::now() + NEXT_TIDE_TIMEOUT;
     while walk.damage.is_none() && tokio::time::Instant::now() < deadline {

@@ -11,7 +11,7 @@ use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::LogId;
 use tidemark_log::WITHDRAWN_JOIN;
 
-use crate::status::is_gathering;
+use crate::status::NEXT_TIDE_TIMEOUT;
 use crate::walk::Walk;
 use crate::{Error, Result};
 
@@ -119,7 +119,11 @@ async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
             joins.push((nonce, JoinRequest::decode(nonce, &bytes)?.0));
         }
     }
-    let walk = Walk::to_end(&bucket.into(), &mut ()).await?;
+    let store = &bucket.into();
+    let mut walk = Walk::to_end(store, &mut ()).await?;
+    // The next tide names the gatherer that runs now, which may have just taken over.
+    let deadline = tokio::time::Instant::now() + NEXT_TIDE_TIMEOUT;
+    let is_gathering = walk.wait_for_tide(store, &mut (), deadline).await?;
     if let Some(problem) = walk.problem() {
         return Err(BucketError::from(&problem).into());
     }
@@ -129,7 +133,7 @@ async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
         .chain(joining.map(|(_, join)| (Job::Joining, join)));
     let mut writers: Vec<_> =
         replicas.map(|(job, join)| (job, join.name.to_string(), join.understands)).collect();
-    if is_gathering(&bucket.into(), &walk).await? {
+    if is_gathering {
         writers.push((Job::Gatherer, head.gatherer.name.to_string(), head.gatherer.understands));
     }
     Ok(writers)

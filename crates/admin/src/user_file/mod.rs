@@ -1,15 +1,16 @@
 //! The files that a user names for a command to read or write. Each is on the local disk, or is an
 //! object with a URL such as `s3://name/backups/monday.jsonl`.
 
+mod disk;
 mod object;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use tempfile::NamedTempFile;
 use tidemark_bucket::Address;
 
+use self::disk::UnnamedFile;
 use self::object::{Download, Upload};
 
 /// The object that `name` stands for, if it is a URL.
@@ -31,11 +32,11 @@ pub fn open(name: &Path) -> io::Result<(Box<dyn Read + Send>, Option<u64>)> {
 }
 
 /// A file that appears under its name, in place of any earlier one, only once it is whole and durable.
-/// If it is dropped before that, nothing of it is left.
+/// If it is dropped or the process ends before that, nothing of it is left.
 pub struct NewFile(Destination);
 
 enum Destination {
-    Disk { file: NamedTempFile, path: PathBuf },
+    Disk(UnnamedFile),
     Object(Upload),
 }
 
@@ -46,27 +47,13 @@ impl NewFile {
             let (store, path) = address.open_object().map_err(io::Error::other)?;
             return Ok(Self(Destination::Object(Upload::start(store, path)?)));
         }
-        // A rename would replace a symbolic link, a device or a pipe instead of writing to it.
-        let path = fs::canonicalize(name).or_else(|_| std::path::absolute(name))?;
-        let is_special = path.metadata().is_ok_and(|existing| !existing.is_file());
-        let (Some(folder), Some(name), false) = (path.parent(), path.file_name(), is_special)
-        else {
-            return Err(io::Error::other(format!("{} is not a regular file", path.display())));
-        };
-        let prefix = format!(".{}.", name.display());
-        let file =
-            tempfile::Builder::new().prefix(&prefix).suffix(".partial").tempfile_in(folder)?;
-        Ok(Self(Destination::Disk { file, path }))
+        Ok(Self(Destination::Disk(UnnamedFile::create(name)?)))
     }
 
     /// Makes the file durable under its name.
     pub fn finish(self) -> io::Result<()> {
         match self.0 {
-            Destination::Disk { file, path } => {
-                file.as_file().sync_all()?;
-                file.persist(&path)?;
-                File::open(path.parent().expect("the temporary file was there"))?.sync_all()
-            }
+            Destination::Disk(file) => file.finish(),
             Destination::Object(upload) => upload.finish(),
         }
     }
@@ -75,7 +62,7 @@ impl NewFile {
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match &mut self.0 {
-            Destination::Disk { file, .. } => file.as_file_mut().write(bytes),
+            Destination::Disk(file) => file.write(bytes),
             Destination::Object(upload) => upload.write(bytes),
         }
     }

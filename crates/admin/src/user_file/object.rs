@@ -41,7 +41,14 @@ impl Download {
             let (store, path) = (store.clone(), location.clone());
             let range = Some((start..size.min(start + PART_SIZE as u64)).into());
             let how = GetOptions { range, if_match: e_tag.clone(), ..GetOptions::default() };
-            env.spawn_urgent(async move { store.get_opts(&path, how).await?.bytes().await })
+            env.spawn_urgent(async move {
+                let part = store.get_opts(&path, how).await?;
+                if part.meta.size != size {
+                    let source = "the object's size has changed while it was being read".into();
+                    return Err(object_store::Error::Generic { store: "bucket", source });
+                }
+                part.bytes().await
+            })
         };
         let parts = stream::iter((0..size).step_by(PART_SIZE)).map(fetch);
         Ok((Self { part: Bytes::new(), parts: parts.buffered(MAX_PARTS_IN_FLIGHT).boxed() }, size))

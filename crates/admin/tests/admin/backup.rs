@@ -1,14 +1,24 @@
 //! A backup file is written whole or not at all, and only a whole one is imported.
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use object_store::memory::InMemory;
 use tidemark_admin::export::{self, Exported, export_to_file};
+use tidemark_admin::history::restore::restore;
+use tidemark_admin::history::{At, snapshots};
 use tidemark_admin::import::{Lines, Options};
-use tidemark_admin::{Error, Result};
+use tidemark_admin::user_file::NewFile;
+use tidemark_admin::{Error, Result, Selection};
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey};
+use tidemark_crdt::{Op, RowKey};
+use tidemark_places::Places;
 
-use crate::test_db::TestDb;
+use crate::test_db::{TestDb, incr};
 
 async fn back_up(db: &TestDb, path: &Path) -> Result<Exported> {
     export_to_file(&db.bucket, path, &Default::default(), Arc::new(())).await
@@ -123,4 +133,79 @@ async fn an_incomplete_export_never_takes_the_name_of_the_backup() {
         assert_eq!((imported.rows, imported.incomplete), (rows, true));
         db.bucket.put(damaged, intact).await.unwrap();
     }
+}
+
+async fn back_up_part(
+    db: &TestDb,
+    path: &Path,
+    table: Option<&str>,
+    prefix: &str,
+) -> Result<Exported> {
+    let rows = Selection::new(table, prefix).unwrap();
+    let options = export::Options { rows, ..Default::default() };
+    export_to_file(&db.bucket, path, &options, Arc::new(())).await
+}
+
+#[tokio::test]
+async fn a_selection_without_rows_replaces_no_backup() {
+    let (db, folder) = (TestDb::in_use().await, tempfile::tempdir().unwrap());
+    let path = folder.path().join("backup");
+    back_up_part(&db, &path, Some("t"), "").await.unwrap();
+    let earlier = fs::read(&path).unwrap();
+    let result = back_up_part(&db, &path, Some("mistyped"), "").await;
+    assert!(matches!(result, Err(Error::Refused(_))) && fs::read(&path).unwrap() == earlier);
+}
+
+#[tokio::test]
+async fn a_backup_is_a_part_exactly_if_the_selection_leaves_out_a_row() {
+    let (mut db, folder) = (TestDb::in_use().await, tempfile::tempdir().unwrap());
+    let path = folder.path().join("backup");
+    let is_part = async |db: &TestDb, table, prefix| {
+        let is_part = back_up_part(db, &path, table, prefix).await.unwrap().is_part;
+        assert_eq!(fs::read_to_string(&path).unwrap().contains(r#""part":true"#), is_part);
+        is_part
+    };
+    assert!(!is_part(&db, Some("t"), "").await && !is_part(&db, None, "k").await);
+    assert!(is_part(&db, Some("t"), "k1").await && is_part(&db, None, "k0").await);
+    db.push(1, vec![Op { row: RowKey::new("invoices", "k").unwrap(), ..incr("k", 1) }]).await;
+    assert!(is_part(&db, Some("t"), "").await && is_part(&db, Some("invoices"), "").await);
+}
+
+#[test]
+fn a_file_has_no_name_until_it_is_whole_so_a_killed_export_leaves_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup");
+    let mut file = NewFile::create(&path).unwrap();
+    file.write_all(b"rows").unwrap();
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    file.finish().unwrap();
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    assert_eq!(fs::read(&path).unwrap(), b"rows");
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[tokio::test]
+async fn a_restore_that_is_run_again_succeeds_only_if_the_target_has_that_version() {
+    let mut db = TestDb::in_use().await;
+    let (places, at) = (Places::from(&db.bucket), At::Snapshot("s".into()));
+    let target = Bucket::new(Arc::new(InMemory::new()), Env::system(2));
+    let is_restored = async || match restore(&places, &at, &target, 1, &()).await {
+        Ok(_) => true,
+        Err(Error::Refused(_)) => false,
+        Err(error) => panic!("{error}"),
+    };
+    snapshots::create(&places, Some("s")).await.unwrap();
+    assert!(is_restored().await && is_restored().await);
+
+    let header = target.manifest().await.unwrap().value.header.clone();
+    let slot = ObjectKey::Tide(header.term, header.tide + 1);
+    target.put(slot, Seal { successor: Nonce(5) }.encode(slot)).await.unwrap();
+    assert!(!is_restored().await, "it has been in use");
+    target.delete(&[slot]).await.unwrap();
+
+    // Nobody gathers, so both snapshots have the same last tide.
+    snapshots::drop(&places, "s").await.unwrap();
+    db.push(1, vec![incr("later", 1)]).await;
+    snapshots::create(&places, Some("s")).await.unwrap();
+    assert!(!is_restored().await, "the name stands for another version");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tidemark_admin::configure::set_remember;
+use tidemark_admin::configure::{request_full_compaction, set_remember};
 use tidemark_admin::history::{set_window, snapshots};
 use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env};
@@ -69,4 +69,41 @@ async fn a_far_command_gets_its_turn_although_manifests_come_faster_than_its_rou
     let before = generation().await;
     sleep(Duration::from_secs(2)).await;
     assert!(generation().await >= before + 8, "the compactor still waits");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_back_waits_however_long_the_gatherer_cannot_read_the_manifest() {
+    let mut db = TestDb::in_use().await;
+    let (bucket, old) = (db.bucket.clone(), db.header.keys.remember);
+    timeout(Duration::from_secs(1), set_remember(&bucket, old / 2)).await.unwrap_err();
+
+    // Its read of the other value arrives after 20 s, and it reads again 10 s later.
+    let gather = async {
+        for second in 1..40 {
+            sleep(Duration::from_secs(1)).await;
+            db.header.keys.remember = match second {
+                ..20 => old,
+                20..30 => old / 2,
+                _ => db.bucket.manifest().await.unwrap().value.settings.remember,
+            };
+            db.tide().await;
+        }
+    };
+    let began = Instant::now();
+    let change_back = async { (set_remember(&bucket, old).await.unwrap(), began.elapsed()) };
+    let ((), (done, took)) = tokio::join!(gather, change_back);
+    assert!(done.is_in_use && took >= Duration::from_secs(30), "{took:?}");
+    assert_eq!(bucket.manifest().await.unwrap().value.settings.remember, old);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_compaction_waits_until_the_snapshot_has_the_last_delete_or_says_that_it_lacks_it() {
+    let mut db = TestDb::in_use().await;
+    let places = &(&db.bucket).into();
+    assert_eq!(request_full_compaction(places).await.unwrap(), Some(db.header.tide - 1));
+    let fold = async {
+        sleep(Duration::from_secs(5)).await;
+        db.compact().await;
+    };
+    assert_eq!(tokio::join!(request_full_compaction(places), fold).0.unwrap(), None);
 }

@@ -127,3 +127,19 @@ async fn a_backup_without_next_log_retires_the_homes_of_its_receipts() {
     let (_, header) = imported(&backup(r#""clock":1000,"uptime_ms":0"#, line)).await;
     assert!(header.vector.is_retired(7));
 }
+
+#[tokio::test]
+async fn a_backup_that_lacks_rows_confirms_no_write_that_is_sent_again() {
+    let line = r#"{"tidemark_receipt":"order","checksum":77,"until":90000}"#;
+    for (more, is_confirmed) in
+        [("", true), (r#","part":true"#, false), (r#","incomplete":true"#, false)]
+    {
+        let (db, _) =
+            imported(&backup(&format!(r#""clock":1000,"uptime_ms":0{more}"#), line)).await;
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("backup");
+        export_to_file(&db.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
+        let text = std::fs::read_to_string(path).unwrap();
+        assert!(text.contains(r#""order""#) && text.contains(line) == is_confirmed, "{text}");
+    }
+}

@@ -1,5 +1,7 @@
 //! An export includes the saved writes that are in no tide yet, or fails.
 
+mod doubts;
+
 use std::sync::Arc;
 
 use object_store::memory::InMemory;

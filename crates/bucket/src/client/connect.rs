@@ -13,7 +13,7 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use super::counters::Counters;
 use super::credentials::refreshed;
 use super::hedge::Sender;
-use super::pool::{Connector, Descriptors, PoolContext};
+use super::pool::{Connector, Descriptors, PoolContext, UserFileConnector};
 use super::signer::Signer;
 use super::variables::Variables;
 use super::{Shared, urls};
@@ -143,7 +143,7 @@ impl Bucket {
 
 impl Address {
     /// The store and the name of the one object that this URL names, which is no part of a database.
-    /// The client is that of `object_store`, with its own retries.
+    /// The client is that of `object_store`, with its own retries, and a check of its answers.
     pub fn open_object(&self) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let (url, variables) = (&self.url, &self.variables());
         check_endpoint(url, variables)?;
@@ -151,7 +151,11 @@ impl Address {
             ($builder:ident, $key:ident) => {{
                 let retry = RetryConfig { retry_timeout: Duration::MAX, ..RetryConfig::default() };
                 let builder = $builder(variables).with_url(url).with_retry(retry);
-                Arc::new(builder.with_config($key::Client(TIMEOUT.0), OBJECT_TIMEOUT).build()?)
+                let builder = builder.with_config($key::Client(TIMEOUT.0), OBJECT_TIMEOUT);
+                // The source of the credentials is no store, and keeps a client without the check.
+                let credentials = builder.clone().build()?.credentials().clone();
+                let builder = builder.with_credentials(credentials);
+                Arc::new(builder.with_http_connector(UserFileConnector).build()?)
             }};
         }
         let open = || -> Result<_, Box<dyn std::error::Error>> {

@@ -1,7 +1,7 @@
 //! When a tide's writes arrived at their replicas, as a small histogram for each region.
 //!
 //! A tide joins its writes row by row, and replicas decode few of its rows. So only this summary
-//! tells them how long the writes took to become visible. Nothing but metrics depends on it.
+//! tells them how long the writes took to become visible. It also gives a tide its time in the history.
 
 use std::collections::BTreeMap;
 

@@ -9,7 +9,7 @@ use tidemark_bucket::format::{Entry, File, Manifest, Run, SendTiming, Settings, 
 use tidemark_bucket::sst::TideInterval;
 use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{Change, Json, LogId, Op, Row, RowKey, TideNo, Write, gather};
-use tidemark_lsm::{CompactionOptions, Tree};
+use tidemark_lsm::{Ages, CompactionOptions, Tree};
 use tokio::time::timeout;
 
 use crate::rig::{Faults, Rig, secs};
@@ -130,8 +130,13 @@ impl History {
 
     /// Builds a new tree from the runs alone, as another process would.
     pub fn restart(&mut self) {
+        self.restart_at(Ages::default());
+    }
+
+    /// As [`Self::restart`], from a manifest with these `ages`.
+    pub fn restart_at(&mut self, ages: Ages) {
         let (header, runs) = (self.tree.header().clone(), self.tree.runs().to_vec());
-        self.tree = Tree::new(self.link.clone(), 2, header, runs, self.options);
+        self.tree = Tree::new(self.link.clone(), 2, header, runs, self.options).with_ages(ages);
     }
 
     pub fn restart_with(&mut self, options: CompactionOptions) {

@@ -2,7 +2,7 @@
 
 use tidemark_bucket::{Error, Prefix};
 use tidemark_crdt::Change;
-use tidemark_lsm::{CompactionOptions, Policy};
+use tidemark_lsm::{Ages, CompactionOptions, Policy};
 use tokio::time::{sleep, timeout};
 
 use crate::history::{History, set};
@@ -73,6 +73,22 @@ async fn another_process_resumes_a_merge_where_it_stopped() {
 
     assert_eq!(history.tree.runs().len(), 1);
     assert!(history.tree.runs()[0].files.starts_with(&done));
+    history.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_compaction_that_is_asked_for_during_a_merge_follows_that_merge() {
+    let mut history = half_merged().await;
+    history.write(0, 1, Change::Delete);
+    history.fold().await;
+    assert!(history.tree.is_merging());
+    let policy = Policy { full_compaction_rate: 1, ..TINY.policy };
+    history.restart_with(CompactionOptions { policy, ..TINY });
+    history.restart_at(Ages { bottom: secs(1 << 32), ..Ages::default() });
+    history.run_until_idle().await;
+
+    assert_eq!(history.tree.runs().len(), 1);
+    assert!(history.tree.ages().bottom < secs(60), "the request has been served");
     history.check().await;
 }
 

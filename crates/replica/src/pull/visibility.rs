@@ -7,7 +7,8 @@ use tidemark_crdt::Timestamp;
 
 /// Records that the writes which arrived at `times` have become visible `now`.
 pub(super) fn record(times: &WriteTimes, now: Timestamp) {
-    for (region, bins) in times.by_region() {
+    // The reaper's log has no region, and no client waits for its writes.
+    for (region, bins) in times.by_region().filter(|(region, _)| !region.is_empty()) {
         let histogram =
             metrics::histogram!("tidemark_visible_seconds", "from_region" => region.to_owned());
         for (arrived, count) in bins {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use humantime::format_duration;
 use tidemark_admin::configure::{request_full_compaction, set_remember};
 use tidemark_admin::history::set_window;
@@ -45,17 +45,24 @@ impl Args {
             if let Some(history) = self.history {
                 say_changed("history", set_window(&places, history).await?, history);
             }
-            if self.compact {
-                request_full_compaction(&places).await?;
-                say!("The compactor will merge all runs of the snapshot into one.");
+            if let Some(remember) = self.remember {
+                let done = set_remember(places.clone(), remember).await?;
+                say_changed("remember", done.before, remember);
+                if !done.is_in_use {
+                    say!(
+                        "No gatherer is running. The setting applies once a compactor or a replica \
+                         starts."
+                    );
+                }
             }
-            let Some(remember) = self.remember else { return Ok(()) };
-            let done = set_remember(places, remember).await?;
-            say_changed("remember", done.before, remember);
-            if !done.is_in_use {
-                say!(
-                    "No gatherer is running. The setting applies once a compactor or a replica starts."
-                );
+            if self.compact {
+                if let Some(tide) = request_full_compaction(&places).await? {
+                    bail!(
+                        "no compactor has put the writes after tide {tide} in the snapshot, so the \
+                         merge may not erase what they deleted. Start one, and run this again"
+                    );
+                }
+                say!("The compactor will merge all runs of the snapshot into one.");
             }
             Ok(())
         })

@@ -112,8 +112,18 @@ impl Args {
             for object in done.stopped_at.iter().map(|&key| places.home().name_of(key)) {
                 note!("Left out every change from the damaged {object} on.");
             }
+            if let Some(object) = done.in_doubt.map(|key| places.home().name_of(key)) {
+                note!("The writes from {object} on are included, but may never count.");
+            }
             note!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);
-            let is_complete = done.skipped.is_empty() && done.stopped_at.is_empty();
+            if done.is_part {
+                note!(
+                    "This backup lacks the other rows, so do not replay writes after importing it: \
+                     each that has counted in the original is refused with `key_reused`."
+                );
+            }
+            let is_complete =
+                done.skipped.is_empty() && done.stopped_at.is_empty() && done.in_doubt.is_none();
             if let Some(path) = to.filter(|_| !is_complete) {
                 let rest = incomplete_path(&path);
                 note!("They are in {}, and {} is unchanged.", rest.display(), path.display());

@@ -176,6 +176,26 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
 }
 
 #[test]
+fn a_time_before_a_rows_expiry_still_has_the_row() {
+    run_scenario(Plan { expire: true, ..short_timers() }, async |world| {
+        world.set_history(secs(HOUR)).await.unwrap();
+        all_ready(world).await?;
+        for name in ["S1", "S2", "S3", "S4"] {
+            let ops = [set(name, "booked"), crate::expiry::expires_in(world, name, 5)].concat();
+            world.client().write(&world.replicas[0], ops).await.unwrap();
+            sleep(secs(2)).await;
+            while crate::shows(world, &world.replicas[0], name).await {
+                sleep(millis(20)).await;
+            }
+            // The delete is saved, gathered and read in less time than this.
+            let before = At::Time(world.true_time_ms() - 500);
+            assert!(status_at(world, before, name).await.is_some(), "{name}");
+        }
+        world.quiesce().await
+    });
+}
+
+#[test]
 fn a_replica_that_folds_in_place_of_a_compactor_keeps_the_history_too() {
     run_scenario(Plan { long_backlog: 10, ..short_timers() }, async |world| {
         world.set_history(secs(HOUR)).await.unwrap();

@@ -74,16 +74,17 @@ async fn try_restore(
     progress: &dyn Progress,
 ) -> Result<Restored> {
     let original = source.home().manifest().await?.value;
-    let earlier = plan::read(target, original.database, at).await?;
+    let name = plan::name_of(&original, at)?;
+    let earlier = plan::read(target, original.database, &name).await?;
     if let Some(done) = check_target(target, earlier.as_ref()).await? {
         return Ok(done);
     }
-    // A time may stand for another tide by now.
+    // A time may stand for a later, empty tide by now.
     let again = earlier.as_ref().filter(|_| matches!(at, At::Time(_))).map(|it| At::Tide(it.tide));
-    let moment = Moment::find(source, again.as_ref().unwrap_or(at)).await?;
+    let moment = Moment::find_in(source, original.clone(), again.as_ref().unwrap_or(at)).await?;
     let mut plan = match earlier {
         Some(plan) => plan,
-        None => plan::begin(target, &original, at, &moment).await?,
+        None => plan::begin(target, &original, &name, &moment).await?,
     };
     plan::continue_from(&mut plan, &original, &moment)?;
     let into = Places::from(target.for_database(plan.manifest.database));
@@ -118,14 +119,23 @@ async fn try_restore(
     Ok(Restored { tide: plan.tide, bytes: manifest.files().map(File::size).sum(), reused_bytes })
 }
 
-/// Fails unless `target` is empty, apart from what `plan` has stored. Says so if that is complete.
+/// Fails unless `target` is empty, apart from what `plan` has stored. Says so if that is complete,
+/// and nothing has been written to it since.
 async fn check_target(target: &Bucket, plan: Option<&RestorePlan>) -> Result<Option<Restored>> {
     let own = plan.map(|plan| plan.manifest.database);
     let occupied = || Error::Refused(format!("there is a database at `--into`; {NEEDS_EMPTY}"));
     if let Some(bytes) = target.get(ObjectKey::Manifest).await? {
         let found = Manifest::decode(&bytes).ok().filter(|found| Some(found.database) == own);
         let (plan, found) = plan.zip(found).ok_or_else(occupied)?;
-        target.store_manifest_copy(&target.manifest().await?.value).await?;
+        let manifest = target.manifest().await?.value;
+        // The first process to start seals the first term, and a seal is never swept.
+        if !target.list(Prefix::Tides, 1).await?.is_empty() {
+            return Err(Error::Refused(format!(
+                "`--into` holds an earlier restore of this version, which has been in use since \
+                 and may have other rows by now; {NEEDS_EMPTY}"
+            )));
+        }
+        target.store_manifest_copy(&manifest).await?;
         let bytes = found.files().map(File::size).sum();
         return Ok(Some(Restored { tide: plan.tide, bytes, reused_bytes: bytes }));
     }

@@ -5,15 +5,24 @@ use tidemark_bucket::format::{Manifest, RestorePlan};
 use tidemark_bucket::{Bucket, InitError, Nonce, prove_store};
 use tidemark_history::pin;
 
+use crate::history::moment::named;
 use crate::history::{At, Moment};
 use crate::{Error, Result};
 
+/// What a plan calls the version `at`. A snapshot's name can be used again, but not its pin's file.
+pub fn name_of(original: &Manifest, at: &At) -> Result<String> {
+    Ok(match at {
+        At::Snapshot(name) => format!("{name}:{}", named(original, name)?.file.name.id),
+        At::Time(_) | At::Tide(_) => at.to_string(),
+    })
+}
+
 /// The plan in `target`, if there is one. Fails if it is of another restore.
-pub async fn read(target: &Bucket, source: Nonce, at: &At) -> Result<Option<RestorePlan>> {
+pub async fn read(target: &Bucket, source: Nonce, at: &str) -> Result<Option<RestorePlan>> {
     let found = target.get(RestorePlan::KEY).await.map_err(|error| error.at_first_contact())?;
     let Some(bytes) = found else { return Ok(None) };
     let plan = RestorePlan::decode(&bytes).ok();
-    let plan = plan.filter(|plan| plan.source == source && plan.at == at.to_string());
+    let plan = plan.filter(|plan| plan.source == source && plan.at == at);
     plan.map(Some).ok_or_else(other_restore)
 }
 
@@ -21,7 +30,7 @@ pub async fn read(target: &Bucket, source: Nonce, at: &At) -> Result<Option<Rest
 pub async fn begin(
     target: &Bucket,
     original: &Manifest,
-    at: &At,
+    at: &str,
     moment: &Moment,
 ) -> Result<RestorePlan> {
     prove_store(target, &[]).await.map_err(|error| match error {
@@ -32,7 +41,7 @@ pub async fn begin(
     let mut manifest = pin::contents(original, header.clone(), runs.clone(), Vec::new());
     manifest.database = Nonce(target.env().random());
     let plan =
-        RestorePlan { source: original.database, at: at.to_string(), tide: moment.tide, manifest };
+        RestorePlan { source: original.database, at: at.into(), tide: moment.tide, manifest };
     // Of two restores that begin together, both follow the plan that wins.
     target.create(RestorePlan::KEY, plan.encode()).await?;
     read(target, original.database, at).await?.ok_or_else(other_restore)

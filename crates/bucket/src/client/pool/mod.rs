@@ -53,6 +53,7 @@ use object_store::client::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub(super) use self::answer::UserFileConnector;
 use self::answer::Verdict;
 pub(super) use self::class::PoolClass;
 pub(super) use self::descriptors::Descriptors;

@@ -8,6 +8,7 @@
 mod stray_names;
 #[cfg(test)]
 mod tests;
+mod user_file;
 
 use std::borrow::Cow;
 
@@ -18,6 +19,7 @@ use http::response::Parts;
 use http::{HeaderMap, Method, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 
+pub use self::user_file::UserFileConnector;
 use super::ExpectsObject;
 use crate::error::{CONFLICT, NO_BUCKET};
 

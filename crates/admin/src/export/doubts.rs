@@ -1,0 +1,125 @@
+//! Deciding the ends of the logs, where the buckets do not show whether a write counts.
+//!
+//! A tide that has only its copy, or an entry that only one place of a quorum shows, may have been
+//! saved and then lost. It may also never have been stored, and a takeover may then end its log
+//! without it. A running gatherer soon decides that. If none runs, the command stores the entry where
+//! it is missing, as its owner's own late PUT could have done (rule H7 in `docs/protocol.md`).
+
+use std::time::Duration;
+
+use tidemark_bucket::format::{Segment, Slot, TideId};
+use tidemark_bucket::{Error as BucketError, ObjectKey};
+use tidemark_crdt::{Position, VersionVector};
+use tidemark_log::store_from_copies;
+use tidemark_places::Quorum;
+use tokio::time::timeout;
+
+use super::ungathered::{Found, Slots};
+use crate::store::Holding;
+use crate::walk::Walk;
+use crate::{Result, Store};
+
+/// A store that refuses writes is retried for ever, so storing one entry gets this long.
+const STORING_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What has been read after the last tide that is sure to count.
+pub(super) struct Ends<'a> {
+    pub walk: &'a Walk,
+    /// The slots that the last decided tide does not include.
+    pub slots: &'a Slots,
+    /// The segments of the version.
+    pub vector: &'a VersionVector,
+    /// The segments that fewer than two places are known to have.
+    pub weak: Vec<Position>,
+}
+
+impl Ends<'_> {
+    /// The objects on which it depends whether some write of the version counts, in the order of each
+    /// log.
+    pub fn doubts(&self) -> Vec<ObjectKey> {
+        let mut doubts = Vec::new();
+        if self.walk.has_undecided_rows() && !self.segments_suffice() {
+            doubts.extend(self.walk.undecided_slots().map(|slot| slot.key()));
+        }
+        let weak = self.weak.iter().filter(|&&at| self.is_needed(at) && !self.is_acknowledged(at));
+        doubts.extend(weak.map(|&at| ObjectKey::Segment(at)));
+        doubts
+    }
+
+    /// Whether any tides in place of the undecided ones would have the same writes. A proposal counts
+    /// only if its tide does.
+    fn segments_suffice(&self) -> bool {
+        let (decided, head) = (&self.walk.decided().vector, &self.walk.head.vector);
+        let is_plain = |segment: &Segment| !segment.writes.iter().any(|write| write.is_proposal());
+        decided.logs.keys().eq(head.logs.keys())
+            && decided.logs.iter().all(|(&log, &included)| {
+                (included + 1..=head.logs[&log]).all(|seq| {
+                    matches!(self.slots.get(&Position { log, seq }),
+                        Some(Found::Segment(segment)) if is_plain(segment))
+                })
+            })
+    }
+
+    /// Whether the version has a write in the segment `at`, or after it in the same log.
+    fn is_needed(&self, at: Position) -> bool {
+        self.segments_from(at).any(|(position, segment)| {
+            self.vector.includes(position)
+                && segment.writes.iter().any(|write| !write.is_proposal())
+        })
+    }
+
+    /// Whether a later segment shows that `at` was stored in two places.
+    fn is_acknowledged(&self, at: Position) -> bool {
+        self.segments_from(at).any(|(_, later)| later.acknowledged >= at.seq)
+    }
+
+    fn segments_from(&self, first: Position) -> impl Iterator<Item = (Position, &Segment)> {
+        let of_log = self.slots.range(first..).take_while(move |(at, _)| at.log == first.log);
+        of_log.filter_map(|(&at, found)| match found {
+            Found::Segment(segment) => Some((at, segment)),
+            _ => None,
+        })
+    }
+}
+
+/// Stores the entry `key` where it is missing. It then counts. Fails if a seal or damage is in the
+/// way, or the store takes no writes.
+pub(super) async fn make_count(store: &Store, key: ObjectKey) -> Result<()> {
+    let stored = async {
+        match (store.quorum(), key) {
+            (Some(quorum), _) => store_in_second_place(store, quorum, key).await,
+            (None, ObjectKey::Tide(term, tide)) => {
+                let held = store_from_copies(store.home(), &[TideId { term, tide }]).await?;
+                Ok(matches!(held[..], [Some(Slot::Filled(_) | Slot::Sealed(_))]))
+            }
+            (None, _) => Ok(false),
+        }
+    };
+    let why = match timeout(STORING_TIMEOUT, stored).await {
+        Ok(Ok(true)) => return Ok(()),
+        Ok(Ok(false)) => "a seal or damage is in its way",
+        Ok(Err(error)) => return Err(error.into()),
+        Err(_) => "the store has not taken it",
+    };
+    Err(BucketError::Unreachable(why.into()).into())
+}
+
+async fn store_in_second_place(
+    store: &Store,
+    quorum: &Quorum,
+    key: ObjectKey,
+) -> Result<bool, BucketError> {
+    let held = async || {
+        let objects = store.read_each(quorum, key).await?.into_iter().filter_map(|(_, it)| it);
+        Ok::<_, BucketError>(Vec::from_iter(objects.filter(|it| it.holding != Holding::Damage)))
+    };
+    let mut objects = held().await?;
+    // Beside a seal, the log may have ended without the entry (rule Q4).
+    if let [only] = &objects[..]
+        && only.holding == Holding::Entry
+    {
+        store.create(key, only.stored.value.clone()).await?;
+        objects = held().await?;
+    }
+    Ok(objects.iter().filter(|it| it.holding == Holding::Entry).count() >= Quorum::MAJORITY)
+}
