@@ -6,7 +6,7 @@ The flag was to go once the simulator and [the outside check](../testing/promise
 
 | What | Cause |
 |---|---|
-| **If nobody gathers for 10 s, an export can show a write whose outcome was unknown, and which the database then leaves out** ([test](../testing/known-bugs/quorum/export_shows_a_write_that_never_counts.py)). | It reads a segment that only a cut-off place has, as it must if the other holder has forgotten it. It waits for a tide to decide, but cannot do so for ever. |
+| **If nobody gathers for 10 s, an export can show a write whose outcome was unknown, and which the database then leaves out** ([since fixed](bugs/export_guesses_at_an_undecided_end.md)). | It reads a segment that only a cut-off place has, as it must if the other holder has forgotten it. It waits for a tide to decide, but cannot do so for ever. |
 | A write that is resent to another replica takes 4.2 to 6.2 s while each process misses its own bucket. With no fault it takes 3.0 to 4.5 s, and the limit is 5 s. | It waits 3 s for its key's home, and then for two exchanges with a gatherer that is far from both its places. |
 | A strong read at a far replica with little memory can time out across a move. | Such reads took 3 to 4.4 s before the takeover, which added about a second. |
 | The others notice the return of US-East, by 1.5 s. | It is [a takeover](quorum-speed.md#the-return-of-the-first-region). |

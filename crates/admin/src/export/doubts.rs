@@ -1,9 +1,11 @@
 //! Deciding the ends of the logs, where the buckets do not show whether a write counts.
 //!
-//! A tide that has only its copy, or an entry that only one place of a quorum shows, may have been
-//! saved and then lost. It may also never have been stored, and a takeover may then end its log
-//! without it. A running gatherer soon decides that. If none runs, the command stores the entry where
-//! it is missing, as its owner's own late PUT could have done (rule H7 in `docs/protocol.md`).
+//! An entry that only one place of a quorum shows may have been saved and then lost. It may also never
+//! have been stored, and a takeover that misses that place then ends the log without it. In one bucket,
+//! a tide that has only its copy counts unless that copy is lost too.
+//!
+//! A running gatherer soon decides both. If none runs, the command stores the entry where it is missing,
+//! as its owner's own late PUT could have done (rule H7 in `docs/protocol.md`).
 
 use std::time::Duration;
 
@@ -20,7 +22,7 @@ use crate::walk::Walk;
 use crate::{Result, Store};
 
 /// A store that refuses writes is retried for ever, so storing one entry gets this long.
-const STORING_TIMEOUT: Duration = Duration::from_secs(20);
+const STORING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What has been read after the last tide that is sure to count.
 pub(super) struct Ends<'a> {

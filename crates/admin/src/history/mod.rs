@@ -1,4 +1,4 @@
-//! Using what the database keeps of its past (rules H1 to H6 in `docs/protocol.md`).
+//! Using what the database keeps of its past (rules H1 to H8 in `docs/protocol.md`).
 //!
 //! - [`snapshots`] creates, lists and drops named snapshots, and [`set_window`] changes the setting.
 //! - `moment` finds the version that an [`At`] names: a pinned snapshot, and the `tides` after it.

@@ -41,19 +41,15 @@ async fn killed_between_copy_and_tide(is_proposal: bool) -> (TestDb, ObjectKey, 
 async fn a_proposal_is_exported_only_once_no_seal_can_beat_its_tide() {
     let (db, slot, _) = killed_between_copy_and_tide(true).await;
     assert!(db.export().await.unwrap() == db.expected());
-    // A standby had looked before the copy arrived, and was paused.
+    // A paused standby's seal had won the copy's key, and was lost there.
     assert!(!db.bucket.create(slot, Seal::FINAL.encode(slot)).await.unwrap());
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_export_that_cannot_decide_a_proposal_fails_or_is_marked() {
-    let (db, slot, only_reads) = killed_between_copy_and_tide(true).await;
-    let error = export_with(&only_reads, &Options::default(), Arc::new(())).await.unwrap_err();
-    assert!(error.to_string().contains("not decided"), "{error}");
-
-    let options = Options { skip_corrupt: true, ..Options::default() };
-    let (rows, done) = export_with(&only_reads, &options, Arc::new(())).await.unwrap();
-    assert!(rows == db.expected() && done.in_doubt == Some(slot));
+async fn an_export_that_may_only_read_has_the_proposal_of_a_tide_that_has_won_its_copy() {
+    let (db, _, only_reads) = killed_between_copy_and_tide(true).await;
+    let (rows, _) = export_with(&only_reads, &Options::default(), Arc::new(())).await.unwrap();
+    assert!(rows == db.expected());
 }
 
 #[tokio::test(start_paused = true)]
@@ -96,6 +92,10 @@ async fn a_segment_beside_seals_is_neither_exported_nor_kept_in_a_snapshot() {
     }
     assert!(rig.exported().await.unwrap_err().to_string().contains("not decided"));
     snapshots::create(&rig.connect(), Some("s")).await.unwrap_err();
+
+    let options = Options { skip_corrupt: true, ..Options::default() };
+    let (rows, done) = export_with(&rig.connect(), &options, Arc::new(())).await.unwrap();
+    assert!(rows.contains("seg-3") && done.in_doubt == Some(key));
 }
 
 async fn changes_in(places: &Places, from: At, to: Option<At>) -> (String, Result<u64, Error>) {

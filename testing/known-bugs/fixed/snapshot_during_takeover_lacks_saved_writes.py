@@ -1,18 +1,10 @@
-"""A named snapshot that is made around a takeover lacks writes that were saved before it began.
+"""A named snapshot that is made around a takeover has every write that was saved before it began
+(promises H1 and U1).
 
 In a quorum, the gatherer's last tides reach only its own bucket, and it dies. Those tides have ten
-saved rows. One more write is saved, and is in no tide. `snapshot create` begins, and reads all
-that. Six seconds later a compactor takes over that cannot reach the first bucket, so those tides do
-not count. Its own first tide is slow. The command reports success, but the snapshot has only the
-last write, and none of the ten rows. So has a restore of it. The database itself has them all.
-
-Promises H1 and U1. docs/history.md: a named snapshot is "One version, with every write that was
-saved before the command began".
-
-Cause: `Saved::read` in crates/admin/src/history/snapshots.rs. `rest` holds the writes after the
-last tide of the first walk. While it waits, `Walk::resume` finds that tides were cut off, and
-starts again without them. `rest` is read anew only `if walk.head.tide > first`, and the head has
-gone back. So the writes of the tides that were cut off are in neither part.
+saved rows. One more write is saved, and is in no tide. `snapshot create` begins. Six seconds later a
+compactor takes over that cannot reach the first bucket, so those tides do not count. Its own first
+tide is slow.
 
 CONTROL=1 does not delay the successor's first tide.
 """

@@ -1,15 +1,5 @@
-"""A gateway in front of Azure serves its maintenance page, with status 200 and an ETag, as a web
-server does for any file. `export --to az://…` says that the backup is written, and exits with 0.
-Nothing is stored.
-
-Promise T3 (docs/stores.md, Gateways and proxies): such a page never passes for an answer of the
-store; "stored" needs an answer with no body. Also docs/files.md: a file appears only once it is
-whole.
-
-Cause: `Address::open_object` in crates/bucket/src/client/connect.rs builds a plain `object_store`
-client, without the checks in `pool/answer`. For Azure that accepts any 2xx for Put Block, and any
-2xx with an ETag for Put Block List. `Upload::finish` in crates/admin/src/user_file/object.rs does
-not look at the object.
+"""`export --to az://…` fails if a gateway in front of Azure serves its maintenance page, with status 200
+and an ETag, as a web server does for any file (promise T3).
 
 CONTROL=1 serves no page.
 """

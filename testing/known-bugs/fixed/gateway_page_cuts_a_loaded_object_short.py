@@ -1,14 +1,5 @@
-"""A gateway answers one request with its maintenance page. `import` and `load` of a file in a
-bucket then take only as many bytes of the file as the page had, cut a value in two, and exit with
-0.
-
-Promise T3 (docs/stores.md, Gateways and proxies): a gateway's error or maintenance page never
-passes for an answer of the store. Also O20 and F1: all of a file, or nothing.
-
-Cause: `Address::open_object` in crates/bucket/src/client/connect.rs builds a plain `object_store`
-client, without the checks in `pool/answer`. `Download::start` in
-crates/admin/src/user_file/object.rs takes the object's size from one HEAD, and never compares it
-with the size in each `Content-Range`. The page has no ETag, so the GETs have no `If-Match` either.
+"""`import` and `load` of a file in a bucket take all of it or fail, if a gateway answers one request
+with its maintenance page (promises T3, O20 and F1).
 
 CONTROL=1 serves no page.
 """
