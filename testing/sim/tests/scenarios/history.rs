@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidemark_admin::Error;
 use tidemark_admin::history::At;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Settings;
+use tidemark_bucket::format::{Segment, Settings, Slot};
 use tidemark_crdt::RowValue;
 use tidemark_sim::{Damage, Effect, Node, PartialFault, Plan, Region, Request, Violation, World};
 use tokio::time::sleep;
@@ -177,18 +177,25 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
 
 #[test]
 fn a_time_before_a_rows_expiry_still_has_the_row() {
-    run_scenario(Plan { expire: true, ..short_timers() }, async |world| {
+    run_scenario(Plan { expire: true, compactors: 1, ..short_timers() }, async |world| {
         world.set_history(secs(HOUR)).await.unwrap();
         all_ready(world).await?;
         for name in ["S1", "S2", "S3", "S4"] {
             let ops = [set(name, "booked"), crate::expiry::expires_in(world, name, 5)].concat();
             world.client().write(&world.replicas[0], ops).await.unwrap();
-            sleep(secs(2)).await;
-            while crate::shows(world, &world.replicas[0], name).await {
-                sleep(millis(20)).await;
-            }
-            // The delete is saved, gathered and read in less time than this.
-            let before = At::Time(world.true_time_ms() - 500);
+            let sends_delete = |request: &Request| {
+                let Request::Put { key: key @ ObjectKey::Segment(_), bytes, .. } = request else {
+                    return false;
+                };
+                let slot = Slot::<Segment>::decode(*key, bytes.clone());
+                matches!(slot, Ok(Slot::Filled(segment)) if !segment.writes.is_empty())
+            };
+            world.compactors[0].pause_at(false, sends_delete).await;
+            // The reaper sends a delete sooner than this after it has stamped it.
+            let before = At::Time(world.true_time_ms() - 250);
+            world.compactors[0].resume();
+            sleep(secs(3)).await;
+            assert!(!crate::shows(world, &world.replicas[0], name).await);
             assert!(status_at(world, before, name).await.is_some(), "{name}");
         }
         world.quiesce().await

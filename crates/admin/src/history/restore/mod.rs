@@ -61,7 +61,9 @@ pub async fn restore(
     let attempt = || Box::pin(try_restore(source, at, target, threads, progress));
     match attempt().await {
         // The base may have left the history because a later pin now serves this version.
-        Err(Error::Bucket(BucketError::Gone(_))) => attempt().await.map_err(explain),
+        Err(Error::Bucket(BucketError::Gone(_)) | Error::NotKept(_)) => {
+            attempt().await.map_err(explain)
+        }
         result => result,
     }
 }
