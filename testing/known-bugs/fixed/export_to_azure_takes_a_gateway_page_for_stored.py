@@ -1,5 +1,5 @@
-"""`export --to az://…` fails if a gateway in front of Azure serves its maintenance page, with status 200
-and an ETag, as a web server does for any file (promise T3).
+"""`export --to az://…` fails if a gateway in front of Azure serves its maintenance page, with
+status 200 and an ETag, as a web server does for any file (promise T3).
 
 CONTROL=1 serves no page.
 """

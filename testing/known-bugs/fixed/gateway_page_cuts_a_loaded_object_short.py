@@ -1,5 +1,5 @@
-"""`import` and `load` of a file in a bucket take all of it or fail, if a gateway answers one request
-with its maintenance page (promises T3, O20 and F1).
+"""`import` and `load` of a file in a bucket take all of it or fail, if a gateway answers one
+request with its maintenance page (promises T3, O20 and F1).
 
 CONTROL=1 serves no page.
 """

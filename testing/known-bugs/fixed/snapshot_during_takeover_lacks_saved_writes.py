@@ -2,9 +2,9 @@
 (promises H1 and U1).
 
 In a quorum, the gatherer's last tides reach only its own bucket, and it dies. Those tides have ten
-saved rows. One more write is saved, and is in no tide. `snapshot create` begins. Six seconds later a
-compactor takes over that cannot reach the first bucket, so those tides do not count. Its own first
-tide is slow.
+saved rows. One more write is saved, and is in no tide. `snapshot create` begins. Six seconds later
+a compactor takes over that cannot reach the first bucket, so those tides do not count. Its own
+first tide is slow.
 
 CONTROL=1 does not delay the successor's first tide.
 """

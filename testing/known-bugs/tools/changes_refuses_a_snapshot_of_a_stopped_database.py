@@ -20,6 +20,10 @@ replica.kill()
 rig.execute("snapshot", "create", "--bucket", DATABASE_URL, "before", check=True)
 if not os.environ.get("CONTROL"):
     compactor.start()
-premise(until(lambda: "k" in rig.cli("changes", "--from=tide:1").stdout, 30), "the write is gathered")
+premise(
+    until(lambda: "k" in rig.cli("changes", "--from=tide:1").stdout, 30), "the write is gathered"
+)
 done = rig.cli("changes", "--from=before")
-verdict(done.returncode or done.stdout, f"changes exits with {done.returncode}: {done.stderr.strip()}")
+verdict(
+    done.returncode or done.stdout, f"changes exits with {done.returncode}: {done.stderr.strip()}"
+)
