@@ -1,5 +1,6 @@
 //! Tidemark on third-party object stores.
 
+mod backups;
 mod conformance;
 mod google;
 mod mirrors;
@@ -55,6 +56,12 @@ macro_rules! supported {
             async fn conforms() -> Result<()> {
                 let _turn = acquire_permit().await;
                 conformance::check(&Store::start($kind).await?).await
+            }
+
+            #[tokio::test]
+            async fn keeps_a_backup() -> Result<()> {
+                let _turn = acquire_permit().await;
+                backups::round_trip(&Store::start($kind).await?).await
             }
 
             #[tokio::test]
