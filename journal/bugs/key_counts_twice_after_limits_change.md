@@ -7,6 +7,9 @@
 **Fix.** The stored key of a limited token is a hash of the rows that the write names, which no change of limits alters. An attempt also looks under *aliases*: the key of an unlimited token, or the other way round,
 and the key that earlier releases stored. There only a receipt of the very same request counts, so nothing leaks. A proposal is guarded by its aliases too.
 
+The first version of this fix let a write count twice in a rolling upgrade, since the released program never looks under the new key. An independent test of the fix found that.
+The new key is now a format feature, which `init` and `tidemark upgrade` switch on.
+
 | Other option | Why not |
 |---|---|
 | Hash the token's name | Tokens need none, and two customers may have the same. |

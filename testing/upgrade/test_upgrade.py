@@ -1,5 +1,7 @@
 """Databases of every released format still work, as judged through the commands and the API."""
 
+import base64
+import itertools
 import json
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -103,6 +105,12 @@ def change_every_row(url: str, record: Json) -> Rows:
     return expected
 
 
+def names_a_segment(token: str) -> bool:
+    """Two ids of 8 bytes and the tide's varint come before the flag that says so."""
+    rest = base64.urlsafe_b64decode(token + "==")[16:]
+    return bytes(itertools.dropwhile(lambda byte: byte > 127, rest))[1] == 1
+
+
 def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None:
     fleet.run("verify")
     assert_whole(fleet.export(), record)
@@ -111,11 +119,11 @@ def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None
     urls = fleet.add("replica", 1, "--hold=all") + fleet.add("replica", 1, "--hold=hot")
     for url in urls:
         assert_whole(scan(url, tables(record)), record)
-    # Of format 3, only the tokens that name no segment are still understood.
     read = f"{urls[1]}/v1/tables/hot/rows/0"
-    codes = {token: call(read, session=token).get("code") for token in record["tokens"]}
-    assert set(codes.values()) <= ({None} if "past" in record else {None, "invalid"})
-    tokens = [token for token, code in codes.items() if code is None]
+    # Of format 3, only the tokens that name no segment are still understood.
+    tokens = [it for it in record["tokens"] if "past" in record or not names_a_segment(it)]
+    for token in record["tokens"]:
+        assert call(read, session=token).get("code") == (None if token in tokens else "invalid")
     assert "row" in call(read, session=".".join(tokens[-3:]))
     for token in tokens[:1] + tokens[-4:]:
         answer = call(f"{urls[1]}/v1/write", {"ops": [op("delete", "any/any")]}, session=token)

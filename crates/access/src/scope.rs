@@ -75,19 +75,24 @@ impl Scope {
     /// has used `order-17`, or use it first and so block that write. It does not depend on the limits,
     /// which may change between two attempts. They may also be lifted or first set, so each form is an
     /// alias of the other. Receipts are stored under these keys, so they must never change.
+    ///
+    /// Until the database `has_keys_by_rows`, some replica may look only under a hash of the limits.
     pub(crate) fn stored_key<'a>(
         &self,
         key: WriteKey,
         rows: impl Iterator<Item = &'a RowKey>,
+        has_keys_by_rows: impl FnOnce() -> bool,
     ) -> WriteKey {
         let rows = BTreeSet::from_iter(rows.map(|row| (row.table(), row.key())));
         let by_rows = renamed(&key, &rows);
         if !self.is_limited() {
             return key.with_alias(by_rows);
         }
-        // Earlier releases have stored receipts under this one.
         let by_limits = renamed(&key, &(&self.tables, &self.prefix));
-        by_rows.with_alias(by_limits).with_alias(key)
+        match has_keys_by_rows() {
+            true => by_rows.with_alias(by_limits).with_alias(key),
+            false => by_limits.with_alias(by_rows).with_alias(key),
+        }
     }
 }
 
@@ -135,7 +140,7 @@ mod tests {
     fn stored_keys_never_change_and_keep_their_time_and_home() {
         let row = RowKey::new("t", "a/1").unwrap();
         let names = |scope: Scope, key: &str| {
-            let stored = scope.stored_key(key.parse().unwrap(), [&row].into_iter());
+            let stored = scope.stored_key(key.parse().unwrap(), [&row].into_iter(), || true);
             let rows = [stored.receipt_row()].into_iter().chain(stored.aliases());
             Vec::from_iter(rows.map(|row| WriteKey::of_receipt(row).unwrap().to_string()))
         };
@@ -150,6 +155,9 @@ mod tests {
                 "tidemark:1800000000.iKrcC6-gFjCjrBXokIN9dJkm@7"
             ]
         );
+        let key = "order-17".parse().unwrap();
+        let before_upgrade = scope(&["t"], "a/").stored_key(key, [&row].into_iter(), || false);
+        assert_eq!(before_upgrade.to_string(), "2sA6CabhV2bb5ENj5wWWlH0J");
         assert_eq!(names(Scope::default(), "order-17"), ["order-17", "KnDCKwbeVTyMDDJEq2llTmtV"]);
     }
 }

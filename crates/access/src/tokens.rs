@@ -47,12 +47,14 @@ impl Grant {
     }
 
     /// The key that the database stores for an idempotency `key` whose write names `rows`.
+    /// `has_keys_by_rows` says whether the database has that format feature.
     pub fn stored_key<'a>(
         &self,
         key: WriteKey,
         rows: impl Iterator<Item = &'a RowKey>,
+        has_keys_by_rows: impl FnOnce() -> bool,
     ) -> WriteKey {
-        if self.has_token { self.scope.stored_key(key, rows) } else { key }
+        if self.has_token { self.scope.stored_key(key, rows, has_keys_by_rows) } else { key }
     }
 
     /// Whether the token has since been revoked, or has lost any right.
@@ -87,8 +89,8 @@ impl Tokens {
     /// Reads the file again. Even if that fails, only the tokens on its good lines work afterwards,
     /// so that no mistake can keep a revoked one alive.
     pub fn reload(&self) -> Result<()> {
-        let (entries, result) = match std::fs::read_to_string(&self.file) {
-            Ok(text) => file::parse(&text),
+        let (entries, result) = match std::fs::read(&self.file) {
+            Ok(bytes) => file::parse(&String::from_utf8_lossy(&bytes)),
             Err(error) => (Entries::new(), Err(error.into())),
         };
         self.replace(entries);

@@ -22,7 +22,7 @@ impl ReadShares {
     /// A place for one read. `connection` counts the first few reads of its connection.
     pub fn take(&self, token: &TokenUsage, connection: &Budget) -> Option<[Option<Permit>; 3]> {
         let (of_token, of_connection) =
-            (token.among_first_requests(self.reads.limit()), connection.take(1));
+            (token.among_first_reads(self.reads.limit()), connection.take(1));
         let reserved = match (&of_token, &of_connection) {
             (Some(_), _) => 0,
             (None, Some(_)) => self.reads.limit() / 8,
@@ -38,7 +38,7 @@ impl ReadShares {
         token: &TokenUsage,
         requests: &Budget,
     ) -> Option<[Option<Permit>; 3]> {
-        let of_token = token.among_first_requests(self.reads.limit());
+        let of_token = token.among_first_writes(self.reads.limit());
         let shared = self.reads.leaving(self.reads.limit() / 8);
         Some([Some(if of_token.is_some() { requests } else { &shared }.take(1)?), of_token, None])
     }
@@ -68,6 +68,11 @@ mod tests {
         let write = |token| shares.take_for_limited_write(token, &requests);
         let flood = Vec::from_iter(std::iter::from_fn(|| write(first)));
         assert_eq!(flood.len(), 525);
+        drop(flood);
+        let reads = std::iter::from_fn(|| shares.take(first, &Budget::new(FEW_PER_CONNECTION)));
+        let (_reads, writes) =
+            (Vec::from_iter(reads), Vec::from_iter(std::iter::from_fn(|| write(first))));
+        assert_eq!(writes.len(), 38);
         assert!(write(second).is_some() && shares.take(second, &Budget::new(0)).is_some());
     }
 }

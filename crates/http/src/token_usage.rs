@@ -7,16 +7,21 @@ use super::{Budget, Permit};
 /// What counts as few is the limit divided by this.
 const FEW_DIVISOR: usize = 16;
 
-/// Counts the first few requests and connections of one token. Clones share the counts.
+/// Counts the first few reads, writes and connections of one token. Clones share the counts.
 #[derive(Clone, Debug, Default)]
 pub struct TokenUsage {
-    requests: Arc<OnceLock<Budget>>,
+    reads: Arc<OnceLock<Budget>>,
+    writes: Arc<OnceLock<Budget>>,
     connections: Arc<OnceLock<Budget>>,
 }
 
 impl TokenUsage {
-    pub(super) fn among_first_requests(&self, limit: usize) -> Option<Permit> {
-        take_one(&self.requests, limit)
+    pub(super) fn among_first_reads(&self, limit: usize) -> Option<Permit> {
+        take_one(&self.reads, limit)
+    }
+
+    pub(super) fn among_first_writes(&self, limit: usize) -> Option<Permit> {
+        take_one(&self.writes, limit)
     }
 
     pub(super) fn among_first_connections(&self, limit: usize) -> Option<Permit> {

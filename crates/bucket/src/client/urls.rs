@@ -39,16 +39,13 @@ pub(super) fn parse_whole(text: &str) -> Result<Url, String> {
 
 /// Who runs the store at `url`: its origin, or `None` for the storage service of one of the clouds.
 pub(super) fn operator_of(url: &str) -> Option<String> {
-    const DOMAINS: [&str; 3] = [".amazonaws.com", ".blob.core.windows.net", ".googleapis.com"];
+    const DOMAINS: [&str; 4] =
+        [".amazonaws.com", ".amazonaws.com.cn", ".blob.core.windows.net", ".googleapis.com"];
     let Ok(parsed) = Url::parse(url) else { return Some(url.into()) };
     let host = parsed.host_str().unwrap_or_default();
     // Anybody can have a machine or a load balancer under Amazon's domain.
-    let is_rented = host.ends_with(DOMAINS[0])
-        && !host
-            .split('.')
-            .rev()
-            .take(5)
-            .any(|label| label == "s3" || label.starts_with("s3express-"));
+    let is_s3 = |label: &str| ["s3", "s3-fips"].contains(&label) || label.starts_with("s3express-");
+    let is_rented = host.contains(DOMAINS[0]) && !host.split('.').any(is_s3);
     let is_cloud = parsed.scheme() == "https" && DOMAINS.iter().any(|it| host.ends_with(it));
     (!is_cloud || is_rented).then(|| parsed.origin().ascii_serialization())
 }

@@ -55,9 +55,13 @@ impl Variables {
             !own.contains_key(name) && group_of(name).is_none_or(|it| !groups.contains(&it))
         });
         let leak = |cloud| {
-            let has_own = |group| groups.contains(&(cloud, group));
+            // Without credentials of its own, a client takes those of the machine's role.
+            let is_credential = |(name, value): (&String, &String)| {
+                group_of(name) == Some((cloud, Group::Credentials))
+                    && !["", "false"].contains(&&**value)
+            };
             let [here, there] = [&usual, &own].map(|it| endpoint(it, cloud).map(operator_of));
-            if !has_own(Group::Endpoint) || here.flatten() == there.flatten() {
+            if !groups.contains(&(cloud, Group::Endpoint)) || here.flatten() == there.flatten() {
                 return None;
             }
             // A lasting key of S3 only signs, and the signature is good only at that endpoint.
@@ -65,7 +69,7 @@ impl Variables {
             let only_signs = cloud == "AWS"
                 && is_set("AWS_SECRET_ACCESS_KEY")
                 && !TOKENS.into_iter().any(is_set);
-            let advice = if !has_own(Group::Credentials) && !only_signs {
+            let advice = if !own.iter().any(is_credential) && !only_signs {
                 format!("the usual credentials; give it its own, in {prefix}{cloud}_*")
             } else if cloud == "AWS" && is_set(CUSTOMER_KEY) {
                 format!(
@@ -197,6 +201,7 @@ mod tests {
             (&[KEY, OTHER, "AWS_SESSION_TOKEN=t"], "AZURE", true),
             (&[KEY, OTHER, "AWS_SESSION_TOKEN=t", "P_AWS_ACCESS_KEY_ID=own"], "AWS", true),
             (&[OTHER], "AWS", false),
+            (&[KEY, OTHER, "P_AWS_ACCESS_KEY_ID="], "AWS", false),
             (&[OTHER, "AWS_ENDPOINT=https://other.test/"], "AWS", true),
             (&["P_AWS_ENDPOINT=https://s3.eu-west-2.amazonaws.com"], "AWS", true),
             (&["P_AWS_ENDPOINT=https://notamazonaws.com"], "AWS", false),

@@ -6,6 +6,7 @@ use tidemark_api::{
     Code, FalseCondition, IfExists, JsonCondition, JsonOp, JsonRow, Outcome, parse_batch,
     parse_conditions, present,
 };
+use tidemark_bucket::format::Features;
 use tidemark_crdt::{Batch, Invalid, Position, WriteKey, limits};
 use tidemark_replica::{
     Arrival, Error, KeyedAnswer, Replica, RequestKind, RequestOptions, Session, WriteError,
@@ -106,7 +107,6 @@ pub async fn write(
     }
     let (batch, key) = (parse_json::<WriteRequest>(&body)?.into_batch()?, input.write_key()?);
     drop(body);
-    let key = key.map(|key| input.grant.stored_key(key, batch.named_rows()));
 
     let record = audit.map(|log| log.record(input.grant, batch.ops()));
     let answer = async {
@@ -116,6 +116,8 @@ pub async fn write(
         }
         timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
         let options = input.admit(replica, RequestKind::Write, &params).await?;
+        let by_rows = || replica.features().contains(Features::KEYS_BY_ROWS);
+        let key = key.map(|key| input.grant.stored_key(key, batch.named_rows(), by_rows));
         let write = Admitted { batch, key, options, arrival, may_be_old };
         save(replica, input, write, shutdown).await
     }

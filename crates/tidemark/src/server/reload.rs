@@ -54,11 +54,14 @@ impl Reloadable {
 impl Part {
     async fn reload(self, files: Arc<Reloadable>) -> Result<()> {
         let Self { name, reload, turn } = self;
-        let done = async {
+        // The task goes on after the timeout, or a revocation that had to wait would be dropped.
+        let done = tokio::spawn(async move {
             let turn = turn.lock_owned().await;
             spawn_blocking(move || (reload(&files).unwrap_or(Ok(())), turn).0).await?
-        };
-        timeout(RELOAD_TIMEOUT, done).await.with_context(|| format!("opening the {name} hangs"))?
+        });
+        timeout(RELOAD_TIMEOUT, done)
+            .await
+            .with_context(|| format!("opening the {name} hangs"))??
     }
 }
 
