@@ -1,9 +1,11 @@
 // Keeps one depot's loads on the screen, and lets a driver claim one. `table.js` draws them.
 
 import { Client, ConditionFailed, WriteUnknown } from "tidemark-client";
-import { LoadTable, element, text } from "./table.js";
+import { LoadTable, element, holderOf, sleep } from "./table.js";
 
 /** @import { Row } from "tidemark-client" */
+/** @import { Action } from "./table.js" */
+/** @typedef {{ key: string, holder: string | undefined }} Holding Who has a load, if anyone. */
 
 const REGIONS = ["us-east", "london", "sydney"];
 const DEV_REPLICAS = "http://127.0.0.1:7400,http://127.0.0.1:7401,http://127.0.0.1:7402";
@@ -13,19 +15,45 @@ const [TABLE, INDEX] = ["shipments", "by_depot"];
 const driver = element("driver", HTMLInputElement);
 const region = element("region", HTMLSelectElement);
 const depot = element("depot", HTMLSelectElement);
+const notice = element("notice", HTMLElement);
 const message = element("message", HTMLElement);
-const loads = new LoadTable(element("loads", HTMLElement), claimOrRelease);
+const loads = new LoadTable(element("loads", HTMLElement), act);
 
 let db = new Client(URLS);
 let following = new AbortController();
+/** The URLs of the replicas that take no writes. @type {Set<string>} */
+const off = new Set();
+/** What the message says of a load. @type {Holding | undefined} */
+let told;
 
-/** Moves the session to the chosen region, and shows the chosen depot. */
+const driverName = () => driver.value.trim();
+
+/** @param {string} words @param {Holding} [about] */
+function tell(words, about) {
+  [message.textContent, told] = [words, about];
+}
+
+/** Takes back a message that is no longer true. @param {string} key @param {Row | null} row */
+function checkMessage(key, row) {
+  if (told?.key === key && told.holder !== holderOf(row)) tell("");
+}
+
+/** @param {boolean} isCurrent @param {string} words */
+function showNotice(isCurrent, words) {
+  loads.body.ariaBusy = `${!isCurrent}`;
+  notice.textContent = words;
+}
+
+/** Moves the session to the nearest region that is on, and shows the chosen depot. */
 function start() {
   const at = region.selectedIndex;
-  // The nearest replica comes first. The token keeps the board from going back in time.
-  db = new Client([...URLS.slice(at), ...URLS.slice(0, at)]).session(db.sessionToken);
+  const urls = [...URLS.slice(at), ...URLS.slice(0, at)];
+  urls.sort((a, b) => Number(off.has(a)) - Number(off.has(b)));
+  // The token keeps the board from going back in time.
+  db = new Client(urls).session(db.sessionToken);
   following.abort();
   following = new AbortController();
+  showNotice(false, `The board is not current. Loading ${depot.value}…`);
   void follow(db, depot.value, following.signal);
 }
 
@@ -36,63 +64,80 @@ function start() {
  */
 async function follow(db, depot, signal) {
   const reload = async () => {
-    const rows = [];
-    for await (const row of db.query(TABLE, INDEX, { equals: [depot], signal })) rows.push(row);
+    /** @type {[Row[], string[]]} */
+    const [rows, tooLarge] = [[], []];
+    /** @param {Row["id"]} load */
+    const onTooLarge = (load) => void tooLarge.push(load.key);
+    const found = db.query(TABLE, INDEX, { equals: [depot], onTooLarge, signal });
+    for await (const row of found) rows.push(row);
+    signal.throwIfAborted();
     loads.replace(rows);
+    if (told) checkMessage(told.key, rows.find((row) => row.key === told?.key) ?? null);
+    showNotice(true, tooLarge.length > 0 ? `Too large to show: ${tooLarge.join(", ")}.` : "");
+    return tooLarge;
   };
   while (!signal.aborted) {
     let changes;
     try {
       // The watch starts before the query, so that no change falls between them.
       changes = await db.watch(TABLE, { signal });
-      await reload();
-      message.textContent = "";
+      let tooLarge = await reload();
       for await (const event of changes) {
-        if (event.type === "reset") await reload();
-        else if (event.type === "change" && event.row?.registers.depot === depot)
-          loads.show(event.row);
-        else loads.remove(event.key);
+        signal.throwIfAborted();
+        if (event.type === "change" && !tooLarge.includes(event.key)) {
+          loads.change(event.key, event.row?.registers.depot === depot ? event.row : null);
+          checkMessage(event.key, event.row);
+        } else tooLarge = await reload();
       }
     } catch (error) {
       changes?.close();
-      if (!signal.aborted) message.textContent = `The board is not current. ${error}`;
-      await new Promise((resolve) => setTimeout(resolve, 1000));
+      if (!signal.aborted) showNotice(false, `The board is not current. ${error}`);
+      await sleep(1000);
     }
   }
 }
 
-/** @param {Row} row */
-async function claimOrRelease({ id: load, registers }) {
-  const isClaim = registers.status === "open";
-  const [ops, onlyIf] = isClaim
-    ? [
-        [load.set("status", "claimed"), load.set("driver", driver.value)],
-        [load.equals("status", "open")],
-      ]
-    : [
-        [load.set("status", "open"), load.unset("driver")],
-        [load.equals("driver", registers.driver ?? null)],
-      ];
+/** @param {Action} action @param {Row} row */
+async function act(action, { id: load, registers }) {
+  const [session, name] = [db, driverName()];
+  tell(name ? "" : "Type your name first.");
+  if (!name) return driver.focus();
+  const [ops, onlyIf] =
+    action === "Claim"
+      ? [
+          [load.set("status", "claimed"), load.set("driver", name)],
+          [load.equals("status", "open"), load.equals("depot", registers.depot ?? null)],
+        ]
+      : [
+          [load.set("status", "open"), load.unset("driver")],
+          [load.equals("status", "claimed"), load.equals("driver", name)],
+        ];
+  let isSaved = true;
   try {
-    await db.write([...ops, load.set("region", region.value)], { onlyIf });
-    message.textContent = isClaim ? `${load.key} is yours.` : `${load.key} is open again.`;
+    await session.write([...ops, load.set("region", region.value)], { onlyIf });
   } catch (error) {
-    message.textContent = await explain(error, load);
+    if (error instanceof WriteUnknown)
+      return tell(`No region answered. Watch whether ${load.key} changes.`);
+    if (!(error instanceof ConditionFailed)) return tell(`${load.key} is unchanged. ${error}`);
+    isSaved = false;
   }
+  // Either answer has moved the session, so this read shows who has the load now.
+  const now = await session.get(load).catch(() => undefined);
+  if (!now) return tell(`Your ${action} of ${load.key} was ${isSaved ? "saved" : "too late"}.`);
+  const about = { key: load.key, holder: holderOf(now.value) };
+  tell(outcome(action, isSaved, about), about);
 }
 
 /**
- * @param {unknown} error
- * @param {Row["id"]} load
+ * @param {Action} action
+ * @param {boolean} isSaved
+ * @param {Holding} now
  */
-async function explain(error, load) {
-  if (error instanceof WriteUnknown)
-    return `No region answered. Watch whether ${load.key} changes.`;
-  if (!(error instanceof ConditionFailed)) return String(error);
-  // The failure has moved the session, so this read shows who was first.
-  const now = await db.get(load).catch(() => undefined);
-  const winner = now?.value?.registers.driver;
-  return winner ? `${text(winner)} got ${load.key} first.` : `${load.key} has just changed.`;
+function outcome(action, isSaved, { key, holder }) {
+  if (holder === undefined)
+    return action === "Release" && isSaved ? `${key} is open again.` : `${key} has just changed.`;
+  if (holder === driverName()) return `${key} is yours.`;
+  return action === "Claim" && !isSaved ? `${holder} got ${key} first.` : `${holder} has ${key}.`;
 }
 
 /**
@@ -102,17 +147,35 @@ async function explain(error, load) {
  */
 async function showHealth(name, at) {
   const item = element("regions", HTMLElement).appendChild(document.createElement("li"));
-  for (;;) {
-    const asked = fetch(`${URLS[at]}/readyz`, { signal: AbortSignal.timeout(2000) });
+  item.textContent = `${name} …`;
+  for (const url = URLS[at]; ; await sleep(1000)) {
+    const asked = fetch(`${url}/readyz`, { signal: AbortSignal.timeout(2000) });
     const isOn = await asked.then((answer) => answer.ok).catch(() => false);
     item.textContent = `${name} is ${isOn ? "on" : "off"}`;
     item.classList.toggle("off", !isOn);
-    await new Promise((resolve) => setTimeout(resolve, 1000));
+    if (isOn !== off.has(url)) continue;
+    off[isOn ? "delete" : "add"](url);
+    // The watch of a paused replica would look current for 12 s more.
+    start();
   }
 }
 
 region.append(...REGIONS.map((name) => new Option(name)));
-REGIONS.forEach(showHealth);
+// Each tab keeps its own choices across a reload.
+for (const choice of [driver, region, depot]) {
+  choice.value = sessionStorage.getItem(choice.id) ?? choice.value;
+  choice.addEventListener("input", () => sessionStorage.setItem(choice.id, choice.value));
+}
 element("settings", HTMLElement).addEventListener("submit", (event) => event.preventDefault());
-for (const choice of [region, depot]) choice.addEventListener("change", start);
+driver.addEventListener("input", () => {
+  loads.setViewer(driverName());
+  tell("");
+});
+region.addEventListener("change", start);
+depot.addEventListener("change", () => {
+  loads.replace([]);
+  start();
+});
+loads.setViewer(driverName());
+REGIONS.forEach(showHealth);
 start();

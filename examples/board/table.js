@@ -17,65 +17,152 @@ export function element(id, kind) {
 }
 
 /** @param {Json | undefined} value */
-export function text(value = "") {
+function text(value = "") {
   return typeof value === "string" ? value : stringifyJson(value);
 }
 
+/** @param {number} ms */
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** Who has claimed the load, if anyone has. @param {Row | null} row */
+export function holderOf(row) {
+  const { status, driver } = row?.registers ?? {};
+  return status === "claimed" && driver !== undefined ? text(driver) : undefined;
+}
+
+/** A press this soon after a line has moved may be meant for the line that was there before. */
+const SETTLE_MS = 1000;
+
+/** @typedef {"Claim" | "Release"} Action */
+
+/** One load. Each action has a button of its own, so a late press never does the other one. */
+class Line {
+  element = document.createElement("tr");
+  /** @type {number | undefined} */
+  #top;
+  /** How many reasons there are to take no press: an action in progress, and recent moves. */
+  #holds = 0;
+
+  /**
+   * @param {Row} row
+   * @param {string[]} labels
+   * @param {(action: Action, row: Row) => Promise<void>} onPress
+   */
+  constructor(row, labels, onPress) {
+    this.row = row;
+    /** @param {Action} action */
+    const button = (action) => {
+      const made = Object.assign(document.createElement("button"), { textContent: action });
+      made.addEventListener("click", () => {
+        if (this.#holds === 0) void this.#holdUntil(onPress(action, this.row));
+      });
+      return made;
+    };
+    this.claim = button("Claim");
+    this.release = button("Release");
+    for (const label of labels) this.element.insertCell().dataset.label = label;
+    this.element.insertCell().append(this.claim, this.release);
+  }
+
+  /** @param {string} viewer The driver who is looking. */
+  draw(viewer) {
+    const { key, registers, counters } = this.row;
+    const { cargo, status, driver, region } = registers;
+    [key, cargo, status, driver, counters.scans ?? 0, region].forEach((value, at) => {
+      this.element.cells[at].textContent = text(value);
+    });
+    // Claim can still be pressed, and then says who was first.
+    this.claim.classList.toggle("taken", status !== "open");
+    this.release.hidden = !viewer || holderOf(this.row) !== viewer;
+  }
+
+  /** @param {boolean} isExpected Whether the reader has caused any move, or saw no line before. */
+  notePlace(isExpected) {
+    const top = this.element.offsetTop;
+    if (top !== this.#top && !isExpected) void this.#holdUntil(sleep(SETTLE_MS));
+    this.#top = top;
+  }
+
+  /** @param {Promise<unknown>} done */
+  async #holdUntil(done) {
+    /** @param {number} change */
+    const count = (change) => {
+      this.#holds += change;
+      // Unlike `disabled`, this keeps the focus.
+      for (const button of [this.claim, this.release]) button.ariaDisabled = `${this.#holds > 0}`;
+    };
+    count(1);
+    await done.finally(() => count(-1));
+  }
+}
+
 export class LoadTable {
-  /** @type {Map<string, { row: Row, line: HTMLTableRowElement, button: HTMLButtonElement }>} */
-  #shown = new Map();
+  /** @type {Map<string, Line>} */
+  #lines = new Map();
+  #viewer = "";
 
   /**
    * @param {HTMLElement} body
-   * @param {(row: Row) => Promise<void>} onClick
+   * @param {(action: Action, row: Row) => Promise<void>} onPress
    */
-  constructor(body, onClick) {
+  constructor(body, onPress) {
     this.body = body;
-    this.onClick = onClick;
+    this.onPress = onPress;
+    const headings = [...document.querySelectorAll("thead th:not(:last-child)")];
+    this.labels = headings.map((heading) => heading.textContent ?? "");
+    addEventListener("resize", () => this.#notePlaces(true));
+  }
+
+  /** Only this driver's loads have a Release button. @param {string} name */
+  setViewer(name) {
+    this.#viewer = name;
+    for (const line of this.#lines.values()) line.draw(name);
   }
 
   /** @param {Row[]} rows */
   replace(rows) {
-    for (const key of this.#shown.keys()) this.remove(key);
-    for (const row of rows) this.show(row);
-  }
-
-  /** @param {string} key */
-  remove(key) {
-    this.#shown.get(key)?.line.remove();
-    this.#shown.delete(key);
+    const [wasEmpty, kept] = [this.#lines.size === 0, new Set(rows.map((row) => row.key))];
+    for (const key of this.#lines.keys()) if (!kept.has(key)) this.#remove(key);
+    for (const row of rows) this.#put(row);
+    this.#notePlaces(wasEmpty);
   }
 
   /**
    * Changes a line in place, so that a click or the focus on its button is not lost.
-   * @param {Row} row
+   * @param {string} key
+   * @param {Row | null} row
    */
-  show(row) {
-    const known = this.#shown.get(row.key);
-    const shown = Object.assign(known ?? this.#add(row), { row });
-    const { cargo, status, driver, region } = row.registers;
-    [row.key, cargo, status, driver, row.counters.scans ?? 0, region].forEach((value, at) => {
-      shown.line.cells[at].textContent = text(value);
-    });
-    shown.button.textContent = status === "open" ? "Claim" : "Release";
-    shown.line.classList.toggle("fresh", known !== undefined);
-    setTimeout(() => shown.line.classList.remove("fresh"), 100);
+  change(key, row) {
+    if (row) {
+      const { classList } = this.#put(row).element;
+      classList.add("fresh");
+      setTimeout(() => classList.remove("fresh"), 100);
+    } else this.#remove(key);
+    this.#notePlaces(false);
   }
 
   /** @param {Row} row */
-  #add(row) {
-    const [line, button] = [document.createElement("tr"), document.createElement("button")];
-    const shown = { row, line, button };
-    for (let cell = 0; cell < 6; cell++) line.insertCell();
-    line.insertCell().append(button);
-    button.addEventListener("click", async () => {
-      button.disabled = true;
-      await this.onClick(shown.row);
-      button.disabled = false;
-    });
-    const [next] = [...this.#shown.keys()].filter((key) => key > row.key).sort();
-    this.body.insertBefore(line, this.#shown.get(next)?.line ?? null);
-    this.#shown.set(row.key, shown);
-    return shown;
+  #put(row) {
+    let line = this.#lines.get(row.key);
+    if (!line) {
+      line = new Line(row, this.labels, this.onPress);
+      const [next] = [...this.#lines.keys()].filter((key) => key > row.key).sort();
+      this.body.insertBefore(line.element, this.#lines.get(next)?.element ?? null);
+      this.#lines.set(row.key, line);
+    }
+    line.row = row;
+    line.draw(this.#viewer);
+    return line;
+  }
+
+  /** @param {string} key */
+  #remove(key) {
+    this.#lines.get(key)?.element.remove();
+    this.#lines.delete(key);
+  }
+
+  /** @param {boolean} isExpected */
+  #notePlaces(isExpected) {
+    for (const line of this.#lines.values()) line.notePlace(isExpected);
   }
 }
