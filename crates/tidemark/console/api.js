@@ -77,10 +77,11 @@ export function parseExactly(text) {
   });
 }
 
-/** @param {Response} answer */
-async function readInSession(answer) {
+/** Gives no answer to a question that was withdrawn. @param {Response} answer @param {AbortSignal} signal */
+async function readInSession(answer, signal) {
   let text = "";
   for await (const piece of piecesOf(answer)) text += piece;
+  signal.throwIfAborted();
   const read = parseExactly(text);
   seen.page = read.session;
   return read;
@@ -110,7 +111,7 @@ export async function tables() {
  * @returns {Promise<Page>}
  */
 export async function scan(table, range, signal) {
-  return readInSession(await request(`tables/${encodeURIComponent(table)}/rows`, range, { signal }));
+  return readInSession(await request(`tables/${encodeURIComponent(table)}/rows`, range, { signal }), signal);
 }
 
 /**
@@ -118,7 +119,7 @@ export async function scan(table, range, signal) {
  * @returns {Promise<Page & {count: number}>} A page, or else the count if `body` asks for that.
  */
 export async function query(body, signal) {
-  return readInSession(await request("query", {}, { method: "POST", body: JSON.stringify(body), signal }));
+  return readInSession(await request("query", {}, { method: "POST", body: JSON.stringify(body), signal }), signal);
 }
 
 /**

@@ -62,6 +62,7 @@ async function showPage(choice, trail) {
   control("previous").onclick = () => showPage(choice, trail.slice(0, -1));
   setNext(null);
   drawSheet([], "");
+  setText("live", "Loading…", false);
   while (!stopped.aborted) {
     const [round, follow] = [new AbortController(), choice.index ? followQuery : followScan];
     try {

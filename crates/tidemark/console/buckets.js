@@ -33,6 +33,8 @@ function verdict({ places, spare_places }) {
     return [spare_places === null ? "" : "Any one bucket can be lost, with no loss of writes.", false];
   }
   if (places[0].error) return ["The home is failing, and all writes need it.", true];
+  if (troubleOf(places[0])) return ["The home lacks files of the snapshot.", true];
+  if (places.some(troubleOf)) return ["A mirror is failing, and may lack writes if it is promoted.", true];
   if (places.length === 1) return ["There is one, so none can be lost.", false];
   return ["A mirror can be lost. Without the home, writes stop until a mirror is promoted.", false];
 }

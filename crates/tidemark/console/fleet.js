@@ -1,7 +1,7 @@
 // Each region's replicas, and how far behind they are.
 
-import { perSecond, quantileMs } from "./metrics.js";
-import { byName, control, count, duration, element, number, rate, setChildren } from "./page.js";
+import { areKnown, perSecond, quantile } from "./metrics.js";
+import { UNKNOWN, byId, byName, control, count, duration, element, number, rate, setChildren, setText } from "./page.js";
 
 /** A healthy replica reports at least every 10 s, however idle. */
 const SILENT_AFTER_MS = 15_000;
@@ -13,9 +13,13 @@ const NAMED_AMONG_MANY = 4;
 
 /** @typedef {LogStatus & LogLag & {isOwn: boolean}} Replica */
 
+/** Whether the replica is too far behind to know anything of the others. @param {ReplicaStatus} status */
+export const isCutOff = ({ age_ms }) => age_ms === null || age_ms >= LATE_MS;
+
 /** @param {Replica} replica */
 function stateOf({ lag_ms, silent_ms }) {
-  return silent_ms > SILENT_AFTER_MS ? "silent" : (lag_ms ?? 0) >= LATE_MS ? "late" : "";
+  if (silent_ms > SILENT_AFTER_MS) return "silent";
+  return lag_ms === null ? "unknown" : lag_ms >= LATE_MS ? "late" : "";
 }
 
 /** @param {Replica} replica */
@@ -23,7 +27,8 @@ const behindMs = (replica) => (stateOf(replica) === "silent" ? replica.silent_ms
 
 /** @param {Replica} replica */
 function lagOf(replica) {
-  return stateOf(replica) === "silent" ? `silent ${duration(replica.silent_ms)}` : duration(replica.lag_ms);
+  if (stateOf(replica) === "silent") return `silent ${duration(replica.silent_ms)}`;
+  return `${replica.lag_may_be_more ? "≥ " : ""}${duration(replica.lag_ms)}`;
 }
 
 /** @param {Replica} replica */
@@ -50,20 +55,20 @@ function dot(replica) {
 function writesOf(region) {
   /** @type {import("./metrics.js").Filter} */
   const isFrom = (labels) => labels.from_region === region;
-  const p99 = quantileMs("visible_seconds", 0.99, isFrom);
-  if (p99 === null) return "No recent writes";
-  return `${rate(perSecond("visible_seconds_count", isFrom))} writes a second, visible here in ${duration(p99)}`;
+  const p99 = quantile("visible_seconds", 0.99, isFrom);
+  if (p99 === UNKNOWN) return "No recent writes";
+  return `${rate(perSecond("visible_seconds_count", isFrom))} writes a second, visible here in ${p99}`;
 }
 
-/** @param {string} region @param {Replica[]} replicas */
-function card(region, replicas) {
-  const troubled = replicas.filter(stateOf).length;
+/** @param {string} region @param {Replica[]} replicas @param {boolean} areWritesKnown */
+function card(region, replicas, areWritesKnown) {
+  const troubled = replicas.filter((it) => ["silent", "late"].includes(stateOf(it))).length;
   const size = count(replicas.length, "replica") + (troubled ? `, ${number(troubled)} behind` : "");
   const made = element(
     "div",
     "card region",
     element("div", "card-name", element("h3", "", region), element("span", troubled ? "quiet warning" : "quiet", size)),
-    element("p", "quiet writes", writesOf(region)),
+    element("p", "quiet writes", areWritesKnown ? writesOf(region) : "Its writes are not known"),
   );
   let named = replicas.sort((a, b) => byName(a.name, b.name));
   if (replicas.length > MAX_NAMED) {
@@ -76,16 +81,20 @@ function card(region, replicas) {
 
 /** @param {ReplicaStatus} status @param {LogLag[]} lags */
 export function drawFleet(status, lags) {
-  const lagByLog = new Map(lags.map((lag) => [lag.log, lag]));
+  const isBlind = isCutOff(status);
+  byId("fleet-note").hidden = !isBlind;
+  setText("fleet-note", "This replica is not current, so it cannot tell how the others are. Look at another's console.");
+  const lagByLog = new Map(isBlind ? [] : lags.map((lag) => [lag.log, lag]));
+  const unknown = { lag_ms: null, lag_may_be_more: false, silent_ms: 0 };
   // A log with no region belongs to the compactor that deletes expired rows.
   const replicas = status.logs
     .filter((log) => log.region)
-    .map((log) => ({ lag_ms: null, silent_ms: 0, ...lagByLog.get(log.log), ...log, isOwn: log.log === status.log }));
+    .map((log) => ({ ...unknown, ...lagByLog.get(log.log), ...log, isOwn: log.log === status.log }));
   const search = control("search");
   const draw = () => {
     const found = replicas.filter(({ name }) => name.toLowerCase().includes(search.value.toLowerCase()));
     const regions = [...Map.groupBy(found, ({ region }) => region)].sort(([a], [b]) => byName(a, b));
-    const cards = regions.map(([region, replicas]) => card(region, replicas));
+    const cards = regions.map(([region, replicas]) => card(region, replicas, areKnown() && !isBlind));
     setChildren("regions", cards.length ? cards : [element("p", "quiet", "No replica was found.")]);
   };
   search.hidden = replicas.length <= MAX_NAMED && !search.value;

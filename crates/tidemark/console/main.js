@@ -50,7 +50,7 @@ function showReplica(status, overview) {
 /** @param {CompactorStatus} status @param {Overview} overview */
 function showCompactor(status, overview) {
   /** @param {boolean} isThisOne */
-  const who = (isThisOne) => (isThisOne ? status.name : "another");
+  const who = (isThisOne) => (isThisOne ? status.name : "not this one");
   setText("viewpoint", `as seen from ${status.name}; a replica's console also has the fleet and the rows`);
   setText("health", status.gathering || status.compacting ? "At work" : "Standing by", false);
   showFact("tide", number(status.tide), `${count(Math.max(0, status.tide - status.snapshot_tide), "tide")} to fold`);

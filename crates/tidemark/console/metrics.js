@@ -1,6 +1,6 @@
 // Rates and quantiles of this process's metrics, as Prometheus would compute them.
 
-import { sum } from "./page.js";
+import { UNKNOWN, duration, sum } from "./page.js";
 
 const WINDOW_MS = 15_000;
 
@@ -26,6 +26,9 @@ export function record(name, text) {
 /** Whether there have been enough scrapes for a rate. */
 export const areKnown = () => scrapes.length > 1 && scrapes[0].values.size > 0;
 
+/** Why there is no rate. */
+export const whyUnknown = () => (scrapes.at(-1)?.values.size === 0 ? "/metrics is not available" : "measuring");
+
 /** @param {string} series @returns {Record<string, string>} */
 function labelsOf(series) {
   const pairs = [...series.matchAll(/(\w+)="((?:[^"\\]|\\.)*)"/g)];
@@ -49,18 +52,18 @@ export function perSecond(name, filter = () => true) {
 }
 
 /**
- * A quantile of a histogram of seconds, in milliseconds. It is `null` if there are no recent samples.
+ * A quantile of a histogram of seconds, in words. It is `UNKNOWN` if there are no recent samples.
  * @param {string} name @param {number} share @param {Filter} [filter]
  */
-export function quantileMs(name, share, filter = () => true) {
+export function quantile(name, share, filter = () => true) {
   const byBound = Map.groupBy(ratesOf(`${name}_bucket`, filter), ({ labels }) => Number(labels.le));
   const wanted = share * perSecond(`${name}_count`, filter);
-  if (wanted === 0) return null;
+  if (wanted === 0) return UNKNOWN;
   let [lower, below] = [0, 0];
   for (const [upper, series] of [...byBound].filter(([it]) => isFinite(it)).sort(([a], [b]) => a - b)) {
     const upTo = sum(series.map(({ rate }) => rate));
-    if (upTo >= wanted) return 1000 * (lower + ((upper - lower) * (wanted - below)) / (upTo - below));
+    if (upTo >= wanted) return duration(1000 * (lower + ((upper - lower) * (wanted - below)) / (upTo - below)));
     [lower, below] = [upper, upTo];
   }
-  return 1000 * lower;
+  return `over ${duration(1000 * lower)}`;
 }

@@ -5,6 +5,7 @@ import { count, setText, sleep } from "./page.js";
 import { PAGE_SIZE, drawSheet, rowsOf } from "./sheet.js";
 
 const REPEAT_MS = 2000;
+const STALE = "This replica is not current, so these rows may be out of date.";
 
 /** As in the shell, what is not JSON is a string. @param {string} text @returns {unknown} */
 function valueOf(text) {
@@ -29,7 +30,9 @@ export async function followQuery({ table, prefix, index, equals, from, to }, af
   const page = await api.query({ ...query, after: after || null, limit: PAGE_SIZE }, signal);
   drawSheet(rowsOf(page), "No row matches.");
   setNext(page.next);
+  if (page.stale) setText("live", STALE, true);
   const all = await api.query({ ...query, count: true }, signal);
-  setText("live", `${count(all.count, "row")} in all.`, false);
+  const isStale = page.stale || all.stale;
+  setText("live", isStale ? STALE : `${count(all.count, "row")} in all.`, isStale);
   await sleep(REPEAT_MS);
 }

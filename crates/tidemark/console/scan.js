@@ -63,7 +63,8 @@ class LivePage {
   /** @param {string} table */
   draw(table) {
     const rows = [...this.rows.values()].sort((a, b) => compare(a.key, b.key));
-    drawSheet(rows, `No rows here in “${table}”. They will appear as they are written.`, this.changedAt);
+    const none = `No rows here in “${table}”. They will appear as they are written.`;
+    drawSheet(rows, this.next === null ? none : "No rows on this page. More may follow.", this.changedAt);
     this.isDrawn = true;
   }
 }

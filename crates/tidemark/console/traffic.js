@@ -1,7 +1,8 @@
 // The rates, times and cost at the top of the page.
 
-import { areKnown, perSecond, quantileMs } from "./metrics.js";
-import { UNKNOWN, dollars, duration, number, rate, showFact } from "./page.js";
+import { isCutOff } from "./fleet.js";
+import { areKnown, perSecond, quantile, whyUnknown } from "./metrics.js";
+import { UNKNOWN, dollars, number, rate, showFact } from "./page.js";
 
 const SECONDS_PER_DAY = 86_400;
 const READS = ["get", "fields", "read", "scan", "query"];
@@ -17,28 +18,33 @@ function showCost(status) {
   showFact("cost", dollars(perDay), note);
 }
 
-function showReplica() {
+/** @param {ReplicaStatus} status */
+function showReplica(status) {
   /** @param {string[]} calls @param {string[]} [codes] */
   const calls = (calls, codes) =>
     perSecond("http_requests_total", ({ call, code }) => calls.includes(call) && (!codes || codes.includes(code)));
-  /** @param {string} name @param {number} share */
-  const time = (name, share) => duration(quantileMs(name, share));
 
   const [writes, failed] = [perSecond("visible_seconds_count"), calls([...READS, "write"], FAILURES)];
-  showFact("writes", rate(writes), `in all regions; ${rate(calls(["write"]))} at this replica`);
-  const [median, saved] = [time("visible_seconds", 0.5), quantileMs("save_seconds", 0.99)];
-  const note = `median ${median}${saved === null ? "" : `; saved in ${duration(saved)}`}`;
-  showFact("visible", time("visible_seconds", 0.99), writes ? note : "no recent writes");
+  const here = `${rate(calls(["write"]))} at this replica`;
+  if (isCutOff(status)) {
+    showFact("writes", UNKNOWN, here);
+    showFact("visible", UNKNOWN, "this replica is not current", true);
+  } else {
+    showFact("writes", rate(writes), `in all regions; ${here}`);
+    const [median, saved] = [quantile("visible_seconds", 0.5), quantile("save_seconds", 0.99)];
+    const note = `median ${median}${saved === UNKNOWN ? "" : `; saved in ${saved}`}`;
+    showFact("visible", quantile("visible_seconds", 0.99), writes ? note : "no recent writes");
+  }
   showFact("reads", rate(calls(READS)), failed ? `${rate(failed)} calls a second fail` : "no calls fail", failed > 0);
 }
 
 /** @param {Status} status */
 export function drawTraffic(status) {
   if (!areKnown()) {
-    for (const id of ["writes", "visible", "reads", "cost"]) showFact(id, UNKNOWN, "measuring");
+    for (const id of ["writes", "visible", "reads", "cost"]) showFact(id, UNKNOWN, whyUnknown());
     return;
   }
   showCost(status);
-  if (status.role === "replica") showReplica();
+  if (status.role === "replica") showReplica(status);
   else showFact("writes", rate(perSecond("gathered_writes_total")), "gathered by this process");
 }

@@ -13,6 +13,7 @@ interface Page {
   rows: Row[];
   too_large?: string[];
   next: string | null;
+  stale: boolean;
 }
 
 interface Change {
@@ -84,6 +85,7 @@ interface Place {
 interface LogLag {
   log: number;
   lag_ms: number | null;
+  lag_may_be_more: boolean;
   silent_ms: number;
 }
 

@@ -121,6 +121,14 @@ def test_a_replica_asks_only_the_mirror_that_it_uses(page, tmp_path):
         assert "replica-1" not in stats["clients"]
 
 
+def test_it_warns_of_a_mirror_that_is_lost(page, tmp_path):
+    with running_dev(tmp_path) as members:
+        page.goto(members["replica-1"].url)
+        expect(page.locator("#spare")).to_contain_text("A mirror can be lost")
+        os.kill(members["store-london"].pid, signal.SIGKILL)
+        expect(page.locator("#spare.warning")).to_contain_text("A mirror is failing")
+
+
 def test_among_a_thousand_replicas_it_names_those_that_are_behind(page, members):
     """The answers of a real replica get further logs."""
 

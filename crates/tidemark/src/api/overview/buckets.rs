@@ -42,7 +42,7 @@ struct PlaceReport {
     round_trip_ms: Option<u64>,
     /// Why it did not.
     error: Option<String>,
-    /// All of the database's objects, at the last listing.
+    /// All of the database's objects, if the last listing succeeded.
     objects: Option<u64>,
     bytes: Option<u64>,
     /// The snapshot's files that the last two listings have both lacked.
@@ -175,6 +175,8 @@ impl ObservedPlace {
                 });
                 missing_before = missing;
                 interval = interval.max(LISTING_INTERVAL_PER_OBJECT.mul_f64(objects as f64));
+            } else {
+                self.update(|report| (report.objects, report.bytes) = (None, None));
             }
             sleep(interval).await;
         }

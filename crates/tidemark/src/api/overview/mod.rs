@@ -75,7 +75,7 @@ pub fn overview(node: Guarded<'_, Node>, observer: &Observer) -> Result<Response
         Observation { asked_at: now, buckets: Buckets::default(), lags, _following_tides }
     });
     observation.asked_at = now;
-    let logs = observation.lags.lock().report();
+    let logs = observation.lags.lock().report(now);
     Ok(json(&Overview { buckets: observation.buckets.report(&places, replica.is_none()), logs }))
 }
 
@@ -92,8 +92,8 @@ async fn run_lag_tracking(replica: Replica, lags: Arc<Mutex<Lags>>) {
     let mut tide = 0;
     loop {
         let header = replica.header_after(tide).await;
-        let floors = header.owners.iter().map(|(&log, owner)| (log, owner.floor));
+        let age = replica.status().age_ms.map_or(Duration::MAX, Duration::from_millis);
         tide = header.tide;
-        lags.lock().record(tide, floors, Instant::now());
+        lags.lock().record(&header, age, Instant::now());
     }
 }
