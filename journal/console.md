@@ -16,6 +16,14 @@ Replicas do not talk to each other. One knows another only by its floor in the t
 
 Silence is a second figure. It counts only time in which tides come, so an outage of the bucket marks nobody.
 
+For the time before anyone looked, the silence comes from one header:
+
+| Option | Result |
+|---|---|
+| Follow every tide from the start | Every replica would decode the owners of every tide, and one that started after the death would still not know. |
+| The store's time less the replica's last reading | A healthy replica whose clock is behind looks silent, and so does every replica after an outage. |
+| **The uptime less the uptime of that reading** | It has neither fault. The uptime stops two minutes after a silent log's reading, so beyond that the second option is used. A clock that was set back can make an idle replica look silent until its next report. |
+
 ## Size
 
 The old figure was one copy of the snapshot. It left out the twins, the replaced files, the tides and the history. Adding those up from the manifest would repeat the sweeper's rules,

@@ -14,6 +14,7 @@ from cluster import PROGRAM, Cluster, send
 
 TOKENS = {"read": "only-looking", "admin": "all-hands"}
 LIMITED_TOKEN = "only-acme"
+INDEX_FLAGS = ["--hold=all", "--index=loads.by_depot=depot,kg"]
 
 
 class DevMember(NamedTuple):

@@ -5,41 +5,11 @@ import os
 import re
 import signal
 
-import pytest
 from cluster import REGIONS, send, wait_until
-from fixtures import LIMITED_TOKEN, TOKENS, launch_chromium, op, running_cluster, running_dev, write
-from playwright.sync_api import expect, sync_playwright
-
-expect.set_options(timeout=30_000)
+from fixtures import INDEX_FLAGS, LIMITED_TOKEN, TOKENS, op, running_cluster, running_dev, write
+from playwright.sync_api import expect
 
 MARKUP = "<img src=x onerror=alert(1)>"
-INDEX_FLAGS = ["--hold=all", "--index=loads.by_depot=depot,kg"]
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield launch_chromium(playwright)
-
-
-@pytest.fixture(scope="module")
-def members(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("cluster"), flags=INDEX_FLAGS) as cluster:
-        yield cluster.members
-
-
-@pytest.fixture
-def page(browser):
-    """A page that must throw nothing, break no policy, and ask nobody but its own server."""
-    page = browser.new_page()
-    errors, hosts = [], set()
-    page.on("pageerror", errors.append)
-    page.on("console", lambda line: "Security Policy" in line.text and errors.append(line.text))
-    page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
-    yield page
-    page.close()
-    assert not errors
-    assert len(hosts) == 1
 
 
 def test_it_shows_the_fleet_and_the_bucket(page, members):

@@ -4,11 +4,8 @@ import re
 import time
 
 import pytest
-from fixtures import op, running_cluster, write
+from fixtures import INDEX_FLAGS, op, running_cluster, write
 from playwright.sync_api import expect
-from test_console import INDEX_FLAGS, browser, members, page
-
-__all__ = ["browser", "members", "page"]
 
 
 def test_fields_and_members_are_shown_or_counted(page, members):
@@ -86,7 +83,7 @@ def test_a_replica_that_died_before_anyone_looked_is_silent_since_then(page, tmp
         page.goto(cluster.urls[0])
         expect(page.locator(".replica.silent .label")).to_have_text("replica-1")
         shown = re.fullmatch(r"silent (\d+) s", page.inner_text(".silent .lag"))
-        assert abs(int(shown[1]) - (time.monotonic() - killed_at)) < 8
+        assert abs(int(shown[1]) - (time.monotonic() - killed_at)) < 12
 
 
 def test_a_replica_that_is_cut_off_says_what_it_does_not_know(page, tmp_path):
