@@ -2,9 +2,7 @@
 
 import pytest
 from fixtures import INDEX_FLAGS, launch_chromium, running_cluster
-from playwright.sync_api import expect, sync_playwright
-
-expect.set_options(timeout=30_000)
+from playwright.sync_api import sync_playwright
 
 
 @pytest.fixture(scope="module")

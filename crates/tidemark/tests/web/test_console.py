@@ -9,6 +9,8 @@ from cluster import REGIONS, send, wait_until
 from fixtures import INDEX_FLAGS, LIMITED_TOKEN, TOKENS, op, running_cluster, running_dev, write
 from playwright.sync_api import expect
 
+expect.set_options(timeout=30_000)
+
 MARKUP = "<img src=x onerror=alert(1)>"
 
 

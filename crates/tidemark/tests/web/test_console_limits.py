@@ -7,6 +7,10 @@ import pytest
 from fixtures import INDEX_FLAGS, op, running_cluster, write
 from playwright.sync_api import expect
 
+expect.set_options(timeout=30_000)
+
+UNKNOWN = "\N{EN DASH}"
+
 
 def test_fields_and_members_are_shown_or_counted(page, members):
     replica = members["replica-0"]
@@ -93,9 +97,9 @@ def test_a_replica_that_is_cut_off_says_what_it_does_not_know(page, tmp_path):
         page.goto(replica.url + "/#table=loads&index=by_depot")
         expect(lags).to_have_text([re.compile(r"^[\d,]+ ms$")] * 2)
         cluster.cut(0)
-        expect(lags).to_have_text(["–"] * 2)
+        expect(lags).to_have_text([UNKNOWN] * 2)
         expect(page.locator("#fleet-note")).to_be_visible()
-        expect(page.locator("#writes")).to_have_text("–")
+        expect(page.locator("#writes")).to_have_text(UNKNOWN)
         expect(page.locator("#live.warning")).to_contain_text("may be out of date")
         cluster.heal()
         expect(lags).to_have_text([re.compile(r"^[\d,]+ ms$")] * 2)
