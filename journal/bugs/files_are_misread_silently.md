@@ -14,6 +14,9 @@
 | `Weight (kg)`, `Straße` and pandas' first column could not be imported. | Only spaces were replaced. | Any name is made into a field's, with a note. Two that collide are refused. |
 | `import` refused joined files that `load` took. | Three readers each dealt with byte order marks. | They share one function. |
 
+An independent test of the fix found valid files that the first rules refused, such as an address of two lines and the row `word,7`, and second headers that they missed.
+A record with a number is now no header, text in a column of numbers suggests one, and a comma before a space suggests ordinary text.
+
 **Tests.** `crates/formats/src/tests.rs` has each case.
 
 **Cost.** A CSV file is parsed twice, and a compressed copy waits in `--temp`. The time was not measured. Rows that end with a delimiter are refused unless the header does too.

@@ -6,6 +6,9 @@
 
 **Fix.** The reported age is at least the time by which a tide is overdue. It uses the interval of heartbeat tides, and no new timer. The tides of a new term count only once its first drain is complete.
 
+The first version counted from a tide's arrival. An independent test of the fix showed fresh answers that lacked 4 s of writes: under load, the successor stores the dead gatherer's last tide from its copy, seconds late.
+A tide now counts from its send time.
+
 **Test.** The scenario `no_answer_is_fresh_for_long_without_a_write_that_was_saved_while_nobody_gathers`. The original script now gives 1.3 s.
 
 **Cost.** During a takeover of over 2 s every replica is stale, so the libraries repeat those reads at other replicas. Nothing waits.

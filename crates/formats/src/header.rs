@@ -24,6 +24,7 @@ pub(crate) struct Header {
     pub cells: Vec<String>,
     /// Whether a space follows each delimiter.
     pub is_padded: bool,
+    pub has_quotes: bool,
     /// The records above it.
     pub titles: Vec<Vec<String>>,
 }
@@ -67,7 +68,8 @@ impl Header {
             if names.contains(&layout.key[0]) {
                 let (line, is_padded) = (record.line, record.is_padded() == Some(true));
                 let (cells, titles) = (cells.clone(), titles.clone());
-                found.push(Self { line, delimiter, names, cells, is_padded, titles });
+                let has_quotes = record.cells.iter().any(|it| it.is_quoted);
+                found.push(Self { line, delimiter, names, cells, is_padded, has_quotes, titles });
             }
             titles.push(cells);
         }

@@ -72,6 +72,7 @@ pub(crate) struct FileEvidence {
     allows_comma: bool,
     /// Whether the file comes from where a point may separate thousands.
     doubts_points: bool,
+    has_semicolons: bool,
 }
 
 impl FileEvidence {
@@ -80,6 +81,7 @@ impl FileEvidence {
         let has_point =
             columns.into_iter().any(|it| it.not_with_point.is_none() && it.has_sure_point);
         Self {
+            has_semicolons: delimiter == b';',
             allows_comma: delimiter != b',',
             doubts_points: has_comma || delimiter == b';' && !has_point,
         }
@@ -120,8 +122,8 @@ impl Evidence {
         notes: &mut Notes,
     ) -> io::Result<Option<DecimalMark>> {
         let Some(example) = &self.not_with_point else {
-            return match self.unsure_point.filter(|_| file.doubts_points && !self.has_sure_point) {
-                Some((line, cell)) => Err(bad_line(
+            return match self.unsure_point.filter(|_| !self.has_sure_point) {
+                Some((line, cell)) if file.doubts_points => Err(bad_line(
                     line,
                     format!(
                         "the point of `{cell}` in the column `{name}` may separate thousands or a \
@@ -129,7 +131,13 @@ impl Evidence {
                         cell.replace('.', "")
                     ),
                 )),
-                None => Ok(Some(DecimalMark::Point)),
+                Some((line, cell)) if file.has_semicolons => {
+                    notes(format!(
+                        "The column `{name}` is read with a decimal point: line {line} has `{cell}`."
+                    ));
+                    Ok(Some(DecimalMark::Point))
+                }
+                _ => Ok(Some(DecimalMark::Point)),
             };
         };
         if file.allows_comma && self.has_decimal_commas() {

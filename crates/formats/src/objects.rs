@@ -13,6 +13,9 @@ use crate::layout::{Field, Layout};
 use crate::names::field_name;
 use crate::{MAX_RECORD_SIZE, Notes, Source, Text, bad_line};
 
+/// Beyond this many, names that need no change are not remembered. They may be ids.
+const MAX_PLAIN_NAMES: usize = 100_000;
+
 type Parse = fn(&str) -> serde_json::Result<Vec<Field<'_>>>;
 
 pub(crate) struct Objects {
@@ -20,7 +23,7 @@ pub(crate) struct Objects {
     layout: Layout,
     parse: Parse,
     line: u64,
-    /// The property that each field has come from, if it was renamed or a flag names it.
+    /// The property that each field has come from.
     properties: BTreeMap<String, String>,
     notes: Notes,
 }
@@ -58,7 +61,10 @@ impl Objects {
             }
             // The layout refuses an empty name, and then quotes the one that the file has.
             _ if field.is_empty() => return Ok(()),
-            None if field != *property || self.layout.named().any(|it| it == field) => {
+            None if field != *property
+                || self.properties.len() < MAX_PLAIN_NAMES
+                || self.layout.named().any(|it| it == field) =>
+            {
                 if field != *property {
                     (self.notes)(format!("The property `{property}` is the field `{field}`."));
                 }

@@ -21,14 +21,16 @@ struct Columns {
     order: Vec<usize>,
     /// How many cells the latest header has, with the empty ones at its end.
     width: usize,
-    has_had_row: bool,
+    /// For each column, whether it has had only numbers, once it has had anything.
+    has_numbers: Vec<Option<bool>>,
 }
 
 impl<R: BufRead> Table<R> {
     pub fn new(input: R, header: Header, layout: Layout) -> Self {
         let (order, width) = ((0..header.names.len()).collect(), header.cells.len());
-        let records = Records::new(input, header.delimiter);
-        Self { records, columns: Columns { header, layout, order, width, has_had_row: false } }
+        let (records, has_numbers) =
+            (Records::new(input, header.delimiter), vec![None; header.names.len()]);
+        Self { records, columns: Columns { header, layout, order, width, has_numbers } }
     }
 
     /// Gives `take` the next row, and the column of each of its cells. The cells beyond those are blank.
@@ -59,38 +61,53 @@ impl Columns {
             return Ok(false);
         }
         self.check_cells(record)?;
-        self.has_had_row = true;
+        for (index, cell) in record.filled_cells() {
+            let known = &mut self.has_numbers[self.order[index]];
+            *known = Some(known.unwrap_or(true) && is_numeric(cell.text));
+        }
         Ok(true)
     }
 
     /// Returns whether `record` repeats the header, in any order and spelling.
     fn follow_if_header(&mut self, record: &Record<'_>) -> Result<bool, String> {
-        let Header { names, cells, .. } = &self.header;
-        let key = &self.layout.key[0];
+        let (Header { names, cells, has_quotes, .. }, key) = (&self.header, &self.layout.key[0]);
         let written =
             &cells[names.iter().position(|it| it == key).expect("the header has the key")];
         let is_key = |text: &str| [written, key].iter().any(|it| it.eq_ignore_ascii_case(text));
-        let Some(cell) = record.cells.iter().map(|it| it.text.trim()).find(|it| is_key(it)) else {
+        let Some((index, cell)) = record.filled_cells().find(|it| is_key(it.1.text.trim())) else {
             return Ok(false);
         };
         let found = names_in(record, &self.layout);
-        let order =
-            Vec::from_iter(found.iter().filter_map(|it| names.iter().position(|n| n == it)));
         let is_whole = found.len() == names.len() && names.iter().all(|it| found.contains(it));
-        // A row's key may be the column's name by chance, as `ID` is for Indonesia.
         if is_whole && (names.len() > 1 || trimmed(record) == *cells) {
-            (self.order, self.width) = (order, record.cells.len());
+            let column = |name| names.iter().position(|it| it == name);
+            (self.order, self.width) =
+                (found.iter().filter_map(column).collect(), record.cells.len());
             return Ok(true);
         }
-        let is_in_key_column =
-            |(name, &column): (&String, &usize)| *name == names[column] && name == key;
-        let is_own_key = found.iter().zip(&self.order).any(is_in_key_column);
-        let names_others = order.iter().any(|&column| names[column] != *key);
-        if names_others || is_own_key && (cell == written || !self.has_had_row) && names.len() > 1 {
+        // A cell may be the key's name by chance, as `ID` is for Indonesia.
+        let filled = Vec::from_iter(record.filled_cells().map(|(index, cell)| (index, cell.text)));
+        if names.len() == 1
+            || cell.is_quoted && !has_quotes
+            || filled.iter().any(|it| is_numeric(it.1))
+        {
+            return Ok(false);
+        }
+        let column = |index: usize| self.order.get(index).copied();
+        let replaces_number = filled
+            .iter()
+            .filter_map(|it| column(it.0))
+            .any(|it| self.has_numbers[it] == Some(true));
+        let known = filled.iter().filter(|it| names.contains(&found[it.0])).count();
+        let is_first = self.has_numbers.iter().all(Option::is_none);
+        let is_own_key = column(index).is_some_and(|it| names[it] == *key)
+            && (cell.text.trim() == written || is_first);
+        if replaces_number || known >= 2.max(filled.len().div_ceil(2)) || is_own_key {
             return Err(format!(
-                "it looks like a second header, with other columns than that on line {}; give files \
-                 with different columns one at a time",
-                self.header.line
+                "it looks like a second header, with other columns than that on line {}; give such \
+                 files one at a time. If it is a row, put its `{}` in quotes, and the header in none",
+                self.header.line,
+                cell.text.trim()
             ));
         }
         Ok(false)
@@ -110,7 +127,7 @@ impl Columns {
                 index + 1
             ));
         }
-        match record.filled_cells().find(|it| holds_rows(it.1.text, it.0, count, delimiter)) {
+        match record.filled_cells().find(|it| holds_rows(it.1.text, it.0, count, &self.header)) {
             Some((index, _)) => Err(format!(
                 "the quote of cell {} is closed only on a later line, and each line in it is a whole \
                  row; close it, or if that is one value, give the file as JSON Lines",
@@ -121,15 +138,22 @@ impl Columns {
     }
 }
 
+fn is_numeric(cell: &str) -> bool {
+    cell.contains(|it: char| it.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
+}
+
 /// Whether the lines of `text`, which is the cell `index` of `count`, would each be a whole row without
 /// its quotes. A stray quote does that if a later cell of its column ends with one, as in `5"`.
-fn holds_rows(text: &str, index: usize, count: usize, delimiter: char) -> bool {
+fn holds_rows(text: &str, index: usize, count: usize, header: &Header) -> bool {
+    let (delimiter, is_padded) = (char::from(header.delimiter), header.is_padded);
     let Some((first, rest)) = text.split_once(['\r', '\n']) else { return false };
     let (between, last) = rest.rsplit_once(['\r', '\n']).unwrap_or(("", rest));
     let between = Vec::from_iter(between.split(['\r', '\n']).filter(|it| !it.is_empty()));
     let cells = |line: &str| line.split(delimiter).count();
-    // Fewer delimiters than this are common in ordinary text.
-    (count - 1) * (between.len() + 1) >= 2
+    // In ordinary text, a space follows a comma.
+    let is_text = !is_padded && text.contains(&format!("{delimiter} "));
+    !is_text
+        && count > 1
         && (cells(first), cells(last)) == (count - index, index + 1)
         && between.iter().all(|line| cells(line) == count)
 }

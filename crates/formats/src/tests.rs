@@ -99,13 +99,26 @@ fn padding_titles_and_repeated_headers_are_no_data() {
 
 #[test]
 fn what_only_resembles_padding_a_header_or_a_stray_quote_is_kept() {
-    let text = "id,a,b\n1,5\" pipe,x\nID, y,id\n3,\"two, or\nthree\",z\n";
+    let text = "id,a,b\nS1,5\" pipe,x\nID, y,z\n3,\"two, or\nthree\",z\n";
     let cells = Vec::from_iter(rows(text, &csv()).iter().map(|it| it["registers"]["a"].clone()));
     assert_eq!(cells, ["5\" pipe", " y", "two, or\nthree"]);
     assert_eq!(
         notes(text, &csv()),
         "The column `a` keeps the spaces around its cells, as on line 3."
     );
+}
+
+#[test]
+fn a_row_with_the_names_of_columns_or_an_address_of_two_lines_is_a_row() {
+    for text in [
+        "id,address,phone\n1,\"12 High St, Flat 2\nLondon, UK\",555\n2,x,5\n",
+        "ID,Country\nFR,France\n\"ID\",Indonesia\n",
+        "id,count\nthe,100\nid,7\n",
+        "id,,state\n1,,WA\n2,,ID\n",
+        "id,name,city,state\nS1,Jo,Kent,WA\nS2,Al,Boise,ID\n",
+    ] {
+        assert_eq!(rows(text, &csv()).len(), 2, "{text:?}");
+    }
 }
 
 #[test]
@@ -144,6 +157,7 @@ fn any_name_is_made_into_that_of_a_field() {
     assert_eq!(rows(text, &format)[0]["registers"], json!({"id": 1, "State_Date": 2}));
     let said = convert(format!("{text}{{\"id\":2,\"State Date\":3}}"), &format).unwrap_err();
     assert!(said.starts_with("line 2: `State#Date` and `State Date` would both be"), "{said}");
+    assert!(convert("{\"id\":1,\"type\":1}\n{\"id\":2,\"@type\":2}", &format).is_err());
 }
 
 #[test]
@@ -198,6 +212,8 @@ fn an_ambiguous_csv_is_refused_with_its_line_and_the_cause() {
         (b"id,a,b\n1,Smith, John,\n", "line 2: cell 4 is in no column"),
         (b"id,a\n1,2\nid,b\n", "line 3: it looks like a second header"),
         (b"id,a,b\n1,2,3\nb,ID,c\n", "line 3: it looks like a second header"),
+        (b"id,a\nS1,2\nkg,id\n", "line 3: it looks like a second header"),
+        (b"id,a\n1,\"pipe\n2,nail 5\"\n", "line 2: the quote of cell 2 is closed only"),
         (b"ID,report\nid,a\n", "line 2: it looks like a second header"),
         (b"id,a\n1,2\n2 ,3\n", "line 3: the key `2 ` has spaces"),
         (b"id,caf\xe9\n", "line 1: it is not UTF-8"),

@@ -85,8 +85,9 @@ def consume(shard):
                         last = line[3:].strip().decode()
                     elif line.startswith(b"event: reset"):
                         resets.append(shard)
-                    elif line.startswith(b"data:") and (key := json.loads(line[5:]).get("key")):
-                        if key not in keys:
+                    elif line.startswith(b"data:"):
+                        key = json.loads(line[5:]).get("key")
+                        if key and key not in keys:
                             keys.add(key)
                             progress_at[0] = time.time()
                     if not goes_on():
