@@ -12,5 +12,6 @@ And after any suspend, it would answer "saved" without looking whether `repair` 
 **Cost.** A store whose clock is set forward has writes refused for 0.75 s.
 
 **Left.** For one round trip after such a suspend nothing can show it, unless every read waited for the store.
+On a store with no latency, the first answer can also bring a delete before the second has confirmed the suspend. An independent test of the fix showed that, in `suspend_of_both_clocks_still_revives_rows`.
 
 **Found by** a review of the project's own records.

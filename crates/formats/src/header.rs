@@ -44,7 +44,9 @@ impl Header {
             let unreadable = errors.into_iter().collect::<Option<Vec<_>>>();
             return Err(unreadable.map_or_else(|| bad_line(1, why), |mut it| it.remove(0)));
         };
-        if let Some(other) = found.find(|it| it.line == header.line && it.names != header.names) {
+        if let Some(other) = found
+            .find(|it| it.line == header.line && it.names.len() > 1 && it.names != header.names)
+        {
             let [one, other] = [&header, &other].map(|it| char::from(it.delimiter));
             return Err(bad_line(
                 header.line,

@@ -113,6 +113,7 @@ fn a_row_with_the_names_of_columns_or_an_address_of_two_lines_is_a_row() {
     for text in [
         "id,address,phone\n1,\"12 High St, Flat 2\nLondon, UK\",555\n2,x,5\n",
         "ID,Country\nFR,France\n\"ID\",Indonesia\n",
+        ",id\n0,a\n1,b\n",
         "id,count\nthe,100\nid,7\n",
         "id,,state\n1,,WA\n2,,ID\n",
         "id,name,city,state\nS1,Jo,Kent,WA\nS2,Al,Boise,ID\n",

@@ -256,9 +256,11 @@ mod tests {
             let seconds = self.now_ms() / 1000;
             sleep(Duration::from_millis(back_ms)).await;
             clock.observe(sent, seconds);
-            let bounds = clock.now_ms().unwrap();
+            // This store rounds down.
+            let (earliest_ms, latest_ms) = clock.now_ms().unwrap().into_inner();
+            let bounds = earliest_ms + DATE_ROUNDING_MS..=latest_ms;
             assert!(bounds.contains(&self.now_ms()), "{} is not in {bounds:?}", self.now_ms());
-            bounds.end() - bounds.start() - DATE_ROUNDING_MS
+            bounds.end() - bounds.start()
         }
     }
 

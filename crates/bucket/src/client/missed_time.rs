@@ -18,6 +18,8 @@ pub(super) struct MissedTime {
     reference: Option<(u64, Clocks)>,
     /// What the last answer showed to be missed. One answer alone may have a wrong date.
     suspected_ms: u64,
+    /// Whether the last date was before the reference. Two in a row show a clock that was set back.
+    was_early: bool,
     confirmed: Duration,
 }
 
@@ -29,11 +31,12 @@ impl MissedTime {
         // One date may be rounded down and the other up.
         let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
         let by_both_ms = missed_ms.min(std::mem::replace(&mut self.suspected_ms, missed_ms));
+        let was_early = std::mem::replace(&mut self.was_early, date_ms < known_ms);
         if by_both_ms > 0 {
             let jump_ms = by_both_ms + 2 * DATE_ROUNDING_MS;
             self.confirmed += Duration::from_millis(jump_ms);
             (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
-        } else if missed_ms == 0 && date_ms >= known_ms {
+        } else if missed_ms == 0 && (was_early || date_ms >= known_ms) {
             self.reference = Some((date_ms, sent));
         }
     }
@@ -60,6 +63,7 @@ mod tests {
     #[test]
     fn a_pause_that_stopped_both_clocks_is_reported_once() {
         assert_eq!(missed_s(&[(100, 100), (120, 100), (120, 100), (120, 100), (121, 101)]), 20);
+        assert_eq!(missed_s(&[(900, 100), (100, 100), (100, 100), (120, 100), (120, 100)]), 20);
     }
 
     #[test]
