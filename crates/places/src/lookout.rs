@@ -1,23 +1,50 @@
-//! Learning from a mirror that the database has become a quorum (rule Q24 in `docs/protocol.md`).
+//! Learning from another place what the home does not say: that the database has become a quorum
+//! (rule Q24 in `docs/protocol.md`), or that this process should not have started (rule M7).
 //!
-//! The home normally says so. But by now it may be the one place that is lost or rolled back.
+//! By now the home may be the one place that is lost or rolled back.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidemark_bucket::Error;
 use tidemark_bucket::format::Role;
 use tokio::time::{sleep, timeout};
 
-use crate::{Mirror, Places, Root};
+use crate::{Baseline, Mirror, Places, Root};
 
 /// The mirrors are asked this often, while the home has answered no read for as long.
 const INTERVAL: Duration = Duration::from_secs(2);
+/// A place that did not answer at the start is asked again after at most this long.
+const MAX_UNHEARD_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Places {
+    /// Watches the other places, until they are a quorum and each has answered once.
+    pub async fn look_out_for_quorum(self, role: Role) {
+        futures::join!(self.ask_mirrors(role), self.ask_unheard());
+    }
+
+    /// Halts the process if a place that did not answer at its start objects later.
+    async fn ask_unheard(&self) {
+        let (mut unheard, mut interval) = (self.unheard.to_vec(), INTERVAL);
+        while !unheard.is_empty()
+            && let Some((manifest, _)) = self.home().known_manifest()
+        {
+            unheard.retain(|place| manifest.places.iter().any(|it| it == place));
+            let baseline = Baseline { bucket: self.home(), manifest: &manifest };
+            let survey = baseline.survey(&unheard, |place| self.connect(place)).await;
+            if let Some(objection) = survey.objections.first() {
+                return self.home().halt_if_fatal(&Error::Incompatible(objection.to_string()));
+            }
+            unheard = survey.unheard;
+            sleep(interval).await;
+            interval = MAX_UNHEARD_INTERVAL.min(2 * interval);
+        }
+    }
+
     /// Asks the mirrors at the start, and whenever the home is silent. Returns once the places are a
     /// quorum. At the start a replica asks only its own, since it needs access to no other.
-    pub async fn look_out_for_quorum(self, role: Role) {
+    async fn ask_mirrors(&self, role: Role) {
         let mut asked = match role {
             Role::Compactor => self.mirrors().to_vec(),
             Role::Replica => Vec::from_iter(self.local_mirror()),

@@ -1,8 +1,8 @@
 //! What a bucket is, by the object under its manifest's key.
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Manifest, MirrorManifest};
-use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result, Revision, Versioned};
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceList};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Revision, Versioned};
 
 /// The object under a bucket's manifest key.
 #[derive(Clone, Debug)]
@@ -28,6 +28,30 @@ impl Root {
         }
     }
 
+    /// As [`Self::read`], but a former home that has lost its final manifest is known by the copy.
+    /// The revision is then that of the copy.
+    pub async fn read_or_final(bucket: &Bucket) -> Result<Self> {
+        let root = Self::read(bucket).await?;
+        if root.database().is_some() {
+            return Ok(root);
+        }
+        // If the bucket cannot be listed, nothing runs there without a manifest, and `repair` fails.
+        let copy = Self::read_newest_copy(bucket).await.ok();
+        Ok(copy.filter(|it| matches!(it, Self::Mirror(_))).unwrap_or(root))
+    }
+
+    async fn read_newest_copy(bucket: &Bucket) -> Result<Self> {
+        let [id] = bucket.databases_with_manifest_copy().await?[..] else {
+            return Ok(Self::Missing);
+        };
+        let bucket = bucket.for_database(id);
+        let keys = bucket.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
+        match keys.filter(|key| matches!(key, ObjectKey::ManifestCopy(_))).max() {
+            Some(key) => bucket.get_versioned(key).await.map(Self::decode),
+            None => Ok(Self::Missing),
+        }
+    }
+
     fn decode(object: Option<Versioned<Bytes>>) -> Self {
         let Some(Versioned { value: bytes, revision }) = object else { return Self::Missing };
         let decoded = if MirrorManifest::is_kind_of(&bytes) {
@@ -37,6 +61,15 @@ impl Root {
             Manifest::decode(&bytes).map(|manifest| Self::Home(manifest.into()))
         };
         decoded.unwrap_or_else(|error| Self::Unreadable(revision, error))
+    }
+
+    /// The places of the database, as the bucket knows them.
+    pub fn places(&self) -> Option<&PlaceList> {
+        match self {
+            Self::Home(manifest) => Some(&manifest.places),
+            Self::Mirror(mirror) => Some(&mirror.value.places),
+            Self::Missing | Self::Unreadable(..) => None,
+        }
     }
 
     /// The database that the bucket belongs to.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_bucket::{Address, Bucket, Env};
-use tidemark_places::{Found, Places, find_database};
+use tidemark_places::{Objection, Places, find_with_objections};
 
 /// Which database a command is about.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,23 +29,20 @@ impl BucketFlag {
         Ok(Address::parse_list(&self.to_string())?)
     }
 
-    /// The database's home, for a command that runs once: a throttled request waits and does not
-    /// fail. This client refuses a database whose places are a quorum.
-    pub async fn connect_for_command(&self, env: Env) -> Result<Bucket> {
-        Ok(self.find_for_command(env).await?.bucket)
-    }
-
-    /// As [`Self::connect_for_command`], for a command that also works on a quorum.
+    /// The database, for a command that runs once: a throttled request waits and does not fail.
     pub async fn places_for_command(&self, env: Env) -> Result<Places> {
-        let found = self.find_for_command(env).await?;
-        Ok(found.places(found.bucket.clone().into())?)
+        let (places, objections) = self.places_with_objections(env).await?;
+        Objection::refuse(&objections)?;
+        Ok(places)
     }
 
-    async fn find_for_command(&self, env: Env) -> Result<Found> {
+    /// As [`Self::places_for_command`], for a command that can remove some objections.
+    pub async fn places_with_objections(&self, env: Env) -> Result<(Places, Vec<Objection>)> {
         let connect = |address: &Address| {
             Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
         };
-        Ok(find_database(&self.addresses()?, connect).await?)
+        let (found, objections) = find_with_objections(&self.addresses()?, connect).await?;
+        Ok((found.places(found.bucket.clone().into())?, objections))
     }
 }
 

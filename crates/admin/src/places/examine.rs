@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, prove_store};
-use tidemark_places::{Places, Root};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Revision, prove_store};
+use tidemark_places::{Baseline, Places, Root};
 use tokio::time::timeout;
 
 use crate::{Error, Result};
@@ -23,7 +23,8 @@ const NEEDS_OWN_PREFIX: &str = "each place needs an empty prefix of its own";
 /// A list that has passed every test.
 pub(super) struct Examined {
     pub list: PlaceList,
-    pub new_mirrors: Vec<(PlaceInfo, Bucket)>,
+    /// Each has the revision of its manifest, if that names another home.
+    pub new_mirrors: Vec<(PlaceInfo, Bucket, Option<Revision>)>,
 }
 
 /// A place of the new list that is not among the mirrors yet.
@@ -32,6 +33,7 @@ pub(super) struct Candidate<'a> {
     pub bucket: Bucket,
     /// Whether the bucket has the database's manifest.
     pub is_home: bool,
+    root: Root,
     scratch: ObjectKey,
 }
 
@@ -42,8 +44,11 @@ pub(super) async fn examine(
     wanted: &[PlaceInfo],
 ) -> Result<Examined> {
     check_list(wanted).map_err(Error::BadPlaces)?;
+    // The mirrors of the original are new to a copy, whose home has another URL.
+    let is_copy =
+        old.places.home.as_ref().is_some_and(|home| wanted.iter().all(|it| it.url != home.url));
     let (kept, new): (Vec<_>, Vec<_>) =
-        wanted.iter().partition(|it| old.places.mirrors.contains(it));
+        wanted.iter().partition(|it| !is_copy && old.places.mirrors.contains(it));
     let opened =
         Vec::from_iter(new.into_iter().map(|it| Candidate::open(places, it, old.database)));
     let candidates = try_join_all(opened).await?;
@@ -62,10 +67,26 @@ pub(super) async fn examine(
 
     let mut mirrors = Vec::from_iter(wanted.iter().filter(|&it| it != home.place).cloned());
     mirrors.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(Examined {
-        list: PlaceList { home: Some(home.place.clone()), mirrors, ..old.places.clone() },
-        new_mirrors: new.iter().map(|it| (it.place.clone(), it.bucket.clone())).collect(),
-    })
+    let mut list = PlaceList { home: Some(home.place.clone()), mirrors, ..old.places.clone() };
+
+    let manifest = &Manifest { places: list.clone(), ..old.clone() };
+    let (baseline, mut new_mirrors) = (Baseline { bucket: &home.bucket, manifest }, Vec::new());
+    list.version += u32::from(is_copy);
+    for Candidate { place, bucket, root, .. } in new {
+        if let Some(objection) = baseline.compare(place, bucket, root).await? {
+            return Err(unfit(place, format!("{objection}. A new mirror needs an empty prefix")));
+        }
+        let of_other_home = match root {
+            Root::Mirror(it) if it.value.places.home.iter().all(|it| it.url != home.place.url) => {
+                // The later version tells that home that it has been succeeded.
+                list.version = list.version.max(it.value.places.version + 1);
+                Some(it.revision.clone())
+            }
+            _ => None,
+        };
+        new_mirrors.push(((*place).clone(), bucket.clone(), of_other_home));
+    }
+    Ok(Examined { list, new_mirrors })
 }
 
 /// The error for a `place` that cannot be used.
@@ -130,7 +151,7 @@ async fn check_distinct(
         None => Some(home),
     }
     .map_or(Ok(()), |copy| {
-        Err(unfit(copy.place, format!("it holds a copy of the home; {NEEDS_OWN_PREFIX}")))
+        Err(unfit(copy.place, format!("it holds a copy of the home; {NEEDS_OWN_PREFIX}. To go on from a copy, give it as --bucket")))
     })
 }
 
@@ -148,11 +169,11 @@ pub(crate) async fn enclosing_place(places: &Places, place: &PlaceInfo) -> Optio
     None
 }
 
-/// Describes an object in `bucket` that a mirror of `database` would not have.
+/// Describes an object in `bucket` that no interrupted run for `database` can have left.
 async fn foreign_object(bucket: &Bucket, database: Nonce) -> Result<Option<String>, BucketError> {
     let is_foreign = |name: &str| match ObjectKey::parse_stored(name) {
         Some((Some(id), ObjectKey::File(_))) => id != database,
-        Some((_, ObjectKey::Scratch(_))) => false,
+        Some((_, ObjectKey::Scratch(_) | ObjectKey::Manifest)) => false,
         _ => true,
     };
     Ok(bucket.find_object(is_foreign).await?.map(|name| format!("it has the object {name:?}")))
@@ -182,7 +203,15 @@ impl<'a> Candidate<'a> {
             return Err(unfit(place, format!("{why}; {NEEDS_OWN_PREFIX}")));
         }
         let scratch = ObjectKey::Scratch(places.env().random());
-        Ok(Self { place, bucket, is_home: matches!(root, Root::Home(_)), scratch })
+        Ok(Self { place, bucket, is_home: matches!(root, Root::Home(_)), root, scratch })
+    }
+
+    /// Fails if the bucket has slots or votes, as a copy of a place has. They may be of another history.
+    pub async fn check_unused(&self, database: Nonce) -> Result<()> {
+        match foreign_object(&self.bucket, database).await.map_err(|it| unfit(self.place, it))? {
+            Some(why) => Err(unfit(self.place, format!("{why}; {NEEDS_OWN_PREFIX}"))),
+            None => Ok(()),
+        }
     }
 
     pub async fn prove(&self) -> Result<()> {

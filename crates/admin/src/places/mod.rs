@@ -7,8 +7,10 @@
 //!
 //! Each step finds what an earlier run has done, so the command can be interrupted and repeated.
 //! `check` reads the mirrors' files for `verify` and `repair`, `create` makes a quorum, `moves`
-//! changes one or turns mirrors into one, and `promote` moves the home.
+//! changes one or turns mirrors into one, `adopt` goes on from a copy of one, and `promote` moves the
+//! home.
 
+mod adopt;
 mod check;
 mod create;
 mod examine;
@@ -20,12 +22,13 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_places::{Places, Root};
 
+pub use self::adopt::adopt_copies;
 pub use self::check::{MirrorReport, check_mirrors};
 pub use self::create::create_quorum;
 pub(crate) use self::examine::enclosing_place;
 use self::examine::{Examined, examine, unfit};
 pub use self::moves::make_quorum;
-pub use self::promote::{Promoted, Salvage, find_place, promote};
+pub use self::promote::{Given, Promoted, Salvage, promote};
 use crate::change::change_manifest;
 use crate::{Progress, Result};
 
@@ -51,11 +54,13 @@ pub async fn set(
     }
     progress.begin("testing", None);
     let Examined { list, new_mirrors } = examine(places, &old, wanted).await?;
-    for (place, bucket) in &new_mirrors {
+    for (place, bucket, of_other_home) in &new_mirrors {
         let (database, name) = (old.database, place.name.clone());
         let marker = MirrorManifest { database, name, places: list.clone(), snapshot: None };
         let mark = async {
-            bucket.create(ObjectKey::Manifest, marker.encode()).await?;
+            bucket
+                .swap_or_create(ObjectKey::Manifest, marker.encode(), of_other_home.clone())
+                .await?;
             Root::read(bucket).await
         };
         if mark.await.map_err(|error| unfit(place, error))?.database() != Some(database) {
@@ -63,7 +68,7 @@ pub async fn set(
         }
     }
     let change = |manifest: &mut Manifest| {
-        if !manifest.places.is_quorum() {
+        if manifest.places.version == old.places.version {
             manifest.places.clone_from(&list);
         }
     };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::{Manifest, invariants};
 use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix};
+use tidemark_places::{Baseline, Objection};
 
 use super::{Finding, Outcome, Remedy, announce};
 use crate::Store;
@@ -26,7 +27,7 @@ pub(super) async fn restore_lost(store: &Store, act: bool) -> Result<(Outcome, O
         [] => return unrepairable(NO_COPY),
         _ => return unrepairable("`copies/` has the manifests of several databases"),
     };
-    let store = &Store::from(&store.home().for_database(id));
+    let (places, store) = (store.places(), &Store::from(&store.home().for_database(id)));
     let old = store.get_versioned(ObjectKey::Manifest).await?;
     if old.as_ref().is_some_and(|old| Manifest::decode_valid(&old.value).is_ok()) {
         return Ok(((Remedy::AlreadyRepaired, false), None));
@@ -34,6 +35,12 @@ pub(super) async fn restore_lost(store: &Store, act: bool) -> Result<(Outcome, O
     let Some(copy) = newest_copy(store).await? else {
         return unrepairable(NO_COPY);
     };
+    // With no manifest, nothing has said yet which other places there are. Lost tides are repaired next.
+    let baseline = Baseline { bucket: store.home(), manifest: &copy };
+    let survey = baseline.survey(&copy.places.mirrors, |it| places.connect(it)).await;
+    Objection::refuse(
+        survey.objections.iter().filter(|it| !matches!(it, Objection::TidesAhead(_))),
+    )?;
     let misses_import = !copy.opened
         && copy.files().next().is_none()
         && !store.home().list(Prefix::Snapshots, 1).await?.is_empty();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tidemark_admin::places::{Promoted, promote, set};
+use tidemark_admin::places::{Given, Promoted, promote, set};
 use tidemark_admin::verify::verify;
 use tidemark_bucket::format::{PlaceInfo, Settings};
 use tidemark_bucket::{Address, Bucket, Env, Error};
@@ -78,7 +78,8 @@ impl Stores {
         accept_loss: bool,
     ) -> tidemark_admin::Result<Promoted> {
         let places = self.with_home(self.connect(&place(index).url).unwrap());
-        promote(&places, &place(index), accept_loss, &()).await
+        let given = Given::read(&[Address::from(&place(0))], |it| self.connect(&it.url)).await?;
+        promote(&places, &place(index), &given, accept_loss, &()).await
     }
 
     /// Starts a compactor and a replica, which are given the URL of the store at `index`.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use super::urls::location;
 use super::variables::Variables;
 use crate::format::PlaceInfo;
 use crate::{Error, Result};
@@ -28,6 +29,12 @@ impl Address {
     pub fn is_same_as(&self, other: &Self) -> bool {
         self.url.trim_end_matches('/') == other.url.trim_end_matches('/')
             && self.variables() == other.variables()
+    }
+
+    /// Whether this names the bucket and the prefix of `place`, in any spelling.
+    pub fn is_at(&self, place: &PlaceInfo) -> bool {
+        self.url == place.url
+            || location(&self.url).is_some_and(|it| Some(it) == location(&place.url))
     }
 
     pub(super) fn variables(&self) -> Variables {
@@ -65,6 +72,26 @@ impl fmt::Display for Address {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_spelling_of_a_url_is_at_its_place_and_no_other_url_is() {
+        for (place, url, expected) in [
+            ("s3://b/my db", "s3://b/my%20db/", true),
+            ("s3://b/db", "s3a://b/db", true),
+            ("s3://b.c/db", "https://b.c.s3.eu-west-2.amazonaws.com/db", true),
+            ("s3://b/db", "https://s3.eu-west-2.amazonaws.com/b/db", true),
+            ("s3://b/db", "https://account.r2.cloudflarestorage.com/b/db", true),
+            ("az://c/db", "abfss://c@account.dfs.core.windows.net/db", true),
+            ("az://c/db", "https://account.blob.core.windows.net/c/db", true),
+            ("s3://b/db", "gs://b/db", false),
+            ("s3://b/db", "s3://c/db", false),
+            ("s3://b/db", "s3://b/db2", false),
+            ("s3://b/db", "s3://b/copy/db", false),
+        ] {
+            let place = format!("a={place}").parse().unwrap();
+            assert_eq!(url.parse::<Address>().unwrap().is_at(&place), expected, "{url}");
+        }
+    }
 
     #[test]
     fn a_prefix_may_have_commas_and_equals_signs() {

@@ -3,6 +3,7 @@
 //! A URL parser drops or rewrites parts of its input, and `object_store` ignores further parts. Two
 //! URLs that differ only there would name one database, so a URL with such a part is refused.
 
+use object_store::ObjectStoreScheme;
 use percent_encoding::percent_decode_str;
 use url::Url;
 
@@ -18,6 +19,20 @@ pub(super) fn parse_bucket(text: &str) -> Result<Url, String> {
         return Err("the store's address belongs in a variable such as AWS_ENDPOINT_URL".into());
     }
     Ok(url)
+}
+
+/// The cloud of a bucket's URL, and the bucket's name followed by the folders of the prefix.
+pub(super) fn location(text: &str) -> Option<(ObjectStoreScheme, Vec<String>)> {
+    let url = parse_bucket(text).ok()?;
+    let (cloud, _) = ObjectStoreScheme::parse(&url).ok()?;
+    let bucket = match (url.scheme(), url.username()) {
+        // Any other host is followed by the bucket's name.
+        ("https", _) => url.host_str()?.rsplit_once(".s3.").map(|(bucket, _)| bucket),
+        (_, "") => url.host_str(),
+        (_, container) => Some(container),
+    };
+    let parts = bucket.into_iter().chain(url.path().split('/')).filter(|it| !it.is_empty());
+    Some((cloud, parts.map(|it| percent_decode_str(it).decode_utf8_lossy().into()).collect()))
 }
 
 /// Parses a URL to which paths will be appended.

@@ -1,9 +1,11 @@
 //! Making sure that a bucket is the mirror that it should be, before anything is written to it (rule
-//! M4 in `docs/protocol.md`). A wrong endpoint may lead to the home, or to another database.
+//! M4 in `docs/protocol.md`). A wrong endpoint may lead to the home, or to another database, and
+//! the mirror may have what the home has lost (rule M7).
 
-use tidemark_bucket::format::{Manifest, MirrorManifest};
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceList};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result, Versioned};
 
+use crate::find::{Baseline, Objection};
 use crate::mirror::Mirror;
 use crate::root::Root;
 
@@ -16,9 +18,25 @@ pub(super) async fn claim(
 ) -> Result<Versioned<MirrorManifest>> {
     let (root, bucket) = (mirror.read_root().await?, mirror.bucket()?);
     let refuse = |what: &str| Err(mirror.leads_to(what));
+    match (Baseline { bucket: home, manifest: known }).compare_root(mirror.info(), &root).await? {
+        // Each further snapshot would add to a second history.
+        Some(objection @ Objection::SnapshotAhead(_)) => {
+            let error = Error::Incompatible(objection.to_string());
+            home.halt_if_fatal(&error);
+            return Err(error);
+        }
+        objection => Objection::refuse(&objection)?,
+    }
+    let url_of_home = |list: &PlaceList| list.home.as_ref().map(|it| it.url.clone());
     let old = match root {
+        Root::Mirror(found)
+            if found.value.places.version >= known.places.version
+                && url_of_home(&found.value.places) != url_of_home(&known.places) =>
+        {
+            return refuse("the mirror of another home");
+        }
         Root::Mirror(found) if found.value.name == mirror.name() => {
-            return without_lost_history(home, known, *found).await;
+            return without_later_generation(home, known, *found).await;
         }
         Root::Mirror(found) if found.value.places == known.places => {
             return refuse(&format!("the mirror {}, or to a copy of it", found.value.name));
@@ -47,9 +65,9 @@ pub(super) async fn claim(
     }
 }
 
-/// Drops the snapshot of `found` if it is newer than the home's, as after a restore of the home.
+/// Drops the snapshot of `found`, whose tides the home has, if its generation is later than the home's.
 /// Otherwise the mirror's manifest, which only moves forward, would keep those files for long.
-async fn without_lost_history(
+async fn without_later_generation(
     home: &Bucket,
     known: &Manifest,
     mut found: Versioned<MirrorManifest>,

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tidemark_admin::places::{Changed, MirrorReport, make_quorum, set};
+use tidemark_admin::places::{Changed, MirrorReport, adopt_copies, make_quorum, set};
 use tidemark_bucket::format::{PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Env};
-use tidemark_places::Places;
+use tidemark_places::{Objection, Places};
 
 use crate::flags::BucketFlag;
 use crate::output::say;
@@ -20,6 +20,9 @@ pub enum Command {
     /// Name every place that the database should have, including its home. Each new bucket is
     /// tested first. The command waits until every place is filled, and can be interrupted and run
     /// again.
+    ///
+    /// To go on from a copy of a database that has several places, give the copy as --bucket, and
+    /// name the places with their new URLs.
     Set(SetArgs),
     /// Make a home and its two mirrors a quorum, while the database is in use
     ///
@@ -31,7 +34,7 @@ pub enum Command {
     ///
     /// While the old home answers, nothing is lost and sessions go on. Every replica and compactor
     /// exits, and finds the new home when it is started again. The command can be interrupted, but
-    /// the database may then stay stopped until it is run again.
+    /// the database may then stay stopped until it is run again, or the old home is promoted.
     Promote(super::promote::Args),
 }
 
@@ -74,13 +77,36 @@ impl Command {
 impl SetArgs {
     async fn run(self) -> Result<()> {
         let env = Env::system(1);
-        let all = match self.bucket.is_empty() {
+        let (all, objections) = match self.bucket.is_empty() {
             true => first_database(&self.places, env).await?,
-            false => BucketFlag { urls: self.bucket }.places_for_command(env).await?,
+            false => BucketFlag { urls: self.bucket }.places_with_objections(env).await?,
         };
-        report(&bar::with_progress(async |bar| set(&all, &self.places, &*bar).await).await?);
+        let wanted = &self.places;
+        let changed = match copied_quorum(&objections, wanted) {
+            Some(list) => {
+                bar::with_progress(async |bar| adopt_copies(&all, list, wanted, &*bar).await)
+                    .await?
+            }
+            None => {
+                Objection::refuse(objections.iter().filter(|it| it.holds_for(wanted)))?;
+                bar::with_progress(async |bar| set(&all, wanted, &*bar).await).await?
+            }
+        };
+        report(&changed);
         Ok(())
     }
+}
+
+/// The places of the original, if the command was given a copy of a quorum, and `wanted` has none.
+fn copied_quorum<'a>(objections: &'a [Objection], wanted: &[PlaceInfo]) -> Option<&'a PlaceList> {
+    objections.iter().find_map(|objection| match objection {
+        Objection::Unlisted { listed, .. }
+            if listed.is_quorum() && !objection.holds_for(wanted) =>
+        {
+            listed.iter().all(|old| wanted.iter().all(|it| it.url != old.url)).then_some(listed)
+        }
+        _ => None,
+    })
 }
 
 impl QuorumArgs {
@@ -93,12 +119,14 @@ impl QuorumArgs {
 }
 
 /// The database of the first of `places` that has one. `set` examines the others.
-async fn first_database(places: &[PlaceInfo], env: Env) -> Result<Places> {
+async fn first_database(places: &[PlaceInfo], env: Env) -> Result<(Places, Vec<Objection>)> {
     for place in places {
         let flag = BucketFlag { urls: vec![place.to_string()] };
-        let found = flag.places_for_command(env.clone()).await;
+        let found = flag.places_with_objections(env.clone()).await;
         let found = found.with_context(|| format!("cannot use {place}, so nothing was changed"))?;
-        if !matches!(found.home().manifest().await, Err(tidemark_bucket::Error::NoDatabase)) {
+        if found.0.quorum().is_some()
+            || !matches!(found.0.home().manifest().await, Err(tidemark_bucket::Error::NoDatabase))
+        {
             return Ok(found);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use tidemark_admin::places::{Promoted, Salvage, find_place, promote};
+use tidemark_admin::places::{Given, Promoted, Salvage, promote};
 use tidemark_bucket::format::PlaceInfo;
 use tidemark_bucket::{Address, Bucket, Env};
 
@@ -36,18 +36,21 @@ impl Args {
             let connect = |address: &Address| {
                 Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
             };
+            let addresses = match self.bucket.is_empty() {
+                true => Vec::new(),
+                false => BucketFlag { urls: self.bucket.clone() }.addresses()?,
+            };
+            let given = Given::read(&addresses, connect).await?;
             let place: PlaceInfo = if self.place.contains('=') {
                 self.place.parse().map_err(anyhow::Error::msg)?
-            } else if self.bucket.is_empty() {
+            } else if addresses.is_empty() {
                 bail!("name the database with --bucket, or the mirror as NAME=URL")
             } else {
-                let addresses = BucketFlag { urls: self.bucket.clone() }.addresses()?;
-                let buckets = addresses.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
-                find_place(&buckets, &self.place).await?
+                given.place(&self.place)?
             };
             let places = connect(&Address::from(&place))?.into();
             let done = bar::with_progress(async |bar| {
-                promote(&places, &place, self.accept_loss, &*bar).await
+                promote(&places, &place, &given, self.accept_loss, &*bar).await
             });
             report(&place, done.await.context("the promotion has not finished")?)
         })
@@ -69,6 +72,14 @@ fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
             say!("Every replica and compactor exits, and finds the new home when it starts again.");
             say!("Put {place} in their --bucket, and run the compactors beside it.");
             say!("Keep {old} as it is, or delete the whole bucket. Never just empty it.");
+        }
+        Promoted::MovedAgain(old) => {
+            say!("The home is {place}, with what {old} had when it stopped.");
+            say!("If it was the home before, have the applications drop their session tokens.");
+        }
+        Promoted::Undone(abandoned) => {
+            say!("The home is {place} again, and nothing is lost. Restart every process.");
+            say!("{abandoned} is no longer a mirror. `tidemark places set` adds it again.");
         }
         Promoted::WouldLose(salvage) => {
             bail!(

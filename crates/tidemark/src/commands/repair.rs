@@ -5,6 +5,7 @@ use tidemark_admin::Store;
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
 use tidemark_bucket::Env;
+use tidemark_places::Objection;
 
 use crate::flags::BucketFlag;
 use crate::output::say;
@@ -29,7 +30,12 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let places = self.bucket.places_for_command(Env::system(process::cores())).await?;
+            let env = Env::system(process::cores());
+            let (places, objections) = self.bucket.places_with_objections(env).await?;
+            // A home that has lost only tides still has the segments to make them from.
+            Objection::refuse(
+                objections.iter().filter(|it| !matches!(it, Objection::TidesAhead(_))),
+            )?;
             if places.quorum().is_none() {
                 accept_manifest_from_before_upgrade(places.home()).await?;
             }
@@ -67,6 +73,7 @@ impl Args {
             if findings.iter().any(|finding| finding.applied) {
                 say!("The database is repaired.");
             } else {
+                Objection::refuse(&objections)?;
                 say!("There is nothing to repair.");
             }
             Ok(())

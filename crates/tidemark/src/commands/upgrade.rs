@@ -25,7 +25,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let bucket = self.bucket.connect_for_command(Env::system(1)).await?;
+            let places = self.bucket.places_for_command(Env::system(1)).await?;
+            let bucket = places.home().clone();
             let is_old = has_format_3(&bucket).await?;
             if is_old && self.dry_run {
                 say!(
@@ -34,7 +35,8 @@ impl Args {
                 );
                 return Ok(());
             }
-            if !self.dry_run {
+            // No process of format 3 can use a quorum.
+            if !self.dry_run && places.quorum().is_none() {
                 migrate(&bucket).await?;
             }
             if is_old {

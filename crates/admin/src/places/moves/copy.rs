@@ -10,10 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{File, Manifest, PlaceInfo, PlaceList, Seal};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_log::is_exactly_seal;
-use tidemark_places::{Places, Quorum};
+use tidemark_places::{ANSWER_TIMEOUT, Places, Quorum};
 use tokio::time::{Instant, timeout};
 
-use crate::places::promote::{ANSWER_TIMEOUT, COPY_CONCURRENCY, named_files, sizes_in};
+use crate::places::promote::{COPY_CONCURRENCY, named_files, sizes_in};
 use crate::{Progress, Result};
 
 /// Each copy holds a whole file in memory.

@@ -70,7 +70,13 @@ pub(super) async fn replace(
                 Err(error) => return Err(error),
             }
         }
-        examine(places, &old, &list, progress).await?;
+        if let Err(error) = examine(places, &old, &list, progress).await {
+            // The swap of a rival, or of an interrupted run, may have put the new place in use.
+            match places.home().manifest().await?.value.places == old.places {
+                true => return Err(error),
+                false => continue,
+            }
+        }
         // With a manifest, the bucket is this database's.
         let bucket = places.connect(new)?.sharing_database_with(places.home());
         bucket.publish_manifest(&old).await.map_err(|error| unfit(new, error))?;
@@ -89,7 +95,9 @@ fn with_replacement(old: &[PlaceInfo], wanted: &[PlaceInfo]) -> Result<Vec<Place
     let new = Vec::from_iter(wanted.iter().filter(|it| !old.contains(it)));
     if new.len() > 1 {
         let old = Vec::from_iter(old.iter().map(PlaceInfo::to_string)).join(" ");
-        return Err(format!("replace one place of a quorum at a time; its places are {old}"));
+        return Err(format!(
+            "replace one place of a quorum at a time; its places are {old}. To go on from copies of all three, give those as --bucket"
+        ));
     }
     Ok(old.iter().map(|it| if wanted.contains(it) { it } else { new[0] }).cloned().collect())
 }
@@ -110,6 +118,7 @@ async fn examine(
     separate?;
     for new in &candidates {
         if old.places.iter().all(|it| it != new.place) {
+            new.check_unused(old.database).await?;
             new.prove().await?;
         }
     }

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Entry, History, Manifest, PlaceInfo, Retention, Seal};
+use tidemark_bucket::format::{Entry, History, Manifest, PlaceInfo, PlaceList, Retention, Seal};
 use tidemark_bucket::format::{Tide, TideHeader, TideId, invariants};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
-use tidemark_places::{Places, Root};
+use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
 
 use super::files::{copy_missing, put_slot, sizes_in};
-use super::{ANSWER_TIMEOUT, COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
+use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
 use crate::places::examine::unfit;
 use crate::{Progress, Result};
 
@@ -27,6 +27,8 @@ type EarlyTide = (Arc<TideHeader>, Bytes);
 pub(super) struct Survivor {
     pub place: PlaceInfo,
     bucket: Bucket,
+    /// The places that it knows.
+    pub list: PlaceList,
     /// The manifests that it has.
     pub snapshots: Vec<Manifest>,
 }
@@ -89,6 +91,7 @@ pub(super) async fn find_survivors(
     let read = async |place: &PlaceInfo| {
         let bucket = places.connect(place).ok()?.for_database(database);
         let root = timeout(ANSWER_TIMEOUT, Root::read(&bucket)).await.ok()?.ok()?;
+        let list = root.places()?.clone();
         let snapshots = match root {
             _ if root.database() != Some(database) => return None,
             Root::Mirror(found) => Vec::from_iter(found.value.snapshot),
@@ -99,12 +102,20 @@ pub(super) async fn find_survivors(
             }
             Root::Missing | Root::Unreadable(..) => return None,
         };
-        Some(Survivor { place: place.clone(), bucket, snapshots })
+        Some(Survivor { place: place.clone(), bucket, list, snapshots })
     };
     let found = join_all(Vec::from_iter(list.iter().map(read))).await;
     let mut survivors = Vec::from_iter(found.into_iter().flatten());
     survivors.sort_by_cached_key(|it| it.bucket.min_rtt());
     survivors
+}
+
+/// Leaves out the `survivors` that have another history than `place`, as after a rollback of the home.
+pub(super) fn keep_history_of(place: &PlaceInfo, survivors: &mut Vec<Survivor>) {
+    let own = survivors.iter().find(|it| it.place == *place).and_then(|it| it.snapshots.last());
+    if let Some(own) = own.map(|it| it.header.clone()) {
+        survivors.retain(|it| it.snapshots.iter().all(|it| !it.header.diverges_from(&own)));
+    }
 }
 
 async fn newest_whole_snapshot(survivors: &[Survivor]) -> Result<Option<&Manifest>> {

@@ -2,31 +2,33 @@
 //!
 //! While the old home answers, `moving` stops the database there and copies what the mirror lacks.
 //! Nothing is lost. Otherwise `forced` makes a new database of what the mirrors have. Both store the
-//! new home's manifest last, so the command can be interrupted and repeated.
+//! new home's manifest last, so the command can be interrupted and repeated. `final_manifest` says
+//! until when a move can be undone instead.
 //!
 //! `last_place` does as `forced` for a quorum that has lost too many places.
 //!
 //! No process follows a promotion. Each exits, and finds the new home when it starts again.
 
 mod files;
+mod final_manifest;
 mod forced;
+mod given;
 mod last_place;
 mod moving;
 
-use std::time::Duration;
-
-use tidemark_bucket::format::{Features, Manifest, MirrorManifest, PlaceInfo, PlaceList, Terms};
-use tidemark_bucket::{Bucket, ObjectKey, Revision, Versioned};
+use tidemark_bucket::format::{Features, Manifest, PlaceInfo, PlaceList, Terms};
+use tidemark_bucket::{Address, Bucket, Nonce, ObjectKey, Revision};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Places, Root};
+use tidemark_places::{ANSWER_TIMEOUT, Baseline, Objection, Places, Root};
 use tokio::time::timeout;
 
 pub(super) use self::files::{named_files, sizes_in};
+use self::final_manifest::{check_is_mirror, frozen};
+use self::forced::{Survivor, find_survivors};
+pub use self::given::Given;
 use super::examine::unfit;
 use crate::{Error, Progress, Result};
 
-/// A place that has not answered in this time counts as gone.
-pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The small objects that are copied at once.
 pub(super) const COPY_CONCURRENCY: usize = 64;
 /// A compactor may change a manifest between this command's read and its swap.
@@ -39,6 +41,10 @@ pub enum Promoted {
     AlreadyHome,
     /// The database has moved from this place, with every write.
     Moved(PlaceInfo),
+    /// The database has moved from this place again, without what an earlier new home may have saved.
+    MovedAgain(PlaceInfo),
+    /// The move to this place was undone, and it is no longer a mirror.
+    Undone(PlaceInfo),
     /// The old home cannot be used, and nothing was changed. The mirrors have this much.
     WouldLose(Salvage),
     /// The place has a new database, with this much of the old one.
@@ -62,90 +68,188 @@ struct Target<'a> {
     bucket: Bucket,
 }
 
-/// Makes `place`, a mirror or the last of a quorum, the home. `places` only makes the clients.
+/// What a look at a home leads to.
+enum Step {
+    Done(Promoted),
+    /// The home has moved since, and these are the places.
+    Follow(PlaceList),
+    /// The home cannot be used, for this reason.
+    Force(String),
+}
+
+/// Makes `place` the home: a mirror, the last place of a quorum, or a home whose move is to be undone.
+/// `places` only makes the clients.
 ///
 /// If the old home cannot be used, this changes nothing unless it may `accept_loss`.
 pub async fn promote(
     places: &Places,
     place: &PlaceInfo,
+    given: &Given,
     accept_loss: bool,
     progress: &dyn Progress,
 ) -> Result<Promoted> {
     let target = Target { place, bucket: places.connect(place).map_err(|it| unfit(place, it))? };
-    if let Root::Home(manifest) = target.read_root().await?
-        && manifest.places.is_quorum()
-    {
-        return last_place::promote(places, &manifest, &target, accept_loss, progress).await;
+    let root = target.read_root().await?;
+    let own = root.database().zip(root.places().cloned());
+    let (database, mut list) = own.or_else(|| given.home_for(place)).ok_or_else(|| {
+        unfit(
+            place,
+            "it has no manifest. If a promotion was interrupted, give the old home as --bucket",
+        )
+    })?;
+    if root.database().is_some() {
+        given.check(place, database, &list)?;
     }
-    let Some(Versioned { value: mirror, .. }) = target.read_mirror().await? else {
-        // An earlier run may have stopped just before this.
-        let manifest = target.bucket.manifest().await?.value;
-        target.bucket.store_manifest_copy(&manifest).await?;
-        return Ok(Promoted::AlreadyHome);
-    };
-    let mut list = mirror.places.clone();
-    let (old, why) = loop {
-        let old = list.home.ok_or_else(|| unfit(place, "it names no home"))?;
-        let home = places.connect(&old).map_err(|it| unfit(&old, it))?;
-        let home = home.for_database(mirror.database);
-        let root = match timeout(ANSWER_TIMEOUT, Root::read(&home)).await {
-            Ok(Ok(root)) if root.database() == Some(mirror.database) => root,
-            Ok(Ok(_)) => break (old, "it no longer has this database's manifest".into()),
-            Ok(Err(error)) => break (old, error.to_string()),
-            Err(_) => break (old, format!("no answer in {ANSWER_TIMEOUT:?}")),
-        };
-        match root {
-            // The mirror has not heard of an earlier move yet.
-            Root::Mirror(it)
-                if it.value.places.version > list.version
-                    && it.value.places.home.as_ref() != Some(place) =>
-            {
-                list = it.value.places;
-            }
-            _ => match moving::move_home(places, &old, &home, &target, progress).await {
-                Err(Error::Bucket(damage @ tidemark_bucket::Error::Corrupt { .. })) => {
-                    break (old, damage.to_string());
-                }
-                moved => return moved.map(|()| Promoted::Moved(old)),
-            },
+    match &root {
+        Root::Home(manifest) if manifest.places.is_quorum() => {
+            return last_place::promote(places, manifest, &target, accept_loss, progress).await;
         }
-    };
-    let why = format!("the home, {old}, cannot be used: {why}");
-    let survivors = forced::find_survivors(places, mirror.database, &mirror.places.mirrors).await;
-    forced::promote(&survivors, &target, why, accept_loss, progress).await
+        Root::Home(manifest) if manifest.places.home.as_ref() == Some(place) => {
+            let baseline = Baseline { bucket: &target.bucket, manifest };
+            let survey = baseline.survey(&list.mirrors, |it| places.connect(it)).await;
+            Objection::refuse(&survey.objections)?;
+            // An earlier run may have stopped just before this.
+            let manifest = target.bucket.manifest().await?.value;
+            target.bucket.store_manifest_copy(&manifest).await?;
+            return Ok(Promoted::AlreadyHome);
+        }
+        Root::Mirror(last) if last.value.is_former_home() && last.value.name == place.name => {
+            if let Some((next, abandoned)) = frozen(&last.value).zip(list.home.clone()) {
+                return final_manifest::undo(&target, last, next)
+                    .await
+                    .map(|()| Promoted::Undone(abandoned));
+            }
+            list.mirrors.push(place.clone());
+        }
+        Root::Mirror(it) if !it.value.is_former_home() && list.mirrors.contains(place) => {}
+        Root::Missing | Root::Unreadable(..) => {}
+        _ if !root.may_be_at(&Address::from(place)) => {
+            return Err(unfit(place, "it holds a copy; `tidemark places set` goes on from one"));
+        }
+        _ => return Err(unfit(place, "it is not a mirror of that name")),
+    }
+
+    let (promotion, mirrors) = (
+        Promotion { places, target: &target, root: &root, database, accept_loss, progress },
+        list.mirrors.clone(),
+    );
+    loop {
+        let old = list.home.clone().ok_or_else(|| unfit(place, "it names no home"))?;
+        let why = match promotion.look_at(&old, list.version).await? {
+            Step::Done(promoted) => return Ok(promoted),
+            Step::Follow(later) => {
+                list = later;
+                continue;
+            }
+            Step::Force(why) => format!("the home, {old}, cannot be used: {why}"),
+        };
+        if root.database().is_none() {
+            return Err(unfit(place, format!("it has no manifest, and {why}")));
+        }
+        let mut survivors = find_survivors(places, database, &mirrors).await;
+        // Only another mirror may have heard of a move.
+        let later = survivors.iter().filter(|it| it.list.version > list.version);
+        match later
+            .filter(|it| it.list.iter().any(|it| it == place))
+            .max_by_key(|it| it.list.version)
+        {
+            Some(Survivor { list, snapshots, .. }) if list.is_quorum() => {
+                let manifest = snapshots.last().expect("a place of a quorum has a manifest");
+                return last_place::promote(places, manifest, &target, accept_loss, progress).await;
+            }
+            Some(later) if later.list.home.as_ref() != Some(place) => list = later.list.clone(),
+            _ => {
+                forced::keep_history_of(place, &mut survivors);
+                return forced::promote(&survivors, &target, why, accept_loss, progress).await;
+            }
+        }
+    }
 }
 
-/// The place called `name` in any of `buckets`' lists. The newest list decides.
-pub async fn find_place(buckets: &[Bucket], name: &str) -> Result<PlaceInfo> {
-    let read = |bucket| timeout(ANSWER_TIMEOUT, Root::read(bucket));
-    let roots = futures::future::join_all(Vec::from_iter(buckets.iter().map(read))).await;
-    let lists = roots.into_iter().flatten().flatten().filter_map(|root| match root {
-        Root::Home(manifest) => Some(manifest.places),
-        Root::Mirror(mirror) => Some(mirror.value.places),
-        Root::Missing | Root::Unreadable(..) => None,
-    });
-    let Some(list) = lists.max_by_key(|list| list.version) else {
-        let why = format!("no bucket shows a database; name the mirror itself, as {name}=URL");
-        return Err(Error::BadPlaces(why));
-    };
-    let found = list.iter().find(|place| place.name == name).cloned();
-    found.ok_or_else(|| Error::BadPlaces(format!("the database has no place named {name}")))
+/// The promotion of a place that is not the home, and not in a quorum.
+struct Promotion<'a> {
+    places: &'a Places,
+    target: &'a Target<'a>,
+    /// What the target had when the command began.
+    root: &'a Root,
+    database: Nonce,
+    accept_loss: bool,
+    progress: &'a dyn Progress,
+}
+
+impl Promotion<'_> {
+    /// Moves the database from `old`, which is the home of the list `version`, if it can.
+    async fn look_at(&self, old: &PlaceInfo, version: u32) -> Result<Step> {
+        let place = self.target.place;
+        let home =
+            self.places.connect(old).map_err(|it| unfit(old, it))?.for_database(self.database);
+        let root = match timeout(ANSWER_TIMEOUT, Root::read_or_final(&home)).await {
+            Ok(Ok(root)) if root.database() == Some(self.database) => root,
+            Ok(Ok(_)) => {
+                return Ok(Step::Force("it no longer has this database's manifest".into()));
+            }
+            Ok(Err(error)) => return Ok(Step::Force(error.to_string())),
+            Err(_) => return Ok(Step::Force(format!("no answer in {ANSWER_TIMEOUT:?}"))),
+        };
+        match root {
+            Root::Mirror(it)
+                if it.value.places.home.as_ref() != Some(place) && frozen(&it.value).is_some() =>
+            {
+                let to =
+                    it.value.places.home.as_ref().map_or_else(String::new, PlaceInfo::to_string);
+                let why = format!(
+                    "the home is moving to {to}; promote that, or promote {old} to undo it"
+                );
+                return Err(unfit(place, why));
+            }
+            // The target has not heard of an earlier move yet.
+            Root::Mirror(it)
+                if it.value.places.version > version
+                    && it.value.places.home.as_ref() != Some(place) =>
+            {
+                return Ok(Step::Follow(it.value.places));
+            }
+            _ if matches!(self.root, Root::Mirror(it) if it.value.is_former_home()) => {
+                return Err(unfit(place, format!("it is a former home, and {old} answers")));
+            }
+            Root::Home(manifest) => {
+                if self.is_ahead_of(&home, &manifest).await? {
+                    return Ok(Step::Force("it has gone back in time".into()));
+                }
+            }
+            _ => {}
+        }
+        match self.move_home(old, &home).await {
+            Err(Error::Bucket(damage @ tidemark_bucket::Error::Corrupt { .. })) => {
+                Ok(Step::Force(damage.to_string()))
+            }
+            moved => moved.map(Step::Done),
+        }
+    }
+
+    /// Whether the target has what `home` has lost. Fails if any other place objects to that home.
+    async fn is_ahead_of(&self, home: &Bucket, manifest: &Manifest) -> Result<bool> {
+        let (Target { place, bucket }, baseline) =
+            (self.target, Baseline { bucket: home, manifest });
+        if self.root.database().is_none() {
+            return Err(unfit(place, "it has been emptied; `tidemark places set` fills it again"));
+        }
+        let own = baseline.compare(place, bucket, self.root).await?;
+        if own.as_ref().is_some_and(Objection::is_ahead) {
+            return Ok(true);
+        }
+        check_is_mirror(manifest, self.target)?;
+        let others =
+            Vec::from_iter(manifest.places.mirrors.iter().filter(|it| it != place).cloned());
+        let survey = baseline.survey(&others, |it| self.places.connect(it)).await;
+        Objection::refuse(own.iter().chain(&survey.objections))?;
+        Ok(false)
+    }
 }
 
 impl Target<'_> {
     async fn read_root(&self) -> Result<Root> {
         Root::read(&self.bucket).await.map_err(|error| unfit(self.place, error))
-    }
-
-    /// The mirror's manifest, or `None` if it is the home.
-    async fn read_mirror(&self) -> Result<Option<Versioned<MirrorManifest>>> {
-        let refuse = |why| Err(unfit(self.place, why));
-        match self.read_root().await? {
-            Root::Home(it) if it.places.home.as_ref() == Some(self.place) => Ok(None),
-            Root::Mirror(it) if it.value.is_former_home() => refuse("it is a former home"),
-            Root::Mirror(it) if it.value.places.mirrors.contains(self.place) => Ok(Some(*it)),
-            _ => refuse("it is not a mirror of that name, or has been emptied"),
-        }
     }
 
     /// Replaces the mirror's manifest at `revision` with `manifest`. Returns whether that is there.

@@ -1,121 +1,194 @@
 //! Moving the home while it answers (rules M9 and M10 in `docs/protocol.md`).
 //!
-//! 1. Copy the snapshot's files while the database runs, until few are missing.
+//! 1. Copy the snapshot's files and the kept tides while the database runs, until few are missing.
 //! 2. Swap the old home's manifest for a *final* one, which names the new home. From then on no
 //!    manifest is published there, no term begins, and each process that reads it exits.
 //! 3. Seal the last term and every live log, so that a paused process can add nothing.
 //! 4. Copy the tides, the segments that no tide has, the seals, and the remaining files.
-//! 5. Swap the mirror's manifest for the one that the final manifest holds.
+//! 5. Commit the final manifest, and swap the mirror's manifest for the one that it holds.
 //!
 //! The first gatherer at the new home finds what it would after a crash of every process.
 //!
 //! After step 3 the old home no longer changes, and the term's seal names a successor that follows
 //! from the final manifest. So two commands copy the same bytes, however late one of them is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo, Seal, Slot};
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo, PlaceList, Seal, Slot};
 use tidemark_bucket::format::{Segment, Tide, TideHeader, TideId, may_be_seal};
 use tidemark_bucket::read_confirmed;
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix, Versioned};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix, Revision};
 use tidemark_crdt::{LogId, Position};
 use tidemark_log::{LogEnd, NoSegment, claim_slot, read_segment, read_slot, seal_log_at};
-use tidemark_places::{Places, Root};
+use tidemark_places::Root;
 
 use super::files::{copy_missing, named_files, put_slot};
-use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, TOO_SLOW, Target};
+use super::final_manifest::{check_is_mirror, commit, freeze, frozen};
+use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target};
 use crate::places::examine::unfit;
 use crate::walk::{Visitor, Walk};
-use crate::{Error, Progress, Result};
+use crate::{Error, Result};
 
 /// The database is stopped once a round of copying has found no more than this many files missing.
 const FEW_FILES: usize = 8;
 const MAX_COPY_ROUNDS: usize = 5;
 
-/// Moves the database from the place `old`, whose client `home` has never read the manifest.
-pub(super) async fn move_home(
-    places: &Places,
-    old: &PlaceInfo,
-    home: &Bucket,
-    target: &Target<'_>,
-    progress: &dyn Progress,
-) -> Result<()> {
-    let to = &target.bucket.for_database(home.database().await?);
-    for _ in 0..MAX_COPY_ROUNDS {
-        let Root::Home(manifest) = Root::read(home).await? else { break };
-        match check_can_move(&places.connect(old)?, &manifest, target).await {
-            // Another command has stored the final manifest meanwhile.
-            Err(Error::Bucket(BucketError::Incompatible(_))) => break,
-            checked => checked?,
+impl Promotion<'_> {
+    /// Moves the database from the place `old`, whose client `home` has never read the manifest.
+    pub(super) async fn move_home(&self, old: &PlaceInfo, home: &Bucket) -> Result<Promoted> {
+        let Self { places, target, progress, .. } = *self;
+        let to = &target.bucket.for_database(self.database);
+        for _ in 0..MAX_COPY_ROUNDS {
+            let Root::Home(manifest) = Root::read(home).await? else { break };
+            match check_can_move(&places.connect(old)?, &manifest, target).await {
+                // Another command has stored the final manifest meanwhile.
+                Err(Error::Bucket(BucketError::Incompatible(_))) => break,
+                checked => checked?,
+            }
+            copy_kept_tides(home, to, &manifest).await?;
+            let files = named_files(&home.into(), &manifest).await?;
+            match copy_missing(files, &[to, home], to, progress).await {
+                Ok(copied) if copied <= FEW_FILES => break,
+                // A merge has replaced a file meanwhile.
+                Ok(_) | Err(BucketError::Corrupt { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        match copy_missing(named_files(&home.into(), &manifest).await?, &[to, home], to, progress)
-            .await
-        {
-            Ok(copied) if copied <= FEW_FILES => break,
-            // A merge has replaced a file meanwhile.
-            Ok(_) | Err(BucketError::Corrupt { .. }) => {}
-            Err(error) => return Err(error.into()),
+
+        progress.begin("sealing", None);
+        let manifest = freeze(old, home, target).await?;
+        let (head, tides) = seal_tides(home, &manifest).await?;
+        let logs = head.vector.logs.keys().map(|&log| seal_log(home, &head, log));
+        let segments = try_join_all(Vec::from_iter(logs)).await?.concat();
+        let (files, sources) = (named_files(&home.into(), &manifest).await?, [to, home]);
+        let last_seal = TideId { tide: head.tide + 1, ..head.id() }.key();
+        let mut moved = Promoted::Moved(old.clone());
+        for _ in 0..MAX_ATTEMPTS {
+            let root = target.read_root().await?;
+            if self.has_arrived(&root, &manifest).await? {
+                return Ok(moved);
+            }
+            if may_have_lost_writes(home, to, &root, &manifest, last_seal).await? {
+                if !self.accept_loss {
+                    return Err(unfit(
+                        target.place,
+                        format!(
+                            "it may have been the home, and has since been emptied or rolled back. Add \
+                         --accept-loss to go on from what {old} had when it stopped"
+                        ),
+                    ));
+                }
+                moved = Promoted::MovedAgain(old.clone());
+            }
+            // If the mirror is emptied during the copies, the swap fails.
+            let Some(revision) = self.mark_as_mirror(root, old, &manifest).await? else { continue };
+            let slots = tides.iter().chain(&segments).map(|&key| copy_slot(home, to, key));
+            futures::try_join!(
+                stream::iter(Vec::from_iter(slots))
+                    .buffer_unordered(COPY_CONCURRENCY)
+                    .try_collect::<()>(),
+                copy_missing(files.clone(), &sources, to, progress),
+                copy_kept_tides(home, to, &manifest),
+            )?;
+            commit(old, home, &manifest).await?;
+            if target.publish(&manifest, &revision).await? {
+                return Ok(moved);
+            }
+        }
+        Err(TOO_SLOW)
+    }
+
+    /// Whether the target, which has `root`, has been given `manifest`. Fails if it can never get it.
+    async fn has_arrived(&self, root: &Root, manifest: &Manifest) -> Result<bool> {
+        let refuse = |why| Err(unfit(self.target.place, why));
+        match root {
+            _ if root.database().is_some_and(|id| id != self.database) => refuse(
+                "it holds another database, as after a forced promotion. The old home has stopped; \
+                 promote that to go on there",
+            ),
+            Root::Home(it) if it.places.version >= manifest.places.version => Ok(true),
+            Root::Home(_) => refuse("it holds a copy of the old home"),
+            Root::Mirror(it) => Ok(it.value.is_former_home()),
+            _ if self.target.bucket.databases_with_manifest_copy().await?.is_empty() => Ok(false),
+            _ => refuse("it has been the home, and has lost its manifest; run `tidemark repair`"),
         }
     }
 
-    progress.begin("sealing", None);
-    let manifest = freeze(old, home, target).await?;
-    let (head, tides) = seal_tides(home, &manifest).await?;
-    let logs = head.vector.logs.keys().map(|&log| seal_log(home, &head, log));
-    let segments = try_join_all(Vec::from_iter(logs)).await?.concat();
-    let (files, sources) = (named_files(&home.into(), &manifest).await?, [to, home]);
-    for _ in 0..MAX_ATTEMPTS {
-        // If the mirror is emptied during the copies, the swap fails.
-        let Some(Versioned { revision, .. }) = target.read_mirror().await? else { return Ok(()) };
-        let slots = tides.iter().chain(&segments).map(|&key| copy_slot(home, to, key));
-        futures::try_join!(
-            stream::iter(Vec::from_iter(slots))
-                .buffer_unordered(COPY_CONCURRENCY)
-                .try_collect::<()>(),
-            copy_missing(files.clone(), &sources, to, progress),
-        )?;
-        if target.publish(&manifest, &revision).await? {
-            return Ok(());
-        }
+    /// The revision of the target's `root`, which is first stored if it is missing or damaged.
+    async fn mark_as_mirror(
+        &self,
+        root: Root,
+        old: &PlaceInfo,
+        next: &Manifest,
+    ) -> Result<Option<Revision>> {
+        let damaged = match root {
+            Root::Mirror(it) => return Ok(Some(it.revision)),
+            Root::Unreadable(revision, _) => Some(revision),
+            Root::Home(_) | Root::Missing => None,
+        };
+        let Target { place, bucket } = self.target;
+        let mirrors = [&next.places.mirrors[..], &[(*place).clone()]].concat();
+        let (version, home) = (next.places.version - 1, Some(old.clone()));
+        let places = PlaceList { version, home, mirrors, ..PlaceList::default() };
+        let (database, name) = (self.database, place.name.clone());
+        let marker = MirrorManifest { database, name, places, snapshot: None };
+        Ok(bucket.swap_or_create(ObjectKey::Manifest, marker.encode(), damaged).await?)
     }
-    Err(TOO_SLOW)
+}
+
+/// Whether the target `to`, which has `root`, may have been the home of `next` and has forgotten that.
+/// It gets the `last_seal` of the old home before the commit.
+async fn may_have_lost_writes(
+    home: &Bucket,
+    to: &Bucket,
+    root: &Root,
+    next: &Manifest,
+    last_seal: ObjectKey,
+) -> Result<bool> {
+    // A rival may commit at any time, so the seal is read last.
+    let is_frozen =
+        matches!(Root::read(home).await?, Root::Mirror(it) if frozen(&it.value).is_some());
+    let is_committed = match root {
+        Root::Mirror(_) => home.head(ObjectKey::ManifestCopy(next.generation)).await?.is_some(),
+        _ => !is_frozen,
+    };
+    Ok(is_committed && !to.head(last_seal).await?.is_some_and(may_be_seal))
 }
 
 /// Fails if the database has damage that only `repair` at the old home can get past.
 async fn check_can_move(home: &Bucket, manifest: &Manifest, target: &Target<'_>) -> Result<()> {
-    if !manifest.places.mirrors.contains(target.place) {
-        return Err(unfit(target.place, "it is no longer a mirror"));
-    }
+    check_is_mirror(manifest, target)?;
     let walk = Walk::to_end(&home.into(), &mut ()).await?;
     if walk.problem().is_some() || !walk.head.damaged_logs.is_empty() {
         return Err(Error::BadPlaces("the home has damaged objects; run `tidemark repair`".into()));
     }
-    Ok(())
+    Ok(home.require_listed_copies().await?)
 }
 
-/// Step 2. Returns the new home's first manifest.
-async fn freeze(old: &PlaceInfo, home: &Bucket, target: &Target<'_>) -> Result<Manifest> {
-    for _ in 0..MAX_ATTEMPTS {
-        let found =
-            home.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
-        if MirrorManifest::is_kind_of(&found.value) {
-            let last = MirrorManifest::decode(&found.value)?;
-            let moved_to = last.not_the_home();
-            let is_ours = |it: &Manifest| it.places.home.as_ref() == Some(target.place);
-            return last.snapshot.filter(is_ours).ok_or_else(|| unfit(old, moved_to));
-        }
-        let last = Manifest::decode_valid(&found.value)?;
-        let others = last.places.mirrors.iter().filter(|&it| it != target.place).cloned();
-        let claim = Some(Nonce(home.env().random()));
-        let next = Manifest { claim, ..target.manifest_after(&last, others.collect()) };
-        let (database, name, places) = (last.database, old.name.clone(), next.places.clone());
-        let last = MirrorManifest { database, name, places, snapshot: Some(next) };
-        home.swap(ObjectKey::Manifest, last.encode(), &found.revision).await?;
-    }
-    Err(TOO_SLOW)
+/// Copies the tides that the snapshot of `manifest` covers and `keep` has left, for the watches and
+/// the history. A mirror has only those that the gatherer's one PUT has reached.
+async fn copy_kept_tides(
+    home: &Bucket,
+    to: &Bucket,
+    manifest: &Manifest,
+) -> Result<(), BucketError> {
+    let list = |bucket| Bucket::list(bucket, Prefix::Tides, usize::MAX);
+    let (kept, held) = futures::try_join!(list(home), list(to))?;
+    let held = BTreeMap::from_iter(held.iter().map(|it| (it.key, it.size)));
+    let missing =
+        kept.iter().filter(|it| manifest.has_ended(it.key) && held.get(&it.key) != Some(&it.size));
+    let copy = async |key| match read_confirmed(home, key, |it| Slot::<Tide>::decode(key, it)).await
+    {
+        Ok(Some((_, bytes))) => to.put(key, bytes).await,
+        // It has just been swept, or is as damaged for a reader at the old home.
+        Ok(None) | Err(BucketError::Corrupt { .. }) => Ok(()),
+        Err(error) => Err(error),
+    };
+    let copies = Vec::from_iter(missing.map(|it| copy(it.key)));
+    stream::iter(copies).buffer_unordered(COPY_CONCURRENCY).try_collect().await
 }
 
 /// The tides that a walk has passed, and the last tide of each term before theirs.

@@ -1,0 +1,96 @@
+//! The *final* manifest of a home that moves (rule M9 in `docs/protocol.md`).
+//!
+//! This is the decision record of a two-phase commit. While it is *frozen*, the new home has no
+//! manifest and so has saved nothing, and one swap undoes the move. Another swap *commits* it, before
+//! the new home gets its manifest. Only one of the two can succeed.
+
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Versioned};
+use tidemark_places::Root;
+
+use super::{MAX_ATTEMPTS, TOO_SLOW, Target};
+use crate::places::examine::unfit;
+use crate::{Error, Result};
+
+/// The compactor's name in the manifest that a final one holds, until the move is committed.
+const FROZEN: &str = "promote";
+
+/// The new home's first manifest, if `last` is of a move that can still be undone.
+pub(super) fn frozen(last: &MirrorManifest) -> Option<&Manifest> {
+    last.snapshot.as_ref().filter(|it| last.is_former_home() && it.compactor == FROZEN)
+}
+
+/// Fails unless the database of `manifest` can move to `target`.
+pub(super) fn check_is_mirror(manifest: &Manifest, target: &Target<'_>) -> Result<()> {
+    match &manifest.places {
+        list if list.is_quorum() => Err(unfit(target.place, "the places have become a quorum")),
+        list if list.mirrors.contains(target.place) => Ok(()),
+        _ => Err(unfit(target.place, "it is no longer a mirror")),
+    }
+}
+
+/// Stops the database at `old`, unless that has been done. Returns the new home's first manifest.
+pub(super) async fn freeze(
+    old: &PlaceInfo,
+    home: &Bucket,
+    target: &Target<'_>,
+) -> Result<Manifest> {
+    for _ in 0..MAX_ATTEMPTS {
+        if let Root::Mirror(last) = Root::read_or_final(home).await? {
+            let is_ours = |it: &&Manifest| it.places.home.as_ref() == Some(target.place);
+            let next = last.value.snapshot.as_ref().filter(is_ours);
+            let next = next.ok_or_else(|| unfit(old, last.value.not_the_home()))?;
+            return Ok(Manifest { compactor: String::new(), ..next.clone() });
+        }
+        let found =
+            home.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
+        if MirrorManifest::is_kind_of(&found.value) {
+            continue;
+        }
+        let last = Manifest::decode_valid(&found.value)?;
+        check_is_mirror(&last, target)?;
+        let others = last.places.mirrors.iter().filter(|&it| it != target.place).cloned();
+        let (claim, compactor) = (Some(Nonce(home.env().random())), FROZEN.into());
+        let next = Manifest { claim, compactor, ..target.manifest_after(&last, others.collect()) };
+        home.swap(ObjectKey::Manifest, naming(old, next).encode(), &found.revision).await?;
+    }
+    Err(TOO_SLOW)
+}
+
+/// Makes the move to `next` one that cannot be undone. The copy keeps `repair` from putting an earlier
+/// manifest back.
+pub(super) async fn commit(old: &PlaceInfo, home: &Bucket, next: &Manifest) -> Result<()> {
+    let committed = naming(old, next.clone());
+    for _ in 0..MAX_ATTEMPTS {
+        match Root::read_or_final(home).await? {
+            Root::Mirror(it) if it.value == committed => {
+                let copy = ObjectKey::ManifestCopy(next.generation);
+                return Ok(home.put(copy, committed.encode()).await?);
+            }
+            Root::Mirror(it) if frozen(&it.value).is_some_and(|it| it.claim == next.claim) => {
+                home.swap(ObjectKey::Manifest, committed.encode(), &it.revision).await?;
+            }
+            _ => return Err(Error::Refused("another command has undone the promotion".into())),
+        }
+    }
+    Err(TOO_SLOW)
+}
+
+/// Makes `target`, whose final manifest `last` holds the frozen `next`, the home again. The place to
+/// which it was moving has been given seals, and may be gone, so it is left out.
+pub(super) async fn undo(
+    target: &Target<'_>,
+    last: &Versioned<MirrorManifest>,
+    next: &Manifest,
+) -> Result<()> {
+    let manifest = target.manifest_after(next, next.places.mirrors.clone());
+    match target.publish(&manifest, &last.revision).await? {
+        true => Ok(()),
+        false => Err(unfit(target.place, "another command has gone on with the promotion")),
+    }
+}
+
+fn naming(old: &PlaceInfo, next: Manifest) -> MirrorManifest {
+    let (database, name, places) = (next.database, old.name.clone(), next.places.clone());
+    MirrorManifest { database, name, places, snapshot: Some(next) }
+}

@@ -1,0 +1,310 @@
+//! Finding a database's home, or its quorum, from the addresses of any of its places.
+//!
+//! A copy, a home that went back and a former home all have the database's id. So every process and
+//! command starts here, with one check (rule M7 in `docs/protocol.md`): each address is a place that
+//! the database lists, and no place that answers is ahead of the home or has succeeded it.
+//!
+//! - `order` compares one other place with the home, and `survey` all of them.
+//! - `objection` says what has failed, and what the operator can do.
+
+mod objection;
+mod order;
+mod survey;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
+use tidemark_bucket::{Address, Backoff, Bucket, Env, Error, Result};
+use tokio::time::timeout;
+
+pub use self::objection::Objection;
+pub use self::order::Baseline;
+pub use self::survey::{ANSWER_TIMEOUT, Survey};
+use crate::places::Places;
+use crate::root::Root;
+
+/// Once one bucket has shown a database, another that it does not list gets this long to answer.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A bucket leads to the home through at most this many former homes.
+const MAX_MOVES: usize = 16;
+const BACKOFF: Backoff = Backoff::from_millis(500);
+
+/// What the buckets at some addresses lead to.
+pub struct Found {
+    /// A client of the home, or of the first place of a quorum that has answered.
+    pub bucket: Bucket,
+    /// The manifest of that quorum, and the index of that place.
+    quorum: Option<(Box<Manifest>, usize)>,
+    /// The places that have not been compared with that one yet.
+    unheard: Vec<PlaceInfo>,
+}
+
+impl Found {
+    /// The places of the database, given what they would be if [`Self::bucket`] were its home.
+    pub fn places(&self, with_home: Places) -> Result<Places> {
+        let with_home = with_home.with_unheard(&self.unheard);
+        match &self.quorum {
+            Some((manifest, nearest)) => with_home.in_quorum(manifest, *nearest),
+            None => Ok(with_home),
+        }
+    }
+}
+
+impl Places {
+    /// As [`Bucket::open_manifest`]. Fails if a place of a quorum answers with another database, as
+    /// with a wrong endpoint.
+    pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
+        let manifest = self.home().open_manifest().await?;
+        for place in self.quorum().iter().flat_map(|quorum| quorum.places()) {
+            if let Err(Error::Misconfigured(why)) = place.bucket().check_may_send() {
+                let (name, prefix) = (place.name(), PlaceInfo::variable_prefix(place.name()));
+                return Err(Error::Misconfigured(format!(
+                    "cannot use the place {name}: {why}. Check --bucket and the variables {prefix}*, \
+                     or replace it with `tidemark places set`"
+                )));
+            }
+        }
+        Ok(manifest)
+    }
+}
+
+/// As [`find_database`], for a server: it waits for as long as no place can be reached.
+pub async fn wait_for_database(addresses: &[Address], env: &Env) -> Result<Found> {
+    // A new client would begin to fetch its credentials again, which can take several attempts.
+    let clients = Mutex::new(BTreeMap::new());
+    let connect = |address: &Address| {
+        let new = || Bucket::connect_to(address, env.clone());
+        clients.lock().entry(address.to_string()).or_insert_with(new).clone()
+    };
+    loop {
+        match find_database(addresses, connect).await {
+            Err(error @ Error::Unreachable(_)) => {
+                tracing::warn!(%error, "waiting for the bucket");
+                BACKOFF.wait(env).await;
+            }
+            found => return found,
+        }
+    }
+}
+
+/// Finds the database at `addresses`, and fails if there is any [`Objection`].
+///
+/// If none of them has a database, this finds the first, and opening it will say what is wrong.
+pub async fn find_database(
+    addresses: &[Address],
+    connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<Found> {
+    let (found, objections) = find_with_objections(addresses, connect).await?;
+    Objection::refuse(&objections).map(|()| found)
+}
+
+/// As [`find_database`], for a command that can remove some objections. It must refuse the others.
+pub async fn find_with_objections(
+    addresses: &[Address],
+    connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<(Found, Vec<Objection>)> {
+    // A process may lack the variables of another region's mirror.
+    let clients = Vec::from_iter(addresses.iter().map(&connect));
+    let first = clients.first().ok_or_else(|| Error::Misconfigured("name a bucket".into()))?;
+    let given = read_roots(addresses, &clients).await?;
+    let order = |(_, root): &&(usize, Root)| {
+        (!matches!(root, Root::Home(_)), Reverse(root.places().map(|it| it.version)))
+    };
+    let Some((at, root)) = given.iter().min_by_key(order) else {
+        let bucket = first.clone()?;
+        return Ok((Found { bucket, quorum: None, unheard: Vec::new() }, Vec::new()));
+    };
+    if let Some((other, _)) = given.iter().find(|(_, other)| other.database() != root.database()) {
+        return Err(different_databases(&addresses[*at], &addresses[*other]));
+    }
+    // Without a list of places, nothing says which of two homes is the copy.
+    let is_unnamed = |root: &Root| root.places().is_some_and(|it| it.iter().next().is_none());
+    let is_other = |other: usize| !addresses[other].is_same_as(&addresses[*at]);
+    if let Some((other, _)) =
+        given.iter().find(|it| is_unnamed(root) && is_unnamed(&it.1) && is_other(it.0))
+    {
+        let (one, other) = (&addresses[*at], &addresses[*other]);
+        return Err(Error::Misconfigured(format!("{other} may be a copy of {one}; give only one")));
+    }
+    let (address, bucket, home_root) =
+        go_home(&addresses[*at], clients[*at].clone()?, root, &connect).await?;
+    let mut found = Found { bucket, quorum: None, unheard: Vec::new() };
+    let unlisted = |newest: Option<&PlaceList>| {
+        // A place that has just joined a quorum may have a manifest from before.
+        let quorum = newest.filter(|it| it.is_quorum());
+        let is_copy = |(at, root): &&(usize, Root)| {
+            !root.may_be_at(&addresses[*at])
+                && !quorum.is_some_and(|it| is_listed(it, &addresses[*at]))
+        };
+        let objection = |(at, root): &(usize, Root)| {
+            Some(Objection::Unlisted {
+                given: addresses[*at].clone(),
+                listed: root.places()?.clone(),
+            })
+        };
+        Vec::from_iter(given.iter().filter(is_copy).filter_map(objection))
+    };
+    let Root::Home(mut manifest) = home_root else { return Ok((found, unlisted(None))) };
+
+    // A home that went back may not list a mirror that was given.
+    let given_mirrors = given.iter().filter_map(|(at, root)| match root {
+        Root::Mirror(it) => it.value.places.mirrors.iter().find(|it| addresses[*at].is_at(it)),
+        _ => None,
+    });
+    let mut others = Vec::from_iter(manifest.places.mirrors.iter().cloned());
+    others.extend(given_mirrors.filter(|it| !manifest.places.mirrors.contains(it)).cloned());
+    let mut survey = Survey::default();
+    loop {
+        others.extend(manifest.places.quorum.iter().filter(|it| !address.is_at(it)).cloned());
+        let connect = |place: &PlaceInfo| {
+            place.check().map_err(Error::Misconfigured)?;
+            connect(&place.into())
+        };
+        // The mirrors of the original say nothing about a copy.
+        if manifest.places.home.as_ref().is_none_or(|it| address.is_at(it)) {
+            let baseline = Baseline { bucket: &found.bucket, manifest: &manifest };
+            survey = baseline.survey(&std::mem::take(&mut others), connect).await;
+        }
+        // The place may have missed a move, or have gone back to before one.
+        let Some(later) = survey.quorum.take() else { break };
+        let has_moved = later.places.quorum != manifest.places.quorum;
+        *manifest = Manifest::clone(&later);
+        if !has_moved {
+            break;
+        }
+    }
+    let objections = [unlisted(Some(&manifest.places)), survey.objections].concat();
+    let nearest = manifest.places.quorum.iter().position(|it| address.is_at(it));
+    found.unheard = survey.unheard;
+    found.quorum = manifest.places.is_quorum().then(|| (manifest, nearest.unwrap_or(0)));
+    Ok((found, objections))
+}
+
+/// Whether `list` has the bucket at `address`. An empty one is that of any bucket.
+fn is_listed(list: &PlaceList, address: &Address) -> bool {
+    list.iter().next().is_none() || list.with_leaving().any(|it| address.is_at(it))
+}
+
+impl Root {
+    /// Whether the bucket at `address`, which has this root, is the place that it says it is. A former
+    /// home no longer has its own URL.
+    pub fn may_be_at(&self, address: &Address) -> bool {
+        match self {
+            Self::Mirror(it) if it.value.is_former_home() => true,
+            Self::Mirror(it) => it.value.places.mirrors.iter().any(|it| address.is_at(it)),
+            Self::Home(it) => match &it.places.home {
+                Some(home) => address.is_at(home),
+                None => is_listed(&it.places, address),
+            },
+            Self::Missing | Self::Unreadable(..) => true,
+        }
+    }
+}
+
+/// The address, a client and the root of the home to which the `root` at `address` leads. Any place of
+/// a quorum leads to itself.
+async fn go_home(
+    address: &Address,
+    client: Bucket,
+    root: &Root,
+    connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<(Address, Bucket, Root)> {
+    let Some(listed) = root.places().and_then(|it| it.home.as_ref()) else {
+        return Ok((address.clone(), client, root.clone()));
+    };
+    let is_home = matches!(root, Root::Home(_));
+    let home = if is_home {
+        // The operator's URL works, so only the place's name is taken from the manifest.
+        let name = PlaceInfo::check_name(&listed.name).ok().map(|()| listed.name.clone());
+        Address { place: address.place.clone().or(name), url: address.url.clone() }
+    } else {
+        listed.check().map_err(Error::Misconfigured)?;
+        Address::from(listed)
+    };
+    if is_home && home.is_same_as(address) {
+        return Ok((home, client, root.clone()));
+    }
+    follow_moves(address, root, home, connect).await
+}
+
+/// As [`go_home`], for the `home` that the `root` at `address` names, which may have moved.
+async fn follow_moves(
+    address: &Address,
+    root: &Root,
+    mut home: Address,
+    connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<(Address, Bucket, Root)> {
+    let is_former = |root: &Root| matches!(root, Root::Mirror(it) if it.value.is_former_home());
+    let mut has_moved = is_former(root);
+    for _ in 0..MAX_MOVES {
+        let client = connect(&home)?;
+        match Root::read_or_final(&client).await? {
+            found if found.database().is_some_and(|id| Some(id) != root.database()) => {
+                return Err(different_databases(address, &home));
+            }
+            Root::Mirror(found) if found.value.is_former_home() => {
+                let Some(next) = &found.value.places.home else { break };
+                next.check().map_err(Error::Misconfigured)?;
+                (home, has_moved) = (next.into(), true);
+            }
+            Root::Mirror(_) if has_moved => break,
+            // A new home that has been in use has copies of its manifest, for `repair`.
+            Root::Missing | Root::Unreadable(..)
+                if has_moved && client.databases_with_manifest_copy().await?.is_empty() =>
+            {
+                break;
+            }
+            found => return Ok((home, client, found)),
+        }
+    }
+    Err(Error::Unreachable(format!(
+        "the home is moving to {home}; let `tidemark places promote` finish or run it again, or \
+         promote the old home to undo it"
+    )))
+}
+
+/// The roots that name a database, each with the index of its address. Fails if there is none, and
+/// some bucket could not be read.
+async fn read_roots(
+    addresses: &[Address],
+    clients: &[Result<Bucket>],
+) -> Result<Vec<(usize, Root)>> {
+    let mut reads = FuturesUnordered::new();
+    for (at, client) in clients.iter().enumerate() {
+        reads
+            .push(async move { (at, async { Root::read_or_final(&client.clone()?).await }.await) });
+    }
+    let (mut found, mut errors) = (Vec::new(), Vec::new());
+    while let Some((at, root)) = match found.is_empty() {
+        true => reads.next().await,
+        false => timeout(STRAGGLER_TIMEOUT, reads.next()).await.unwrap_or(None),
+    } {
+        match root {
+            // The survey asks the others.
+            Ok(Root::Home(manifest)) if lists_all_others(&manifest, &addresses[at], addresses) => {
+                return Ok(vec![(at, Root::Home(manifest))]);
+            }
+            Ok(root) => found.extend(root.database().map(|_| (at, root))),
+            Err(error) => errors.push(error.at_first_contact()),
+        }
+    }
+    // An error that may pass comes first, so that a server goes on waiting.
+    let error = errors.into_iter().min_by_key(|error| !matches!(error, Error::Unreachable(_)));
+    error.filter(|_| found.is_empty()).map_or(Ok(found), Err)
+}
+
+/// Whether the `manifest` at `home` has every other one of `addresses` among its places.
+fn lists_all_others(manifest: &Manifest, home: &Address, addresses: &[Address]) -> bool {
+    let others = || manifest.places.mirrors.iter().chain(&manifest.places.quorum);
+    addresses.iter().all(|it| it == home || others().any(|place| it.is_at(place)))
+}
+
+fn different_databases(one: &Address, other: &Address) -> Error {
+    Error::Misconfigured(format!("{one} and {other} belong to different databases"))
+}

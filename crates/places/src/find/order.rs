@@ -1,0 +1,141 @@
+//! Whether another place is ahead of the home, or has succeeded it (rule M7 in `docs/protocol.md`).
+//!
+//! Generations do not show that, since a home that went back soon reaches the same numbers again. The
+//! evidence is a tide that has counted, and that is not in the home's chain.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use tidemark_bucket::format::{Entry, Manifest, PlaceInfo, Tide, TideId};
+use tidemark_bucket::{Bucket, ObjectKey, Prefix, Result};
+
+use super::Objection;
+use crate::Root;
+
+/// A home or a place of a quorum, and a manifest that it had before any other place was read.
+#[derive(Clone, Copy)]
+pub struct Baseline<'a> {
+    /// A client of that place.
+    pub bucket: &'a Bucket,
+    /// That manifest.
+    pub manifest: &'a Manifest,
+}
+
+impl Baseline<'_> {
+    /// What speaks against the baseline in `place`, whose client is `other` and which has `root`.
+    pub async fn compare(
+        &self,
+        place: &PlaceInfo,
+        other: &Bucket,
+        root: &Root,
+    ) -> Result<Option<Objection>> {
+        let by_root = self.compare_root(place, root).await?;
+        let is_mirror = matches!(root, Root::Mirror(it) if it.value.database == self.manifest.database)
+            || root.database().is_none();
+        if by_root.is_some() || !is_mirror || self.manifest.places.is_quorum() {
+            return Ok(by_root);
+        }
+        let counted = self.counted_tides(&other.for_database(self.manifest.database)).await?;
+        // `repair` gives tides up on the operator's word, and leaves them in the mirrors.
+        let is_ahead = self.lacks_any(&counted, |key| matches!(key, ObjectKey::LossReport(_)));
+        Ok(is_ahead.await?.then(|| Objection::TidesAhead(place.clone())))
+    }
+
+    /// As [`Self::compare`], without a look at the tides. While all is well this sends nothing, unless
+    /// `root` has a later snapshot than the baseline.
+    pub(crate) async fn compare_root(
+        &self,
+        place: &PlaceInfo,
+        root: &Root,
+    ) -> Result<Option<Objection>> {
+        if succession(self.manifest, place, root).is_some() {
+            // The change may have come after the baseline was read.
+            return Ok(self.read_again().await?.and_then(|now| succession(&now, place, root)));
+        }
+        let snapshot = match root {
+            Root::Mirror(it) if !self.manifest.places.is_quorum() => it.value.snapshot.as_ref(),
+            _ => None,
+        };
+        let own = snapshot.filter(|it| it.database == self.manifest.database);
+        let counted = Vec::from_iter(own.map(|it| it.header.id()));
+        let is_ahead = self.lacks_any(&counted, |_| false).await?;
+        Ok(is_ahead.then(|| Objection::SnapshotAhead(place.clone())))
+    }
+
+    /// The tide that the last one of each term in `mirror` acknowledges.
+    async fn counted_tides(&self, mirror: &Bucket) -> Result<Vec<TideId>> {
+        let mut last_of = BTreeMap::new();
+        for object in mirror.list(Prefix::Tides, usize::MAX).await? {
+            if let ObjectKey::Tide(term, tide) = object.key {
+                let last = last_of.entry(term).or_insert(tide);
+                *last = tide.max(*last);
+            }
+        }
+        let read = |(term, tide)| async move {
+            let key = TideId { term, tide }.key();
+            let found = mirror.get(key).await?.and_then(|bytes| Tide::decode(key, bytes).ok());
+            Result::<_>::Ok(found.and_then(|Tide { header, .. }| {
+                let tide = header.acknowledged;
+                Some(TideId { term: header.term_of(tide)?, tide })
+            }))
+        };
+        let found = try_join_all(Vec::from_iter(last_of.into_iter().map(read))).await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// Whether the home's chain lacks one of the `counted` tides, and no object among its copies
+    /// `explains` that.
+    async fn lacks_any(
+        &self,
+        counted: &[TideId],
+        explains: impl Fn(ObjectKey) -> bool,
+    ) -> Result<bool> {
+        let home = self.bucket.for_database(self.manifest.database);
+        let mut lacking = Vec::new();
+        for &id in counted.iter().filter(|&&id| self.manifest.header.rules_out(id)) {
+            if self.manifest.header.conflicts_with(id)
+                || home.head(id.key()).await?.is_none() && home.head(id.copy_key()).await?.is_none()
+            {
+                lacking.push(id);
+            }
+        }
+        if lacking.is_empty() {
+            return Ok(false);
+        }
+        // The manifest is read last, so it covers each tide that was swept meanwhile.
+        let copies = home.list(Prefix::Copies, usize::MAX).await?;
+        let Some(now) = self.read_again().await? else { return Ok(false) };
+        // With a newer copy only the manifest has gone back, which stops every process (rule X5).
+        let is_newer = |key| matches!(key, ObjectKey::ManifestCopy(it) if it > now.generation);
+        Ok(!copies.iter().any(|it| is_newer(it.key) || explains(it.key))
+            && lacking.iter().any(|&id| now.header.rules_out(id)))
+    }
+
+    /// The baseline's manifest as it is now, unless its home has moved.
+    async fn read_again(&self) -> Result<Option<Manifest>> {
+        Ok(match Root::read(self.bucket).await? {
+            Root::Home(now) if now.database == self.manifest.database => Some(*now),
+            Root::Mirror(it) if it.value.is_former_home() => None,
+            _ => Some(self.manifest.clone()),
+        })
+    }
+}
+
+/// How the `root` of `place` shows that the list of `manifest` has been succeeded.
+fn succession(manifest: &Manifest, place: &PlaceInfo, root: &Root) -> Option<Objection> {
+    let (ours, theirs) = (&manifest.places, root.places()?);
+    let is_later = theirs.version > ours.version;
+    if root.database() != Some(manifest.database) {
+        let is_promoted = is_later || theirs.home.as_ref() == Some(place);
+        return is_promoted.then(|| Objection::Taken(place.clone()));
+    }
+    // A process follows a move to a quorum, and from one.
+    let home = theirs.home.as_ref().filter(|_| is_later && !ours.is_quorum())?;
+    match root {
+        Root::Mirror(it) if !it.value.is_former_home() => {
+            let is_ours = ours.home.as_ref().is_some_and(|it| it.url == home.url);
+            (!is_ours).then(|| Objection::Taken(place.clone()))
+        }
+        _ => Some(Objection::Promoted(home.clone())),
+    }
+}
