@@ -1,15 +1,19 @@
 //! Stores the tides of one term.
 //!
 //! With one home, a tide goes into its copy and then into its slot (rule X3 in `docs/protocol.md`).
-//! It is sent to each mirror at the same time, and nothing waits for those (rule M8).
+//! It is sent to each mirror at the same time, and nothing waits for those (rule M8). `missed` copies
+//! later what a mirror has not taken.
 //!
 //! In a quorum it is sent to all places at once, and is stored when two have it (rule Q5).
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+mod missed;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::TideId;
@@ -18,6 +22,7 @@ use tidemark_bucket::{Result, Task};
 use tidemark_places::{Filled, Mirror, Places, Subset};
 use tokio::time::{Instant, sleep};
 
+use self::missed::Missed;
 use crate::claim_slot;
 
 /// A PUT that nothing waits for is given up once this many later tides, or bytes of them, have been
@@ -42,6 +47,28 @@ struct Shared {
     spare_puts: Mutex<VecDeque<(usize, Task<()>)>>,
     /// When the last tide was sent, and when the tides began to come without a pause.
     sent: Mutex<Option<(Instant, Instant)>>,
+    /// By the name of each mirror.
+    backlogs: Mutex<BTreeMap<String, Backlog>>,
+}
+
+/// What a mirror has missed, and the task that is copying it.
+#[derive(Default)]
+struct Backlog {
+    missed: Arc<Missed>,
+    copying: Option<Task<Result<()>>>,
+}
+
+impl Shared {
+    /// Begins to copy what `mirror` has missed, unless that is under way.
+    fn catch_up(&self, places: &Places, mirror: &Arc<Mirror>) {
+        let mut backlogs = self.backlogs.lock();
+        let Backlog { missed, copying } = backlogs.entry(mirror.name().into()).or_default();
+        copying.take_if(|task| task.now_or_never().is_some());
+        if copying.is_none() && !missed.is_empty() {
+            *copying =
+                Some(places.env().spawn(missed.clone().copy(places.clone(), mirror.clone())));
+        }
+    }
 }
 
 impl TideWriter {
@@ -66,12 +93,27 @@ impl TideWriter {
             return;
         }
         let (places, bytes, resumed_at) = (self.places.clone(), bytes.clone(), self.note_tide());
+        let begin = |mirror: &Arc<Mirror>| {
+            let mut backlogs = self.shared.backlogs.lock();
+            (mirror.clone(), backlogs.entry(mirror.name().into()).or_default().missed.sending(slot))
+        };
+        let mut puts = Vec::from_iter(places.mirrors().iter().map(begin));
+        let shared = Arc::downgrade(&self.shared);
         self.keep_sending(bytes.len(), async move {
             // A mirror may have been removed while this process was paused.
             let is_known = places.home().known_manifest().is_some_and(|it| it.1 >= resumed_at);
             if is_known || places.home().manifest().await.is_ok() {
-                let send = |mirror: &Arc<Mirror>| put_early(mirror.clone(), slot, bytes.clone());
-                join_all(Vec::from_iter(places.mirrors().iter().map(send))).await;
+                puts.retain(|(mirror, _)| {
+                    places.mirrors().iter().any(|it| Arc::ptr_eq(it, mirror))
+                });
+                let (places, bytes, shared) = (&places, &bytes, &shared);
+                let sends = puts.into_iter().map(|(mirror, sending)| async move {
+                    if put_early(mirror.clone(), slot, bytes.clone()).await.is_ok() {
+                        sending.acknowledged();
+                        Weak::upgrade(shared).inspect(|it| it.catch_up(places, &mirror));
+                    }
+                });
+                join_all(Vec::from_iter(sends)).await;
             }
         });
     }

@@ -122,12 +122,21 @@ impl Mirror {
 
     /// Lists the mirror's snapshot files, with their sizes.
     pub async fn list_files(&self) -> Result<BTreeMap<FileName, u64>> {
-        let file = |Listed { key, size }| match key {
-            ObjectKey::File(name) => Some((name, size)),
-            _ => None,
-        };
-        let listed = self.bucket()?.list(Prefix::Snapshots, usize::MAX).await?;
-        Ok(listed.into_iter().filter_map(file).collect())
+        Ok(self.list_files_and_twins().await?.0)
+    }
+
+    /// The same, and the twins, which only an interrupted promotion leaves in a mirror.
+    pub(crate) async fn list_files_and_twins(
+        &self,
+    ) -> Result<(BTreeMap<FileName, u64>, Vec<Listed>)> {
+        let (mut files, mut twins) = (BTreeMap::new(), Vec::new());
+        for object in self.bucket()?.list(Prefix::Snapshots, usize::MAX).await? {
+            match object.key {
+                ObjectKey::File(name) => _ = files.insert(name, object.size),
+                _ => twins.push(object),
+            }
+        }
+        Ok((files, twins))
     }
 
     /// Notes that the read which was sent at `sent` was answered in time, or else its `failure`.

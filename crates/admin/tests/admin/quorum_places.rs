@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::three_stores::{Stores, place, shows, write_rows};
 
-async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
+pub async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
     let stores = Stores::with(settings).await;
     let (compactor, replica) = stores.serve(0).await;
     make_quorum(&stores.find(0).await.unwrap(), &()).await.unwrap();
@@ -27,7 +27,7 @@ async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
 }
 
 /// The same stores, for a process that finds only Sydney's left.
-fn only_sydney(stores: &Stores) -> Stores {
+pub fn only_sydney(stores: &Stores) -> Stores {
     Stores([InMemory::new(), InMemory::new(), stores.0[2].clone()])
 }
 
@@ -86,9 +86,8 @@ async fn the_last_place_is_promoted_and_no_process_starts_on_both_databases() {
     assert!(write_rows(&new, "c", 8).await.len() > 20);
     left.assert_intact(2).await;
 
-    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
-    let start = Replica::start(stores.find(0).await.unwrap(), disk, Default::default()).await;
-    assert!(start.err().unwrap().to_string().contains("sydney: it holds another database"));
+    let error = stores.find(0).await.err().unwrap().to_string();
+    assert!(error.contains("sydney=s3://sydney/db belongs to a later home"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,6 +20,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(3);
 pub(super) struct Inventory {
     /// The size of each file in the mirror, and when that was learned.
     stored: BTreeMap<FileName, (u64, Instant)>,
+    /// The twins in the last listing. They are swept with their files.
+    pub twins: Vec<Listed>,
     /// When the last listing began, unless the mirror has been changed by others since.
     pub listed_at: Option<Instant>,
     /// Published manifests. The last is the newest.
@@ -34,9 +36,9 @@ pub(super) struct Inventory {
 
 impl Inventory {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (stored, fresh, history, copying, retry_at) = Default::default();
+        let (stored, twins, fresh, history, copying, retry_at) = Default::default();
         let manifests = [manifest].into();
-        Self { stored, listed_at: None, manifests, fresh, history, copying, retry_at }
+        Self { stored, twins, listed_at: None, manifests, fresh, history, copying, retry_at }
     }
 
     pub fn newest(&self) -> &Arc<Manifest> {
@@ -121,11 +123,14 @@ impl Inventory {
     pub fn unnamed_by(&self, kept: Option<&Manifest>) -> Vec<Listed> {
         let named: BTreeSet<_> = kept.iter().flat_map(|it| it.files()).map(|it| it.name).collect();
         let unnamed = self.stored.iter().filter(|(name, _)| !named.contains(name));
-        unnamed.map(|(&name, &(size, _))| Listed { key: ObjectKey::File(name), size }).collect()
+        let files = unnamed.map(|(&name, &(size, _))| Listed { key: ObjectKey::File(name), size });
+        let twins = self.twins.iter().filter(|twin| kept.is_none_or(|it| !it.names(twin.key)));
+        files.chain(twins.copied()).collect()
     }
 
     pub fn remove(&mut self, keys: &[ObjectKey]) {
         let keys = BTreeSet::from_iter(keys);
         self.stored.retain(|&name, _| !keys.contains(&ObjectKey::File(name)));
+        self.twins.retain(|twin| !keys.contains(&twin.key));
     }
 }

@@ -232,9 +232,10 @@ impl Healer {
     async fn list(&self, interval: Duration) -> Result<()> {
         if self.root().is_some() && self.is_listing_due(interval) {
             let began = Instant::now();
-            let listed = self.mirror.list_files().await?;
+            let (listed, twins) = self.mirror.list_files_and_twins().await?;
             let inventory = &mut self.state.lock().inventory;
             inventory.set_listing(listed, began);
+            inventory.twins = twins;
             inventory.set_history(self.places.home().named_files(inventory.newest()));
             self.copy_wanted.notify_one();
         }

@@ -79,7 +79,7 @@ fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
         }
         Promoted::Undone(abandoned) => {
             say!("The home is {place} again, and nothing is lost. Restart every process.");
-            say!("{abandoned} is no longer a mirror. `tidemark places set` adds it again.");
+            say!("{abandoned} is no longer a mirror. Empty it before you add it again.");
         }
         Promoted::WouldLose(salvage) => {
             bail!(

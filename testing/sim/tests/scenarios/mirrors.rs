@@ -311,7 +311,7 @@ fn a_mirror_that_falls_behind_keeps_a_whole_snapshot() {
 }
 
 #[test]
-fn the_mirrors_follow_a_home_that_is_restored_from_a_backup() {
+fn mirrors_that_the_operator_gives_up_follow_a_home_that_is_restored_from_a_backup() {
     run_scenario(mirrored(), async |world| {
         three_places(world).await?;
         let (backup, writing) = (world.back_up(), keep_writing(world));
@@ -322,10 +322,34 @@ fn the_mirrors_follow_a_home_that_is_restored_from_a_backup() {
         }
         drop(writing);
         world.restore(&backup).await;
+        [London, Sydney].iter().for_each(|&it| world.bucket(it).lose(ObjectKey::Manifest));
         world.nodes().for_each(Node::start);
         sleep(secs(8)).await;
         is_exact(world, Sydney).await?;
         reads_are_local(world).await;
+        converges(world).await
+    });
+}
+
+#[test]
+fn a_mirror_gets_the_tides_that_it_has_missed() {
+    let mut plan = mirrored();
+    plan.settings.keep = secs(300);
+    run_scenario(plan, async |world| {
+        three_places(world).await?;
+        let (mirror, writing) = (world.bucket(Sydney), keep_writing(world));
+        let tides_in = |region| {
+            let objects = world.bucket(region).objects().into_iter();
+            BTreeSet::from_iter(objects.filter(|key| matches!(key, ObjectKey::Tide(..))))
+        };
+        let before = tides_in(UsEast);
+        mirror.fail_requests(RequestKind::Put, Failure::Delay(secs(600)));
+        sleep(secs(3)).await;
+        mirror.heal();
+        let missed = &tides_in(UsEast) - &before;
+        assert!(missed.len() > 2 && !missed.is_subset(&tides_in(Sydney)));
+        expect(world, secs(8), "it has them", || missed.is_subset(&tides_in(Sydney))).await?;
+        drop(writing);
         converges(world).await
     });
 }

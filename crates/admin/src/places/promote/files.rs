@@ -34,9 +34,11 @@ pub(in crate::places) async fn sizes_in(bucket: &Bucket) -> Result<BTreeMap<Obje
 }
 
 /// Stores each of `files` in `to`, with its twin, unless both are there. It comes from the first of
-/// `sources` that has it intact. Returns how many were stored.
+/// `sources` that has it intact. If none has, that is an error only for a file of the `snapshot`: the
+/// history has lost any other already. Returns how many were missing.
 pub(super) async fn copy_missing(
     files: Vec<File>,
+    snapshot: &Manifest,
     sources: &[&Bucket],
     to: &Bucket,
     progress: &dyn Progress,
@@ -46,8 +48,17 @@ pub(super) async fn copy_missing(
         |it: &File| it.name.keys().iter().any(|key| sizes.get(key) != Some(&it.size()));
     let missing = Vec::from_iter(files.into_iter().filter(is_missing));
     progress.begin("copying", Some(missing.iter().map(File::size).sum()));
-    let copies = Vec::from_iter(missing.iter().map(|file| copy(file, sources, to, progress)));
-    stream::iter(copies).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+    let copies = missing.iter().map(|file| async move {
+        match copy(file, sources, to, progress).await {
+            Err(Error::Corrupt { .. }) if snapshot.files().all(|it| it.name != file.name) => {
+                progress
+                    .report(&format!("The history has lost {}, which is left out.", file.key()));
+                Ok(())
+            }
+            copied => copied,
+        }
+    });
+    stream::iter(Vec::from_iter(copies)).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
     Ok(missing.len())
 }
 

@@ -65,7 +65,7 @@ pub(super) async fn promote(
     let slots = slots_of(&base.header, tides).map(|(key, bytes)| put_slot(to, key, bytes));
     futures::try_join!(
         stream::iter(Vec::from_iter(slots)).buffer_unordered(COPY_CONCURRENCY).try_collect::<()>(),
-        copy_missing(base.files().cloned().collect(), &sources, to, progress),
+        copy_missing(base.files().cloned().collect(), base, &sources, to, progress),
     )?;
     for _ in 0..MAX_ATTEMPTS {
         let held = target.bucket.get_versioned(ObjectKey::Manifest).await?;

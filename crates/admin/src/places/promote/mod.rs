@@ -15,6 +15,7 @@ mod forced;
 mod given;
 mod last_place;
 mod moving;
+mod slots;
 
 use tidemark_bucket::format::{Features, Manifest, PlaceInfo, PlaceList, Terms};
 use tidemark_bucket::{Address, Bucket, Nonce, ObjectKey, Revision};

@@ -1,13 +1,5 @@
-"""After a live promotion, the former home loses one object: its final manifest. A replica that
-still has that URL in --bucket no longer starts, and the operator runs `repair` there, as the
-runbook says for a lost manifest ("What is lost: nothing"). It puts back the manifest from before
-the promotion. The database now has two homes. Each saves writes that the other never shows, and
-strong reads lack saved writes. Breaks P1, P5 and "no single lost object costs a saved write"
-(docs/lost-objects.md).
-
-Cause: `freeze` in crates/admin/src/places/promote/moving.rs stores the final manifest without a
-copy, so `restore_lost` in repair/manifest.rs takes the one before for the newest.
-CONTROL=1 loses no object."""
+"""After a live promotion, the former home loses its final manifest. It must still lead to the new
+home, and `repair` must not make a second home of it (P1, P5). CONTROL=1 loses no object."""
 
 import os
 import time
@@ -35,7 +27,7 @@ if not is_ready(east.restart(), 15):
     rig.say("verify", "--bucket", DATABASE_URL)
     rig.say("repair", "--bucket", DATABASE_URL, "--accept-loss")
     if not is_ready(east.restart()):
-        verdict(False, "no replica starts on the former home")
+        verdict(True, "no replica starts on the former home")
 saved |= save(east, "east", 10) | save(london, "london", 10)
 time.sleep(10)
 lacks = [len(saved - keys_at(it)) for it in (london, east)]

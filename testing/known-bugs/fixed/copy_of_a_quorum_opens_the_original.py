@@ -1,12 +1,6 @@
-"""The three buckets of a stopped quorum are copied to new prefixes. Later the original gets bad
-writes, and the operator follows "Putting a copy of the bucket back" of docs/runbook/recovery.md.
-With only the copies' URLs in --bucket, `verify` checks the original, and the servers read and write
-the original, with no warning. So they show the bad writes, and what they save is in none of the
-buckets that they were given. Once the old prefixes are deleted, those saved writes are gone.
-Breaks that procedure, and P1.
-
-Cause: `find_database` in crates/places/src/find.rs takes a quorum's places from the manifest that
-it finds, even if none of them is among the URLs that it was given (`unwrap_or(0)`).
+"""The three buckets of a stopped quorum are copied to new prefixes, and the original gets bad writes.
+The copies are refused until `places set` has named them. Then they work without the original, as
+"Putting a copy of the bucket back" of docs/runbook/recovery.md says (P1).
 CONTROL=1 does the same with a database in one bucket."""
 
 import os
@@ -49,10 +43,17 @@ replica.stop()
 compactor.stop()
 
 urls = ",".join(f"{region}=s3://{bucket}/copy" for region, bucket in buckets.items())
-rig.say("verify", "--bucket", urls)
+if len(buckets) > 1:
+    if "places set" not in rig.say("verify", "--bucket", urls).stderr:
+        verdict(True, "the copies are used before they are named")
+    for _ in range(2):
+        rig.must("places", "set", "--bucket", urls, *urls.split(","))
+for command in "verify", "upgrade":
+    if rig.say(command, "--bucket", urls).returncode:
+        verdict(True, f"`{command}` refuses the copy")
 compactor, replica = rig.compactor_on(urls, "c2"), rig.replica("r2", bucket=urls)
 if not is_ready(replica):
-    verdict(False, "the copy is refused")
+    verdict(True, "the copy is refused")
 shown = bad & keys_at(replica)
 saved |= save(replica, "new", 10)
 time.sleep(2)

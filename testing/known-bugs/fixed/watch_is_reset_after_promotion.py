@@ -1,11 +1,5 @@
-"""A mirror is added, and promoted soon afterwards, which is how a database moves to another bucket.
-A watch that resumes from an `id` of some seconds earlier gets `reset`, although `keep` is 5
-minutes, and `changes` refuses that span. Breaks W3, H3 and H4, and "While the old home answers,
-nothing is lost" (docs/places.md).
-
-Cause: `seal_tides` in crates/admin/src/places/promote/moving.rs copies only the tides after the
-snapshot. Those that `keep` has left are in the mirror only if the gatherer's one PUT reached it,
-and nobody copies them later. CONTROL=1 leaves the promotion out."""
+"""A mirror is added, and promoted soon afterwards. A watch and `changes` must still get the tides that
+`keep` has left (W3, H3, H4). CONTROL=1 leaves the promotion out."""
 
 import os
 import time

@@ -1,10 +1,6 @@
-"""Two places of a quorum are down, the last is promoted with --accept-loss, and the two come back.
-A replica with the old --bucket then starts on the old database, if the promoted bucket answers it a
-second late. It saves writes that the new database never has. Breaks "No new one starts on the old
-places" (docs/moves.md).
-
-Cause: `Places::open_manifest` in crates/places/src/find.rs refuses only if the third place has
-already answered when the other two have. CONTROL=1 leaves the delay out."""
+"""Two places of a quorum are down, the last is promoted with --accept-loss, and the two come back. No
+replica starts on the old places (docs/moves.md), although the promoted bucket answers a second late.
+CONTROL=1 leaves the delay out."""
 
 import os
 import time

@@ -1,13 +1,6 @@
 """A live promotion has stopped the database, and then the mirror loses its manifest (CASE=emptied:
-all its objects). The old home answers and has every write, but no command gets at them any more:
-`places promote` refuses the mirror and the old home, also with --accept-loss, and `export`,
-`repair` and every server follow the final manifest to the mirror, and find no database. Breaks
-"While the old home answers, nothing is lost" and "the database stays stopped until you run it
-again" (docs/places.md), and "no single lost object costs a saved write" (docs/lost-objects.md).
-
-Cause: `Target::read_mirror` in crates/admin/src/places/promote/mod.rs needs the mirror's manifest,
-which only a compactor stores again, and none can run after `freeze` in moving.rs. Nothing takes a
-final manifest back. CONTROL=1 only interrupts the command."""
+all its objects). The old home has every write, so the promotion can still be finished (M4).
+CONTROL=1 only interrupts the command."""
 
 import os
 import subprocess
