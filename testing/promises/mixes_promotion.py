@@ -64,7 +64,8 @@ async def promotion(run, c, dice):
 @mix(places=3, sizes=COLD_READERS, sessions=60, settings=(SHORT, SHORT | {"keep": 0}, DEFAULT))
 async def forced_promotion(run, c, dice):
     """The home's region is down, or only the operator is cut off from it. A new database is made of
-    a mirror. The old one then goes on under load, and must not change the new one."""
+    a mirror. The old one's running processes go on under load, and must not change the new one. No
+    command or new process uses the old one until London has been left out of it."""
     await sleep(dice.uniform(10, 20))
     if run.seed % 2:
         loss = together([c.store_down([c.store]), *map(c.down, quorum.fleet_of(c, "us-east"))])
@@ -100,7 +101,20 @@ async def go_on_from_london(run, c, loss):
         await run.load.read(c.replicas[2], old, "get", ("heir", "k"), "none")
         await run.load.call("heir", heirs[1], old, "POST", "/v1/write", write, expected=400)
         await read_out(run, point)
-    await sleep(25)
+        stopped = [it for it in c.compactors + c.replicas if not it.expected_to_run]
+        for node in stopped:
+            node.may_exit = True
+    refused = c.fault("kill", "all", [], "", lambda: sleep(0), lambda: sleep(1))
+    async with together([refused] if stopped else []):
+        await sleep(25)
+        status, said = await c.cli("status", who="us-east.admin")
+        assert status == 1 and "belongs to a later home" in said, said
+        assert not any(it.expected_to_run for it in stopped), "a process of the old one has started"
+        await (quorum.replace(c, "london") if c.quorum else mirrors.set_places(c, c.prefixes))
+        for node in stopped:
+            node.may_exit = False
+            c.start(node, "kept")
+    await sleep(10)
     await hold(c.down(heirs[1], "kill", "empty"), 0)
     await c.until_ok(heirs[1], "/readyz")
     await run.load.call("heir", heirs[1], None, "GET", "/v1/digest?timeout_ms=6000", expected=200)

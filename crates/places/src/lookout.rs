@@ -1,5 +1,5 @@
 //! Learning from another place what the home does not say: that the database has become a quorum
-//! (rule Q24 in `docs/protocol.md`), or that this process should not have started (rule M7).
+//! (rule Q24 in `docs/protocol.md`), or that this process should not have started (rule M12).
 //!
 //! By now the home may be the one place that is lost or rolled back.
 

@@ -1,6 +1,6 @@
 """A replica is paused while its segment is on the way. The home moves, the old one is emptied, and
 the replica resumes. It must not call that write saved, since the new home never has it (P1, M4).
-CONTROL=1 leaves the old home as it is."""
+PAUSE has the seconds between the emptying and that. CONTROL=1 leaves the old home as it is."""
 
 import os
 import threading
@@ -41,7 +41,7 @@ rig.must("places", "promote", LONDON)
 compactor.kill()
 if not os.environ.get("CONTROL"):
     rig.control("us-east", "DELETE", "objects")
-writer.join(float(os.environ.get("PAUSE", 3)))
+writer.join(float(os.environ.get("PAUSE", 12)))
 may_go.set()
 replica.thaw()
 writer.join(1.5)

@@ -1,4 +1,4 @@
-//! Going on from a copy of a quorum's buckets (rule Q25 in `docs/protocol.md`).
+//! Going on from a copy of a quorum's buckets (rule M14 in `docs/protocol.md`).
 //!
 //! The copies' manifests and votes name the original's buckets. One swap among the copies puts their
 //! own URLs there. Nothing is sent to the original, which may be gone or in use.

@@ -1,7 +1,7 @@
 //! Finding a database's home, or its quorum, from the addresses of any of its places.
 //!
 //! A copy, a home that went back and a former home all have the database's id. So every process and
-//! command starts here, with one check (rule M7 in `docs/protocol.md`): each address is a place that
+//! command starts here, with one check (rules M7 and M12 in `docs/protocol.md`): each address is a place that
 //! the database lists, and no place that answers is ahead of the home or has succeeded it.
 //!
 //! - `order` compares one other place with the home, and `survey` all of them.

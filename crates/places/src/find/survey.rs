@@ -1,11 +1,11 @@
-//! Asking every other place before a database is used (rule M7 in `docs/protocol.md`).
+//! Asking every other place before a database is used (rule M12 in `docs/protocol.md`).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::format::{Manifest, PlaceInfo};
-use tidemark_bucket::{Bucket, Result};
+use tidemark_bucket::{Bucket, Error, Result};
 use tokio::time::timeout;
 
 use super::{Baseline, Objection};
@@ -43,9 +43,14 @@ impl Baseline<'_> {
         let answers = join_all(Vec::from_iter(others.iter().map(ask))).await;
         let mut survey = Survey::default();
         for (place, answer) in others.iter().zip(answers) {
-            let Ok(Ok((objection, root))) = answer else {
-                survey.unheard.push(place.clone());
-                continue;
+            let (objection, root) = match answer.map(|it| it.map_err(Error::at_first_contact)) {
+                Ok(Ok(answer)) => answer,
+                // A replica needs access to no mirror but its own, so it does not ask again.
+                Ok(Err(Error::Misconfigured(_))) => continue,
+                Ok(Err(_)) | Err(_) => {
+                    survey.unheard.push(place.clone());
+                    continue;
+                }
             };
             survey.objections.extend(objection);
             if let Root::Home(found) = root

@@ -1,4 +1,4 @@
-//! The *final* manifest of a home that moves (rule M9 in `docs/protocol.md`).
+//! The *final* manifest of a home that moves (rules M9 and M13 in `docs/protocol.md`).
 //!
 //! This is the decision record of a two-phase commit. While it is *frozen*, the new home has no
 //! manifest and so has saved nothing, and one swap undoes the move. Another swap *commits* it, before
