@@ -4,10 +4,10 @@
 
 **Cause.** The start looked only at the places that had answered before a majority had.
 
-**Fix.** It waits 5 s for every place, in [the check at every start](../identity-and-order.md). A server goes on asking, and exits at a later answer.
+**Fix.** It waits 3 s for every place, in [the check at every start](../identity-and-order.md). A server goes on asking, and exits at a later answer.
 
 **Tests.** [The script](../../testing/known-bugs/fixed/replica_starts_on_a_quorum_that_was_given_up.py), and `a_process_stops_when_a_place_that_was_promoted_answers_only_after_its_start`.
 
-**Cost.** A start takes 5 s longer while a place hangs.
+**Cost.** A start takes 3 s longer while a place hangs.
 
 **Found by** an independent test of the engine.

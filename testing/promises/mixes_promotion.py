@@ -105,7 +105,7 @@ async def go_on_from_london(run, c, loss):
         for node in stopped:
             node.may_exit = True
     refused = c.fault("kill", "all", [], "", lambda: sleep(0), lambda: sleep(1))
-    async with together([refused] if stopped else []):
+    async with refused:
         await sleep(25)
         status, said = await c.cli("status", who="us-east.admin")
         assert status == 1 and "belongs to a later home" in said, said

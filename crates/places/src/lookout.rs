@@ -26,7 +26,7 @@ impl Places {
 
     /// Halts the process if a place that did not answer at its start objects later.
     async fn ask_unheard(&self) {
-        let (mut unheard, mut interval) = (self.unheard.to_vec(), INTERVAL);
+        let (mut unheard, mut interval) = (self.unheard.lock().clone(), INTERVAL);
         while !unheard.is_empty()
             && let Some((manifest, _)) = self.home().known_manifest()
         {

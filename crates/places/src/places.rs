@@ -24,7 +24,7 @@ pub struct Places {
     clients: Arc<Clients>,
     shared: Arc<Shared>,
     /// The places that did not answer when the database was found.
-    pub(crate) unheard: Arc<[PlaceInfo]>,
+    pub(crate) unheard: Arc<Mutex<Vec<PlaceInfo>>>,
 }
 
 /// The clients that decide under one list of places.
@@ -73,11 +73,11 @@ impl Places {
         let true_home = home.quorum_version().is_none().then(|| home.clone());
         let clients = Clients::new(shared.connect.clone(), true_home);
         let first = List::of_home(clients.register_with(home));
-        Self { first, is_fixed: false, region: "".into(), clients, shared, unheard: [].into() }
+        Self { first, is_fixed: false, region: "".into(), clients, shared, unheard: Arc::default() }
     }
 
     pub(crate) fn with_unheard(self, unheard: &[PlaceInfo]) -> Self {
-        Self { unheard: unheard.into(), ..self }
+        Self { unheard: Arc::new(unheard.to_vec().into()), ..self }
     }
 
     /// Reads files from the place that is named `region`, in either case. Without one, they are read

@@ -86,8 +86,9 @@ async fn the_last_place_is_promoted_and_no_process_starts_on_both_databases() {
     assert!(write_rows(&new, "c", 8).await.len() > 20);
     left.assert_intact(2).await;
 
-    let error = stores.find(0).await.err().unwrap().to_string();
-    assert!(error.contains("sydney=s3://sydney/db belongs to a later home"), "{error}");
+    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
+    let start = Replica::start(stores.find(0).await.unwrap(), disk, Default::default()).await;
+    assert!(start.err().unwrap().to_string().contains("sydney: it holds another database"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,9 +58,17 @@ impl Found {
 
 impl Places {
     /// As [`Bucket::open_manifest`]. Fails if a place of a quorum answers with another database, as
-    /// with a wrong endpoint.
+    /// after a forced promotion, or with a wrong endpoint. It waits briefly for one that is late.
     pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
         let manifest = self.home().open_manifest().await?;
+        let places = self.quorum().into_iter().flat_map(|quorum| quorum.places());
+        let late = places.filter(|it| it.bucket().last_read().is_none());
+        let late =
+            Vec::from_iter(late.filter_map(|it| manifest.places.quorum.get(it.index()).cloned()));
+        let baseline = Baseline { bucket: self.home(), manifest: &manifest };
+        let survey = baseline.survey(&late, |place| self.connect(place)).await;
+        Objection::refuse(&survey.objections)?;
+        self.unheard.lock().extend(survey.unheard);
         for place in self.quorum().iter().flat_map(|quorum| quorum.places()) {
             if let Err(Error::Misconfigured(why)) = place.bucket().check_may_send() {
                 let (name, prefix) = (place.name(), PlaceInfo::variable_prefix(place.name()));
@@ -93,21 +101,30 @@ pub async fn wait_for_database(addresses: &[Address], env: &Env) -> Result<Found
     }
 }
 
-/// Finds the database at `addresses`, and fails if there is any [`Objection`].
+/// Finds the database at `addresses`, for a server, and fails if there is any [`Objection`]. The other
+/// places of a quorum are left to [`Places::open_manifest`], which reads them anyway.
 ///
 /// If none of them has a database, this finds the first, and opening it will say what is wrong.
 pub async fn find_database(
     addresses: &[Address],
     connect: impl Fn(&Address) -> Result<Bucket>,
 ) -> Result<Found> {
-    let (found, objections) = find_with_objections(addresses, connect).await?;
+    let (found, objections) = find(addresses, connect, false).await?;
     Objection::refuse(&objections).map(|()| found)
 }
 
-/// As [`find_database`], for a command that can remove some objections. It must refuse the others.
+/// As [`find_database`], for a command. It must refuse each objection that it cannot remove.
 pub async fn find_with_objections(
     addresses: &[Address],
     connect: impl Fn(&Address) -> Result<Bucket>,
+) -> Result<(Found, Vec<Objection>)> {
+    find(addresses, connect, true).await
+}
+
+async fn find(
+    addresses: &[Address],
+    connect: impl Fn(&Address) -> Result<Bucket>,
+    surveys_quorum: bool,
 ) -> Result<(Found, Vec<Objection>)> {
     // A process may lack the variables of another region's mirror.
     let clients = Vec::from_iter(addresses.iter().map(&connect));
@@ -160,7 +177,8 @@ pub async fn find_with_objections(
     let mut others = Vec::from_iter(manifest.places.mirrors.iter().cloned());
     others.extend(given_mirrors.filter(|it| !manifest.places.mirrors.contains(it)).cloned());
     let mut survey = Survey::default();
-    loop {
+    let is_asked = surveys_quorum || !manifest.places.is_quorum() || !unlisted(None).is_empty();
+    for _ in (0..MAX_MOVES).filter(|_| is_asked) {
         others.extend(manifest.places.quorum.iter().filter(|it| !address.is_at(it)).cloned());
         let connect = |place: &PlaceInfo| {
             place.check().map_err(Error::Misconfigured)?;

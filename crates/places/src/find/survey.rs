@@ -11,8 +11,10 @@ use tokio::time::timeout;
 use super::{Baseline, Objection};
 use crate::Root;
 
-/// A place that has not answered in this time counts as gone.
+/// For a command that would go on without a place, one that has not answered in this time is gone.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A start waits only this long, since a replica must be ready within 10 s while a place hangs.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What some places have said about a [`Baseline`].
 #[derive(Default)]
@@ -34,7 +36,7 @@ impl Baseline<'_> {
     ) -> Survey {
         let ask = |place: &PlaceInfo| {
             let (place, client) = (place.clone(), connect(place));
-            timeout(ANSWER_TIMEOUT, async move {
+            timeout(SURVEY_TIMEOUT, async move {
                 let client = client?;
                 let root = Root::read(&client).await?;
                 Result::<_>::Ok((self.compare(&place, &client, &root).await?, root))

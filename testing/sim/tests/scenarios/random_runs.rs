@@ -93,7 +93,7 @@ fn failing_mirrors_change_no_answer_and_are_filled_again() {
     assert!(total.saved > 2_000 && total.answers > 5_000, "{total:?}");
 }
 
-const LATE_MIRROR_SEED: u64 = 12;
+const LATE_MIRROR_SEED: u64 = 128;
 
 /// Still open. Most requests to Sydney's mirror fail or are late, and a write takes 1.05 s to show.
 #[test]
