@@ -15,7 +15,7 @@ The rejected options were reasoned about, and not built.
 | What shows that a mirror is ahead? | A tide that has counted, and that is not in the home's chain. | Generations, which the home soon reaches again. A mark in the mirror, which changes its format and helps only after someone has noticed. |
 | Is the mirror's snapshot enough? | No: its tides are listed too. | Otherwise a rollback within one `snapshot-every`, or while no compactor runs, is missed. |
 | How does an operator give newer writes up? | By leaving the mirror out. No command overwrites it. | A flag for that, which would be typed by habit. |
-| How long does a start wait? | 3 s. With 5 s, a replica that could not reach one place of a quorum was not ready within 10 s. A server then goes on asking, at most every 30 s, and exits at an objection. | For ever, which would make every mirror necessary for a start. |
+| How long does a start wait? | 3 s. With 5 s, a replica that could not reach one place of a quorum was not ready within 10 s. Even 3 s was too long there, so a server of a quorum waits until 2 s after it began to open the manifest. A server then goes on asking, at most every 30 s, and exits at an objection. | For ever, which would make every mirror necessary for a start. |
 | Can a move be undone? | Until a second swap of the final manifest commits it. | Undoing it whenever the new home has no manifest. It may have saved writes and been emptied, or a slow command may yet store one. |
 
 ## The cost

@@ -108,7 +108,8 @@ async def go_on_from_london(run, c, loss):
     async with refused:
         await sleep(25)
         status, said = await c.cli("status", who="us-east.admin")
-        assert status == 1 and "belongs to a later home" in said, said
+        assert status == 1, said
+        assert "belongs to a later home" in said, said
         assert not any(it.expected_to_run for it in stopped), "a process of the old one has started"
         await (quorum.replace(c, "london") if c.quorum else mirrors.set_places(c, c.prefixes))
         for node in stopped:

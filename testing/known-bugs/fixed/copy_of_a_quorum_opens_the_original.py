@@ -1,7 +1,7 @@
-"""The three buckets of a stopped quorum are copied to new prefixes, and the original gets bad writes.
-The copies are refused until `places set` has named them. Then they work without the original, as
-"Putting a copy of the bucket back" of docs/runbook/recovery.md says (P1).
-CONTROL=1 does the same with a database in one bucket."""
+"""The three buckets of a stopped quorum are copied to new prefixes, and the original gets bad
+writes. The copies are refused until `places set` has named them. Then they work without the
+original, as "Putting a copy of the bucket back" of docs/runbook/recovery.md says (P1). CONTROL=1
+does the same with a database in one bucket."""
 
 import os
 import re

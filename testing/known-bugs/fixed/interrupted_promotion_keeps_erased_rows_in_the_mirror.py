@@ -1,6 +1,6 @@
-"""`places promote` is interrupted while it copies, and the operator stays with the old home. What it
-has stored in the mirror must be swept, so that a row which is erased later is gone there too (H16,
-M3). CONTROL=1 runs no promotion."""
+"""`places promote` is interrupted while it copies, and the operator stays with the old home. What
+it has stored in the mirror must be swept, so that a row which is erased later is gone there too
+(H16, M3). CONTROL=1 runs no promotion."""
 
 import os
 import re

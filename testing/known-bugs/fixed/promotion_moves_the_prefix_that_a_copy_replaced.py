@@ -1,7 +1,7 @@
 """A database with mirrors is copied to a new prefix, as in "Putting a copy of the bucket back" of
-docs/runbook/recovery.md. The copy is refused until `places set` has named it. Then a promotion moves
-the copy, with every write (P1, M4), and nothing starts on the old prefix.
-CASE=replica starts a replica with a mirror's URL instead. CONTROL=1 makes no copy."""
+docs/runbook/recovery.md. The copy is refused until `places set` has named it. Then a promotion
+moves the copy, with every write (P1, M4), and nothing starts on the old prefix. CASE=replica starts
+a replica with a mirror's URL instead. CONTROL=1 makes no copy."""
 
 import os
 import time

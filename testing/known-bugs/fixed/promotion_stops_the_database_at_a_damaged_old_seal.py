@@ -1,6 +1,6 @@
 """One bit is flipped in the seal of a gatherer that was replaced long ago. `places promote` must
-still move every write and named snapshot (M4, O18, H8). CASE=history loses a file of a named snapshot
-with its twin instead. CONTROL=1 harms nothing."""
+still move every write and named snapshot (M4, O18, H8). CASE=history loses a file of a named
+snapshot with its twin instead. CONTROL=1 harms nothing."""
 
 import os
 import re

@@ -1,6 +1,6 @@
-"""Two places of a quorum are down, the last is promoted with --accept-loss, and the two come back. No
-replica starts on the old places (docs/moves.md), although the promoted bucket answers a second late.
-CONTROL=1 leaves the delay out."""
+"""Two places of a quorum are down, the last is promoted with --accept-loss, and the two come back.
+No replica starts on the old places (docs/moves.md), although the promoted bucket answers a second
+late. CONTROL=1 leaves the delay out."""
 
 import os
 import time

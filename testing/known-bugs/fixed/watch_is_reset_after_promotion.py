@@ -1,5 +1,5 @@
-"""A mirror is added, and promoted soon afterwards. A watch and `changes` must still get the tides that
-`keep` has left (W3, H3, H4). CONTROL=1 leaves the promotion out."""
+"""A mirror is added, and promoted soon afterwards. A watch and `changes` must still get the tides
+that `keep` has left (W3, H3, H4). CONTROL=1 leaves the promotion out."""
 
 import os
 import time

@@ -1,8 +1,8 @@
 """The manifest, its copy and `copies/<id>/newest` go back, the generation marks are lost, and LIST
 fails. A new replica then answers without the newer rows. Breaks O9 and U2.
 
-Cause: all that the replica can read agrees with the old manifest, and a start may not wait for LIST.
-CONTROL=1 keeps the marks."""
+Cause: all that the replica can read agrees with the old manifest, and a start may not wait for
+LIST. CONTROL=1 keeps the marks."""
 
 import os
 import time

@@ -21,7 +21,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
 use tidemark_bucket::{Address, Backoff, Bucket, Env, Error, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::objection::Objection;
 pub use self::order::Baseline;
@@ -29,7 +29,7 @@ pub use self::survey::{ANSWER_TIMEOUT, Survey};
 use crate::places::Places;
 use crate::root::Root;
 
-/// Once one bucket has shown a database, another that it does not list gets this long to answer.
+/// Once one bucket has shown a database, another gets this long to show that it has a different one.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A bucket leads to the home through at most this many former homes.
 const MAX_MOVES: usize = 16;
@@ -60,13 +60,17 @@ impl Places {
     /// As [`Bucket::open_manifest`]. Fails if a place of a quorum answers with another database, as
     /// after a forced promotion, or with a wrong endpoint. It waits briefly for one that is late.
     pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
+        let deadline = Instant::now() + STRAGGLER_TIMEOUT;
         let manifest = self.home().open_manifest().await?;
         let places = self.quorum().into_iter().flat_map(|quorum| quorum.places());
         let late = places.filter(|it| it.bucket().last_read().is_none());
         let late =
             Vec::from_iter(late.filter_map(|it| manifest.places.quorum.get(it.index()).cloned()));
         let baseline = Baseline { bucket: self.home(), manifest: &manifest };
-        let survey = baseline.survey(&late, |place| self.connect(place)).await;
+        let survey =
+            timeout_at(deadline, baseline.survey(&late, |place| self.connect(place))).await;
+        let survey =
+            survey.unwrap_or_else(|_| Survey { unheard: late.clone(), ..Survey::default() });
         Objection::refuse(&survey.objections)?;
         self.unheard.lock().extend(survey.unheard);
         for place in self.quorum().iter().flat_map(|quorum| quorum.places()) {
