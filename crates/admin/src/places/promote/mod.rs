@@ -213,10 +213,8 @@ impl Promotion<'_> {
             _ if matches!(self.root, Root::Mirror(it) if it.value.is_former_home()) => {
                 return Err(unfit(place, format!("it is a former home, and {old} answers")));
             }
-            Root::Home(manifest) => {
-                if self.is_ahead_of(&home, &manifest).await? {
-                    return Ok(Step::Force("it has gone back in time".into()));
-                }
+            Root::Home(manifest) if self.is_ahead_of(&home, &manifest).await? => {
+                return Ok(Step::Force("it has gone back in time".into()));
             }
             _ => {}
         }
