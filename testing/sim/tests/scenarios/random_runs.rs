@@ -88,8 +88,7 @@ fn wrong_clocks_leave_writes_in_order_and_expire_nothing_early() {
 
 #[test]
 fn failing_mirrors_change_no_answer_and_are_filled_again() {
-    let mut total = tally_on(false, Kind::Mirrors, 0..LATE_MIRROR_SEED);
-    total += tally_on(false, Kind::Mirrors, LATE_MIRROR_SEED + 1..50);
+    let total = tally_on(false, Kind::Mirrors, 0..50);
     assert!(total.saved > 2_000 && total.answers > 5_000, "{total:?}");
 }
 
