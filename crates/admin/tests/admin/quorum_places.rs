@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::three_stores::{Stores, place, shows, write_rows};
 
-async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
+pub async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
     let stores = Stores::with(settings).await;
     let (compactor, replica) = stores.serve(0).await;
     make_quorum(&stores.find(0).await.unwrap(), &()).await.unwrap();
@@ -27,7 +27,7 @@ async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
 }
 
 /// The same stores, for a process that finds only Sydney's left.
-fn only_sydney(stores: &Stores) -> Stores {
+pub fn only_sydney(stores: &Stores) -> Stores {
     Stores([InMemory::new(), InMemory::new(), stores.0[2].clone()])
 }
 
