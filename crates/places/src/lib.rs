@@ -38,7 +38,8 @@ mod root;
 mod silence;
 mod spill;
 
-pub use self::find::{Found, find_database, wait_for_database};
+pub use self::find::{ANSWER_TIMEOUT, Baseline, Found, Objection, Survey};
+pub use self::find::{find_database, find_with_objections, wait_for_database};
 pub use self::heal::{Epoch, Healer};
 pub use self::mirror::Mirror;
 pub use self::places::Places;

@@ -49,8 +49,10 @@ pub(super) async fn check_not_given_up(
                 return probe.has_report;
             }
             let sent_at = Instant::now();
-            match shared.places.get_signal(ObjectKey::last_loss_of(log)).await {
-                Ok(found) => *last = Some(Probe { log, sent_at, has_report: found.is_some() }),
+            // The home may have moved meanwhile, and have lost the seals that would have stopped the write.
+            let report = shared.places.get_signal(ObjectKey::last_loss_of(log));
+            match futures::try_join!(report, shared.places.home().manifest()) {
+                Ok((found, _)) => *last = Some(Probe { log, sent_at, has_report: found.is_some() }),
                 Err(_) => PROBE_BACKOFF.wait(shared.bucket.env()).await,
             }
         }
