@@ -356,3 +356,17 @@ async fn many_waiting_writes_are_pushed_before_the_gap_has_passed() {
     let segments = std::collections::BTreeSet::from_iter(futures::future::join_all(writes).await);
     assert!(segments.len() >= 5, "{segments:?}");
 }
+
+/// In memory each of these members takes four times its size in the answer.
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_measured_by_its_answer_and_not_by_its_memory() {
+    let (_, [near, _far]) = two_replicas().await;
+    let add = |n| json!({"op": "add", "table": "t", "key": "a", "field": "s", "member": format!("{n:04}")});
+    let mut session = RequestOptions::default();
+    for first in (0..5000).step_by(limits::OPS) {
+        session = save(&near, (first..first + limits::OPS).map(add).collect(), &session).await;
+    }
+    let keys = vec![RowKey::new("t", "a").unwrap(); limits::ROWS];
+    let rows = near.read(&keys, &session).await.unwrap().value;
+    assert_eq!(rows.iter().flatten().filter(|row| row.sets["s"].len() == 5000).count(), keys.len());
+}
