@@ -44,6 +44,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const TIDE_BYTES_PER_POLL: u64 = FOLD_SIZE / 2;
 /// The first pause after a failure of the disk. See also [`max_disk_backoff`].
 const MIN_DISK_BACKOFF: Duration = Duration::from_secs(1);
+/// The least readahead for the tides that a failed local snapshot had absorbed. Reads fail until
+/// all of them have been read, so even a small replica must read many at once. None stays in memory.
+const MIN_RECOVERY_READAHEAD: usize = 64 << 20;
 
 pub(crate) struct SnapshotManager {
     shared: Arc<Shared>,
@@ -221,8 +224,8 @@ impl SnapshotManager {
             Some((tide.header.tide, sst))
         };
         if self.shared.places.quorum().is_some() {
-            let (passed, memory) =
-                (self.shared.lock().header().clone(), self.shared.budget.backlog);
+            let passed = self.shared.lock().header().clone();
+            let memory = self.shared.budget.backlog.max(MIN_RECOVERY_READAHEAD);
             let tides = passed_tides(&self.shared.places, header, &passed, memory as u64);
             let tides = tides.take((upto - header.tide) as usize);
             return tides

@@ -93,3 +93,22 @@ fn a_replica_stays_within_its_disk_while_it_changes_between_a_local_snapshot_and
         world.converge().await
     });
 }
+
+/// With no compactor, the local snapshot has absorbed hundreds of tides that must be read again.
+#[test]
+fn a_small_replica_of_a_quorum_answers_soon_after_its_local_snapshot_is_damaged() {
+    let mut plan = Plan { quorum: true, compactors: 0, ..Plan::default() };
+    plan.replicas[2].memory = 2_000;
+    run_scenario(plan, async |world| {
+        let [us_east, _, sydney] = regions(world);
+        expect(world, secs(30), "all are ready", || world.replicas.iter().all(Node::is_ready))
+            .await?;
+        for number in 0..100 {
+            world.client().write(us_east, set(&format!("S{number}"), "booked")).await.unwrap();
+        }
+        sleep(secs(12)).await;
+        assert_eq!(sydney.replica_status().unwrap().hold, Hold::All);
+        sydney.damage_disk(1.0);
+        world.shows_everything(sydney, Pull::None).await
+    });
+}
