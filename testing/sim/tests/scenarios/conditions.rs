@@ -92,6 +92,25 @@ fn a_write_that_is_judged_again_has_seen_the_delete_that_made_its_condition_true
 }
 
 #[test]
+fn a_write_that_is_judged_again_after_a_delete_is_not_counted_as_overruled() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        book(world, &["L1", "L2"]).await;
+        let [us_east, _, sydney] = regions(world);
+        for (name, condition, is_saved) in
+            [("L1", exists("other", false), true), ("L2", exists("L2", true), false)]
+        {
+            world.client().write(us_east, delete(name)).await.unwrap();
+            let result = write_if(world, (world.client(), sydney), condition, set(name, "x")).await;
+            assert_eq!((result.is_ok(), shows(world, sydney, name).await), (is_saved, is_saved));
+        }
+        assert!(world.tally().dropped_proposals > 0);
+        assert_eq!(sydney.replica_status().unwrap().overruled_writes, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_write_just_after_its_replica_has_saved_the_row_is_proposed_only_once() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
@@ -123,6 +142,27 @@ fn a_row_that_never_rests_gets_a_refusal_and_not_an_unknown_outcome() {
             futures::join!(join_all((0..350).map(scan)), claim(us_east), claim(sydney));
         let contended = Err(WriteError { outcome: Outcome::Refused, error: Error::Contended });
         assert_eq!((&near, &far), (&contended, &contended));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_takeover_is_not_reported_as_contention() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        let create = async |number: u32| {
+            sleep(millis(10) * number).await;
+            if number == 80 {
+                gatherer(world).kill();
+            }
+            let (name, mut client) = (format!("L{number}"), world.client());
+            client.timeout = secs(2) + millis(250) * (number % 16);
+            write_if(world, (client, sydney), exists(&name, false), set(&name, "x")).await.err()
+        };
+        let failures = Vec::from_iter(join_all((0..120).map(create)).await.into_iter().flatten());
+        assert!(failures.iter().all(|it| it.error != Error::Contended), "{failures:?}");
+        assert!(world.tally().dropped_proposals > 0);
         Ok(())
     });
 }

@@ -334,3 +334,25 @@ fn a_far_replica_keeps_up_with_a_short_tide_gap() {
         Ok(())
     });
 }
+
+/// The delete reaches Sydney while its proposal is undecided, or just after.
+#[test]
+fn an_overruled_write_is_counted_once_however_many_of_its_proposals_are_dropped() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        book(world, us_east, "S1").await;
+        let (keyed, mut deleter) = (proposal(world, set("S1", "late"), false), world.client());
+        let (first, second, deleted) = futures::join!(
+            send(world, sydney, &keyed),
+            send(world, sydney, &keyed),
+            deleter.write(us_east, delete("S1"))
+        );
+        assert!(first.result.is_ok() && second.result.is_ok() && deleted.is_ok());
+        sleep(secs(2)).await;
+        assert!(!shows(world, sydney, "S1").await);
+        assert_eq!(world.tally().dropped_proposals, 1);
+        assert_eq!(sydney.replica_status().unwrap().overruled_writes, 1);
+        Ok(())
+    });
+}

@@ -217,3 +217,24 @@ fn a_replica_stops_showing_a_sealed_log_when_it_resyncs_past_it() {
         world.quiesce().await
     });
 }
+
+#[test]
+#[should_panic(expected = "nobody has counted it")]
+fn an_overruled_write_is_counted_although_its_replica_restarts_before_it_sees_the_delete() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        world.compactors.iter().for_each(Node::pause);
+        let [mut one, mut other] = [(); 2].map(|()| world.client());
+        let (saved, deleted) =
+            futures::join!(one.write(us_east, set("S1", "x")), other.write(sydney, delete("S1")));
+        assert!(saved.is_ok() && deleted.is_ok());
+        us_east.restart();
+        world.compactors.iter().for_each(Node::resume);
+        sleep(secs(10)).await;
+        assert!(!shows(world, us_east, "S1").await);
+        let counts = world.replicas.iter().map(|it| it.replica_status().unwrap().overruled_writes);
+        assert_eq!(counts.sum::<u64>(), 1, "nobody has counted it");
+        Ok(())
+    });
+}
