@@ -11,7 +11,10 @@ pub enum Error {
     #[error("{0}")]
     Invalid(String),
     /// The rows asked for are too much for one answer.
-    #[error("these rows come to more than {} MiB; read fewer at once", limits::ANSWER >> 20)]
+    #[error(
+        "these rows come to more than {} MiB, or take too much memory; read fewer at once",
+        limits::ANSWER >> 20
+    )]
     TooLarge,
     /// The row is too large to be read whole.
     #[error("the row {0:?} is too large to be read whole; read it in pages")]
