@@ -5,41 +5,13 @@ import os
 import re
 import signal
 
-import pytest
 from cluster import REGIONS, send, wait_until
-from fixtures import LIMITED_TOKEN, TOKENS, launch_chromium, op, running_cluster, running_dev, write
-from playwright.sync_api import expect, sync_playwright
+from fixtures import INDEX_FLAGS, LIMITED_TOKEN, TOKENS, op, running_cluster, running_dev, write
+from playwright.sync_api import expect
 
 expect.set_options(timeout=30_000)
 
 MARKUP = "<img src=x onerror=alert(1)>"
-INDEX_FLAGS = ["--hold=all", "--index=loads.by_depot=depot,kg"]
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield launch_chromium(playwright)
-
-
-@pytest.fixture(scope="module")
-def members(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("cluster"), flags=INDEX_FLAGS) as cluster:
-        yield cluster.members
-
-
-@pytest.fixture
-def page(browser):
-    """A page that must throw nothing, break no policy, and ask nobody but its own server."""
-    page = browser.new_page()
-    errors, hosts = [], set()
-    page.on("pageerror", errors.append)
-    page.on("console", lambda line: "Security Policy" in line.text and errors.append(line.text))
-    page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
-    yield page
-    page.close()
-    assert not errors
-    assert len(hosts) == 1
 
 
 def test_it_shows_the_fleet_and_the_bucket(page, members):
@@ -119,6 +91,14 @@ def test_a_replica_asks_only_the_mirror_that_it_uses(page, tmp_path):
         expect(page.locator("#size-note")).to_contain_text("in 2 buckets of 3")
         stats = json.loads(send("GET", members["store-sydney"].url + "/_store/stats"))
         assert "replica-1" not in stats["clients"]
+
+
+def test_it_warns_of_a_mirror_that_is_lost(page, tmp_path):
+    with running_dev(tmp_path) as members:
+        page.goto(members["replica-1"].url)
+        expect(page.locator("#spare")).to_contain_text("A mirror can be lost")
+        os.kill(members["store-london"].pid, signal.SIGKILL)
+        expect(page.locator("#spare.warning")).to_contain_text("A mirror is failing")
 
 
 def test_among_a_thousand_replicas_it_names_those_that_are_behind(page, members):
