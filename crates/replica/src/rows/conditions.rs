@@ -70,7 +70,9 @@ pub(crate) async fn check_conditions<T>(
                 ControlFlow::Continue(unfinished) => unfinished,
             };
         if Instant::now() >= deadline {
-            return Err(Error::Contended);
+            // Only a change of its row makes a finding useless.
+            let has_changed = of_large.iter().any(Option::is_some);
+            return Err(if has_changed { Error::Contended } else { Error::Timeout });
         }
         let is_large = |&index: &usize| {
             let Condition { row, test } = &conditions[index];

@@ -8,10 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{
-    Condition, Dot, ElementRange, Op, Position, Precondition, RowKey, Test, TideNo, WriteKey,
-};
+use tidemark_crdt::{Condition, Dot, Op, Position, Precondition, RowKey, Test, TideNo, WriteKey};
 use tokio::time::Instant;
 
 use super::KeyedAnswer;
@@ -66,14 +63,8 @@ impl Guards {
     /// Whether to give up the undecided `proposal`, because a tide has changed a guard and so it
     /// will be dropped. A write has at most two in flight, however often its rows change.
     pub fn give_up_if_overtaken(&mut self, state: &State, proposal: Dot) -> bool {
-        let is_changed = |row: &RowKey| {
-            let hash = KeyHash::of(row.as_bytes());
-            let tides = state.layers().tides_after(self.checked).into_iter().flatten();
-            // A filter's answer is not enough, since the client may be told that this was refused.
-            tides.filter(|(_, tide)| tide.may_contain(row, hash)).any(|(_, tide)| {
-                matches!(tide.resident_row(row, &ElementRange::EMPTY), Some(Ok(Some(_))))
-            })
-        };
+        // A filter's answer is not enough, since the client may be told that this was refused.
+        let is_changed = |row: &RowKey| state.layers().has_changed(row, self.checked);
         let is_only_one = self.overtaken.is_none_or(|last| state.header().vector.includes(last));
         let gives_up = is_only_one && self.rows.iter().any(is_changed);
         if gives_up {
