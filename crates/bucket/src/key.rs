@@ -113,9 +113,61 @@ pub enum ObjectKey {
     /// A command's request that the compactor leave it time to swap the manifest. It is stored among
     /// the copies, which an operator may write.
     TurnRequest,
+    /// The [marks](crate::format::Continuity) that show whether a place of a quorum has gone back,
+    /// under this version of the list of places. They are stored among the copies.
+    Continuity(u32),
+    /// A second object in the same place of a quorum, so that the loss of one changes no answer of
+    /// that place. It is stored among the copies, and is encoded as its original is.
+    Twin(Original),
+}
+
+/// The [`ObjectKey`] of an object that has an [`ObjectKey::Twin`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[allow(missing_docs, reason = "each is the key of the same name")]
+pub enum Original {
+    Segment(Position),
+    Tide(Nonce, TideNo),
+    TideCopy(TideNo, Nonce),
+    Vote(u32),
+    Continuity(u32),
+}
+
+impl Original {
+    /// The object's key.
+    pub fn key(self) -> ObjectKey {
+        match self {
+            Self::Segment(position) => ObjectKey::Segment(position),
+            Self::Tide(term, tide) => ObjectKey::Tide(term, tide),
+            Self::TideCopy(tide, term) => ObjectKey::TideCopy(tide, term),
+            Self::Vote(version) => ObjectKey::Vote(version),
+            Self::Continuity(version) => ObjectKey::Continuity(version),
+        }
+    }
 }
 
 impl ObjectKey {
+    /// The key of this object's twin in a quorum, if it has one.
+    pub fn twin(self) -> Option<Self> {
+        Some(Self::Twin(match self {
+            Self::Segment(position) => Original::Segment(position),
+            Self::Tide(term, tide) => Original::Tide(term, tide),
+            Self::TideCopy(tide, term) => Original::TideCopy(tide, term),
+            Self::Vote(version) => Original::Vote(version),
+            Self::Continuity(version) => Original::Continuity(version),
+            _ => return None,
+        }))
+    }
+
+    /// This key and its twin's. Panics if it has none.
+    pub fn with_twin(self) -> [Self; 2] {
+        [self, self.twin().expect("this kind of object has a twin")]
+    }
+
+    /// The key of the object whose twin this is, or else this key.
+    pub fn original(self) -> Self {
+        if let Self::Twin(original) = self { original.key() } else { self }
+    }
+
     /// The key of a second copy of the last report that gives up segments of `log`. Unlike the first,
     /// it can be found without LIST.
     pub fn last_loss_of(log: LogId) -> Self {
@@ -152,6 +204,21 @@ impl ObjectKey {
                 ["saved", log] => Self::SavedMark(log.parse().ok()?),
                 ["orphan", log, saved, owner] => {
                     Self::OrphanMark(log.parse().ok()?, saved.parse().ok()?, Nonce::parse(owner)?)
+                }
+                ["continuity", version] => Self::Continuity(version.parse().ok()?),
+                ["twin", "log", log, seq] => {
+                    let position = Position { log: log.parse().ok()?, seq: seq.parse().ok()? };
+                    Self::Twin(Original::Segment(position))
+                }
+                ["twin", "term", term, tide] => {
+                    Self::Twin(Original::Tide(Nonce::parse(term)?, tide.parse().ok()?))
+                }
+                ["twin", "adopted", term, tide] => {
+                    Self::Twin(Original::TideCopy(tide.parse().ok()?, Nonce::parse(term)?))
+                }
+                ["twin", "ballot", version] => Self::Twin(Original::Vote(version.parse().ok()?)),
+                ["twin", "continuity", version] => {
+                    Self::Twin(Original::Continuity(version.parse().ok()?))
                 }
                 ["whole"] => Self::WholeSnapshot,
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
@@ -217,6 +284,18 @@ impl fmt::Display for ObjectKey {
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::Vote(version) => write!(f, "copies/vote-{version}"),
+            Self::Continuity(version) => write!(f, "copies/continuity-{version}"),
+            Self::Twin(original) => match original {
+                Original::Segment(Position { log, seq }) => {
+                    write!(f, "copies/twin-log-{log}-{seq:012}")
+                }
+                Original::Tide(term, tide) => write!(f, "copies/twin-term-{term}-{tide:012}"),
+                Original::TideCopy(tide, term) => {
+                    write!(f, "copies/twin-adopted-{term}-{tide:012}")
+                }
+                Original::Vote(version) => write!(f, "copies/twin-ballot-{version}"),
+                Original::Continuity(version) => write!(f, "copies/twin-continuity-{version}"),
+            },
             Self::TurnRequest => write!(f, "copies/turn"),
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),

@@ -151,6 +151,7 @@ impl StatusTracker {
             Some(ObjectKey::File(_) | ObjectKey::FileTwin(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)
+                | ObjectKey::Twin(_)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::SavedMark(_)
@@ -163,6 +164,7 @@ impl StatusTracker {
                 | ObjectKey::WholeSnapshot
                 | ObjectKey::TurnRequest
                 | ObjectKey::Vote(_)
+                | ObjectKey::Continuity(_)
                 | ObjectKey::LossReport(_)
                 | ObjectKey::OrphanMark(..)
                 | ObjectKey::Scratch(_)

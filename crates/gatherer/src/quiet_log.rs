@@ -8,7 +8,7 @@
 
 use tidemark_bucket::{Priority, Result, Task};
 use tidemark_crdt::{Position, Seq};
-use tidemark_log::{LogEnd, NoSegment, Search, SegmentReader};
+use tidemark_log::{LogEnd, SegmentReader};
 use tokio::time::Instant;
 
 /// The periodic check of one log.
@@ -34,7 +34,7 @@ impl QuietCheck {
         if self.check.is_none() && Instant::now() >= self.due && may_check {
             self.due = Instant::now() + self.log.quiet_check_times().1;
             let log = self.log.clone();
-            let check = async move { log.examine(slot, NoSegment::Free, Search::NextSlot).await };
+            let check = async move { log.check_quiet(slot).await };
             self.check = Some((slot.seq, self.log.home().env().spawn(check)));
         }
     }

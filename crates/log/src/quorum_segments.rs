@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Seal, Segment, Slot, may_be_seal};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
 use tidemark_crdt::{Position, Seq};
-use tidemark_places::{Kind, Place, Quorum, Subset, Verdict};
+use tidemark_places::{Answers, Kind, Place, Quorum, Subset, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::log_end::MAX_LISTED;
@@ -75,7 +75,7 @@ impl QuorumSegments {
     }
 
     async fn fetch_segment(&self, key: ObjectKey) -> Result<Option<Slot<Segment>>> {
-        let ask_all = async || match self.quorum.read_slot(key).await? {
+        let ask_all = async || match self.quorum.probe_slot(key).await? {
             Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
             Verdict::Free => {
                 self.note_end();
@@ -111,26 +111,21 @@ impl QuorumSegments {
         if let Some(place) = self.expected_place() {
             return place.bucket().head(key).await;
         }
-        let size = Box::pin(self.size_in_any_place(key)).await?;
+        let sizes = self.quorum.ask_until(Kind::SegmentRead, |it| it.slot_size(key), has_size);
+        let size = Box::pin(sizes).await?.into_pairs().find_map(|(_, size)| size);
         if size.is_none() {
             self.note_end();
         }
         Ok(size)
     }
 
-    async fn size_in_any_place(&self, key: ObjectKey) -> Result<Option<u64>> {
-        let head = |place: Place| async move { place.bucket().head(key).await };
-        let sizes =
-            self.quorum.ask_until(Kind::SegmentRead, head, |it| it.count(Option::is_some) > 0);
-        Ok(sizes.await?.into_pairs().find_map(|(_, size)| size))
-    }
-
     /// The first of the few slots after `head` from which on all are absent. One before a segment may
     /// be a hole.
     pub async fn first_absent_after(&self, head: Position) -> Option<Seq> {
         let probe = |seq| async move {
-            let size = self.size_in_any_place(ObjectKey::Segment(Position { seq, ..head })).await;
-            matches!(size, Ok(None)).then_some(seq)
+            let head = |place: Place| place.slot_size(ObjectKey::Segment(Position { seq, ..head }));
+            let sizes = self.quorum.ask_to_decide(Kind::SegmentRead, head, has_size).await;
+            sizes.is_ok_and(|it| !has_size(&it)).then_some(seq)
         };
         let slots = head.seq + 1..=head.seq + SLOTS_AHEAD;
         let first = join_all(slots.map(probe)).await.into_iter().rev().map_while(|it| it).last();
@@ -145,12 +140,22 @@ impl QuorumSegments {
         }
     }
 
-    /// Notes that the place at `index` has the segment for which the probes wait.
-    fn note_found_in(&self, index: usize) -> LogEnd {
-        if self.expected_place().is_none_or(|expected| expected.index() != index) {
+    /// Notes that the place at `index` has the segment for which the probes wait, or else that a twin has.
+    fn note_found_in(&self, index: Option<usize>) -> LogEnd {
+        if self.expected_place().is_none_or(|expected| Some(expected.index()) != index) {
             self.known.lock().ask_all_until = Some(Instant::now() + ASK_ALL_FOR);
         }
         LogEnd::Filled
+    }
+
+    /// Looks in every place for the segment of `slot`. Only a loss makes it wait for a slow one.
+    pub async fn check_quiet(&self, slot: Position) -> Result<LogEnd> {
+        let was_stored = self.known.lock().acknowledged >= slot.seq;
+        match self.quorum.probe_slot::<Segment>(ObjectKey::Segment(slot)).await? {
+            Verdict::Entry(index, ..) => Ok(self.note_found_in(index)),
+            Verdict::Free if !was_stored => Ok(LogEnd::Open),
+            _ => self.examine(slot, Search::NextSlot).await,
+        }
     }
 
     /// Examines `slot`, at which the log seems to end.
@@ -210,6 +215,10 @@ impl QuorumSegments {
             Verdict::Damaged(error) => Err(error),
         }
     }
+}
+
+fn has_size(sizes: &Answers<Option<u64>>) -> bool {
+    sizes.count(Option::is_some) > 0
 }
 
 impl SlotSource<Segment> for QuorumSegments {

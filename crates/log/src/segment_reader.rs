@@ -84,6 +84,14 @@ impl SegmentReader {
         }
     }
 
+    /// Looks further for the segment of `slot`, while the log is quiet. This decides no end.
+    pub async fn check_quiet(&self, slot: Position) -> Result<LogEnd> {
+        match &self.quorum {
+            Some(quorum) => quorum.check_quiet(slot).await,
+            None => self.examine(slot, NoSegment::Free, Search::NextSlot).await,
+        }
+    }
+
     /// In a quorum, a slot soon after `head` from which on no segment was saved before this call.
     pub async fn first_absent_after(&self, head: Position) -> Option<Seq> {
         self.quorum.as_ref()?.first_absent_after(head).await

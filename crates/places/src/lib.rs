@@ -43,7 +43,7 @@ pub use self::heal::{Epoch, Healer};
 pub use self::mirror::Mirror;
 pub use self::places::Places;
 pub use self::quorum::{
-    Answers, Filled, Kind, Place, Promise, Quorum, Rest, Subset, Verdict, Votes,
+    Answers, Filled, Kind, Place, Promise, Quorum, Rest, Subset, Unfit, Verdict, Votes,
 };
 pub use self::read::{ReadLimits, until_late};
 pub use self::root::Root;

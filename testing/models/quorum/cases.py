@@ -6,12 +6,13 @@ from functools import partial
 from multiprocessing import Pool
 from typing import NamedTuple
 
-from . import register, segments, tides
+from . import register, segments, tides, twins
 from .faults import Faults
 from .search import Outcome
 from .whole import schedule
 
 SMALL_MODELS = {"segments": segments.check, "tides": tides.check, "register": register.check}
+TWIN_MODELS = {"twin slot": twins.check_slot, "twin votes": twins.check_votes}
 SURVIVED = ("silent", "forgets 0", "two 0")
 QUICK_SEEDS, ALL_SEEDS, MAX_FAILING_SEEDS = 60, 5_000, 20_000
 
@@ -29,6 +30,9 @@ TABLE = [
             (model, "healed 0", "design", "no_heal heal_only_free pause_outlives_heal"),
         ]
     ),
+    *((it, "loses", "design", "saved_without_twin sealed_without_twin") for it in TWIN_MODELS),
+    ("twin slot", "emptied", "design", "no_marks no_copying seal_keeps_twin owner_outlives_loss"),
+    ("twin votes", "emptied", "design", "no_marks accept_unpromised"),
     ("segments", "silent", "drain_by_two", "stored_in_one drain_by_one"),
     ("segments", "forgets 0", "", "drain_by_two"),
     ("tides", "silent", "", "unconfirmed head_takes_seal no_fence no_snapshot_check"),
@@ -81,7 +85,7 @@ def judge(seeds: int, case: Case) -> tuple[Outcome, float]:
         tried = range(first, first + (MAX_FAILING_SEEDS if case.must_fail else seeds))
         outcome = schedule.check(case.switch, faults, tried)
     else:
-        outcome = SMALL_MODELS[case.model](case.switch, faults)
+        outcome = (SMALL_MODELS | TWIN_MODELS)[case.model](case.switch, faults)
     return outcome, time.process_time() - began
 
 

@@ -7,7 +7,9 @@ two P        One bucket with two places, of which P forgets. Neither is silent.
 outage P     Place 2 is down for everyone all the time, and P forgets.
 scattered    Each key may be lost in one place, and other keys in others. None is silent.
 healed P     `silent` until the log has ended and is healed, and then `forgets P`.
-pair P       `silent` and `forgets P` at once. This is NOT survived.
+pair P       `silent` and `forgets P` at once, and nothing shows the loss. This is NOT survived.
+loses        `silent`, and any one object or twin is lost. Only `twins` has this fault and the next.
+emptied      `silent`, and place 0 is emptied, which the marks show.
 """
 
 from collections.abc import Collection

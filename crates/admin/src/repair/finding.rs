@@ -70,6 +70,8 @@ pub enum Remedy {
     RestoreFile,
     /// Give one place of a quorum what the others show that it should have.
     RestoreInPlace,
+    /// Let a place that has gone back count again, although a third place does not answer.
+    TrustPlace,
     /// Give up some tides, and begin a new term in their place.
     Truncate {
         /// The last tide that is kept.
@@ -272,6 +274,11 @@ impl Finding {
             Remedy::RestoreFile => {
                 write!(f, "  Lost: nothing.\n{action}store it again from an intact copy.")
             }
+            Remedy::TrustPlace => write!(
+                f,
+                "  Lost: any recent writes that only this place and the silent one had.\n\
+                 {action}refill it from the place that answers."
+            ),
             Remedy::RestoreInPlace => write!(f, "  Lost: nothing.\n{action}store it there again."),
             Remedy::Truncate { after, last, proposals, rows, lacks_segments } => write!(
                 f,

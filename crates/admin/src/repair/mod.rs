@@ -82,9 +82,23 @@ pub async fn repair(
     accept_loss: bool,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
+    let store = store.into();
+    let mut findings = Vec::new();
+    if accept_loss {
+        findings = places::give_up_silent_place(&store).await?;
+    }
+    findings.extend(repair_objects(store, accept_loss, progress).await?);
+    Ok(findings)
+}
+
+async fn repair_objects(
+    store: Store,
+    accept_loss: bool,
+    progress: Arc<dyn Progress>,
+) -> Result<Vec<Finding>> {
     let mut findings: Vec<Finding> = Vec::new();
     let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
-    let (store, problem) = &check_manifest(store.into()).await?;
+    let (store, problem) = &check_manifest(store).await?;
     if let Some((problem, quorum)) = problem.clone().zip(store.quorum()) {
         findings
             .push(places::choose_manifest(store, quorum, problem, accept_loss, &*progress).await?);

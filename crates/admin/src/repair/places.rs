@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, Terms};
-use tidemark_places::Quorum;
+use tidemark_places::{Place, Quorum};
 
 use super::manifest::successor_of;
 use super::{Finding, Remedy, announce};
-use crate::verify::{Cure, History, Problem, Register, WeakSlot, find_weak_slots};
+use crate::verify::{Cure, Damage, History, Problem, Register, WeakSlot, find_weak_slots};
 use crate::{Progress, Result, Store};
 
 const MAX_CONCURRENT_WRITES: usize = 64;
@@ -57,6 +58,19 @@ pub(super) async fn choose_manifest(
     Ok(finding)
 }
 
+/// Lets a place that has gone back count again, although another does not answer. Nothing else can be
+/// read before that.
+pub(super) async fn give_up_silent_place(store: &Store) -> Result<Vec<Finding>> {
+    let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
+    let key = ObjectKey::Continuity(quorum.version());
+    let finding = |place: &Place| Finding {
+        problem: Problem::in_place(place, key, Damage::Missing),
+        remedy: Remedy::TrustPlace,
+        applied: true,
+    };
+    Ok(quorum.catch_up_without_third().await?.iter().map(finding).collect())
+}
+
 /// Gives each place the manifest, the vote and the slots that it has lost.
 pub(super) async fn restore_places(
     store: &Store,
@@ -74,9 +88,12 @@ pub(super) async fn restore_places(
         Some(found.unwrap_or(&known).clone()).filter(|it| it.rank() >= known.rank())
     };
     let applied = act && !weaknesses.is_empty() && quorum.recover(&known, same).await?;
+    if applied {
+        quorum.catch_up().await?;
+    }
     let mut findings = Vec::from_iter(weaknesses.into_iter().map(|it| finding(it, applied)));
 
-    let mend = |WeakSlot { problem, cure }| async move {
+    let mend = |WeakSlot { problem, cure, .. }| async move {
         let Some(Cure { place, key, old, new }) = cure else {
             return Result::<_>::Ok(Finding { problem, remedy: Remedy::Unneeded, applied: false });
         };
@@ -86,7 +103,9 @@ pub(super) async fn restore_places(
                 || place.bucket().get(key).await? == Some(new));
         Ok(finding(problem, applied))
     };
-    let cures = stream::iter(find_weak_slots(store, history).await?).map(mend);
+    let mut weak = find_weak_slots(store, history).await?;
+    weak.retain(|it| it.is_certain);
+    let cures = stream::iter(weak).map(mend);
     findings.extend(cures.buffered(MAX_CONCURRENT_WRITES).try_collect::<Vec<_>>().await?);
     Ok(findings)
 }

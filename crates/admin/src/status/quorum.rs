@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use tidemark_bucket::format::{Manifest, TideHeader};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result};
-use tidemark_places::{Place, Quorum, Root};
+use tidemark_places::{Place, Quorum, Root, Unfit};
 use tokio::time::timeout;
 
 use super::PlaceStatus;
@@ -27,7 +27,15 @@ pub(super) async fn look(
         let late = Error::Unreachable(format!("no answer in {PLACE_TIMEOUT:?}"));
         timeout(PLACE_TIMEOUT, Contents::read(place, manifest)).await.unwrap_or(Err(late))
     };
-    let found = join_all(Vec::from_iter(quorum.places().iter().map(read))).await;
+    let reads = join_all(Vec::from_iter(quorum.places().iter().map(read)));
+    let (mut found, unfit) = futures::join!(reads, timeout(PLACE_TIMEOUT, quorum.unfit_places()));
+    let unfit = unfit.ok().and_then(Result::ok);
+    for (&index, unfit) in unfit.iter().flatten() {
+        found[index] = Err(Error::Unreachable(match unfit {
+            Unfit::GoneBack => "it has been emptied or rolled back, and has yet to catch up".into(),
+            Unfit::TakesNoWrites => "it does not take the compactor's writes".into(),
+        }));
+    }
     // The files of an older manifest may have been swept meanwhile.
     let published = found.iter().flatten().filter_map(|it| it.manifest.as_deref());
     let newest = published.chain([manifest]).max_by_key(|it| it.generation).unwrap_or(manifest);
@@ -53,7 +61,7 @@ pub(super) async fn look(
     let are_stored = newest.files().all(|file| {
         sound().filter(|it| has(it, file.key(), file.size())).count() >= Quorum::MAJORITY
     });
-    let spare = if are_stored && !manifest.places.is_moving() {
+    let spare = if are_stored && unfit.is_some() && !manifest.places.is_moving() {
         sound().count().saturating_sub(Quorum::MAJORITY)
     } else {
         0

@@ -32,6 +32,7 @@ impl Object {
 impl Holding {
     /// What the `bytes` under `key` are. Damage is an error.
     pub(super) fn of(key: ObjectKey, bytes: &Bytes) -> Result<Self> {
+        let key = key.original();
         match key {
             ObjectKey::Segment(_) => Self::of_slot::<Segment>(key, bytes),
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {

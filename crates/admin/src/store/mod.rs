@@ -17,12 +17,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{
     Bucket, Env, Listed, ObjectKey, Prefix, Result, Revision, Versioned, read_confirmed,
 };
 use tidemark_places::{Answers, Kind, Place, Places, Quorum};
+use tokio::time::Instant;
 
 pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::{Chain, refuse_during_move};
@@ -30,6 +32,9 @@ pub(crate) use self::merge::{Holding, Object};
 
 /// No region is this far away, so the only place that never answers sooner counts as silent.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+
+/// A command sends many requests, which share a check that two places can do without the third.
+const CHECK_TTL: Duration = Duration::from_secs(1);
 
 /// The objects of one database. Clones share what they have noticed.
 #[derive(Clone)]
@@ -124,7 +129,7 @@ impl Store {
             }
             request(place)
         };
-        let places = quorum.places();
+        let (places, began) = (quorum.places(), Instant::now());
         let slow = places.iter().filter(|it| it.bucket().min_rtt() > MAX_ROUND_TRIP);
         if let [slow] = Vec::from_iter(slow)[..] {
             self.leave_out(slow);
@@ -132,8 +137,14 @@ impl Store {
         let asked =
             Vec::from_iter(places.iter().filter(|it| !self.is_left_out(it)).map(Place::index));
         let suffice = |answers: &Answers<T>| asked.iter().all(|&it| answers.get(it).is_some());
-        let answers =
+        let mut answers =
             quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice).await?;
+        if let Some(index) = answers.unheard()
+            && let Err(why) =
+                quorum.check_without(index, began.checked_sub(CHECK_TTL).unwrap_or(began)).await
+        {
+            answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
+        }
         places
             .iter()
             .filter(|it| answers.get(it.index()).is_none())
@@ -195,7 +206,19 @@ impl Store {
             Some((place.index(), object.as_ref()?.stored.revision.clone()))
         };
         let revisions = answers.iter().filter_map(revision).collect();
-        Ok(merge::merged(&objects).map(|it| Held { value: it.stored.value.clone(), revisions }))
+        let merged = merge::merged(&objects);
+        let mut value = merged.map(|it| it.stored.value.clone());
+        // A gatherer takes an entry from a twin too.
+        if let Some(twin) = slot_twin(key)
+            && merged.is_none_or(|it| it.holding > Holding::RepairSeal)
+        {
+            let twins = self.read_each(quorum, twin).await?.into_iter().filter_map(|it| it.1);
+            if let Some(entry) = twins.into_iter().find(|it| it.holding == Holding::Entry) {
+                self.weak.lock().insert(key);
+                value = Some(entry.stored.value);
+            }
+        }
+        Ok(value.map(|value| Held { value, revisions }))
     }
 
     /// The decoded object at `key`. Damage in transit is not taken for damage in the store.
@@ -214,7 +237,10 @@ impl Store {
         let Some(quorum) = self.quorum() else { return self.home().put(key, bytes).await };
         let put = |place: Place| {
             let bytes = bytes.clone();
-            async move { place.bucket().put(key, bytes).await }
+            async move {
+                place.bucket().put(key, bytes.clone()).await?;
+                put_twin(place.bucket(), key, bytes).await
+            }
         };
         self.ask(quorum, Kind::write_of(key), put).await.map(drop)
     }
@@ -239,7 +265,14 @@ impl Store {
         let swap = |index: usize, bucket: Bucket| {
             let (old, new) =
                 (old.as_ref().and_then(|it| it.revisions.get(&index).cloned()), new.clone());
-            async move { Ok(bucket.swap_or_create(key, new, old).await?.is_some()) }
+            let has_twins = self.quorum().is_some();
+            async move {
+                let is_swapped = bucket.swap_or_create(key, new.clone(), old).await?.is_some();
+                if is_swapped && has_twins {
+                    put_twin(&bucket, key, new).await?;
+                }
+                Ok(is_swapped)
+            }
         };
         let Some(quorum) = self.quorum() else { return swap(0, self.home().clone()).await };
         let swaps =
@@ -249,10 +282,23 @@ impl Store {
 
     pub(crate) async fn delete(&self, keys: &[ObjectKey]) -> Result<()> {
         match self.quorum() {
-            Some(quorum) => quorum.delete(keys).await,
+            Some(quorum) => {
+                let twins = keys.iter().filter_map(|&key| slot_twin(key));
+                quorum.delete(&Vec::from_iter(twins.chain(keys.iter().copied()))).await
+            }
             None => self.home().delete(keys).await,
         }
     }
+}
+
+/// The twin of a slot, or of a tide's copy.
+fn slot_twin(key: ObjectKey) -> Option<ObjectKey> {
+    key.twin().filter(|_| !matches!(key, ObjectKey::Vote(_) | ObjectKey::Continuity(_)))
+}
+
+/// Makes the twin of a slot agree with the `bytes` that a command has put in that slot.
+async fn put_twin(place: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
+    OptionFuture::from(slot_twin(key).map(|twin| place.put(twin, bytes))).await.unwrap_or(Ok(()))
 }
 
 /// Damage counts only if it comes twice with the same bytes, since `repair` overwrites it.

@@ -38,8 +38,8 @@ pub(crate) async fn check_manifest_copy(
             }
             _ => false,
         },
-        // Only the pointer shows that a copy was stored.
-        None => store.head(ObjectKey::NewestCopy).await?.is_none(),
+        // The first manifest may have no copy yet, unless the pointer shows that one was stored.
+        None => manifest.generation == 0 && store.head(ObjectKey::NewestCopy).await?.is_none(),
     };
     if is_sound {
         return Ok(None);

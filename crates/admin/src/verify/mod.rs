@@ -70,6 +70,9 @@ pub struct Report {
     pub unreached: BTreeSet<String>,
     /// How many files each place of a quorum has yet to get from the others, unless that is none.
     pub uncopied: BTreeMap<String, usize>,
+    /// The slots that only one place was seen to have. A silent place may have them too, or their
+    /// owner has died before it stored them twice.
+    pub in_one_place: BTreeSet<ObjectKey>,
 }
 
 /// The objects of a database that the manifest does not name.
@@ -98,7 +101,8 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
         is_harmless = is_harmless && history.is_harmless(store, problem).await?;
     }
     let bad_copy = check_manifest_copy(store, &history).await?;
-    let weak_slots = find_weak_slots(store, &history).await?;
+    let (weak_slots, unproven): (Vec<_>, Vec<_>) =
+        find_weak_slots(store, &history).await?.into_iter().partition(|it| it.is_certain);
     let History { walk, tides, segments, mut problems, .. } = history;
     is_harmless &= weak_slots.iter().all(|it| it.cure.is_none());
     problems.extend(weak_slots.into_iter().map(|it| it.problem));
@@ -141,6 +145,7 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
         other_databases,
         unreached: store.unreached(),
         uncopied: counts,
+        in_one_place: unproven.into_iter().map(|it| it.problem.key).collect(),
     })
 }
 

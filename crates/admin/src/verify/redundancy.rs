@@ -20,6 +20,8 @@ pub(crate) struct WeakSlot {
     pub problem: Problem,
     /// What to store, unless the object only waits for the sweeper.
     pub cure: Option<Cure>,
+    /// Otherwise a silent place may have the object, or it may never have been in two places.
+    pub is_certain: bool,
 }
 
 /// A conditional PUT in one place.
@@ -35,6 +37,7 @@ struct Holders {
     key: ObjectKey,
     slots: Vec<(Place, Option<Object>)>,
     copies: Vec<(Place, Option<Object>)>,
+    twins: Vec<(Place, Option<Object>)>,
     silent: usize,
 }
 
@@ -44,8 +47,8 @@ pub(crate) async fn find_weak_slots(store: &Store, history: &History) -> Result<
     let terms = history.walk.manifest.terms.list.windows(2);
     let terms = terms.filter(|pair| pair[0].version == quorum.version());
     let fences = BTreeSet::from_iter(terms.map(|pair| ObjectKey::Tide(pair[0].id, pair[1].first)));
-    let slots = store.weak_objects().into_iter().filter_map(|key| match key {
-        ObjectKey::Segment(_) | ObjectKey::Tide(..) => Some(key),
+    let slots = store.weak_objects().into_iter().filter_map(|key| match key.original() {
+        slot @ (ObjectKey::Segment(_) | ObjectKey::Tide(..)) => Some(slot),
         ObjectKey::TideCopy(tide, term) => Some(ObjectKey::Tide(term, tide)),
         _ => None,
     });
@@ -59,7 +62,7 @@ pub(crate) async fn find_weak_slots(store: &Store, history: &History) -> Result<
         key if history.problems.iter().any(|it| it.key == key && it.needed) => Vec::new(),
         key => holders.lacking_entry(history.needs(key, &manifest)),
     };
-    Ok(found.iter().flat_map(judge).collect())
+    Ok(found.iter().flat_map(|it| judge(it).into_iter().chain(it.damaged_twins())).collect())
 }
 
 /// How much the database depends on the entry of a slot.
@@ -99,7 +102,19 @@ impl Holders {
             Some(copy) => store.read_each(quorum, copy).await?,
             None => Vec::new(),
         };
-        Ok(Self { key, silent: quorum.places().len() - slots.len(), slots, copies })
+        let twins = store.read_each(quorum, key.with_twin()[1]).await?;
+        Ok(Self { key, silent: quorum.places().len() - slots.len(), slots, copies, twins })
+    }
+
+    /// A damaged twin is cured with what the slot of its place holds.
+    fn damaged_twins(&self) -> impl Iterator<Item = WeakSlot> {
+        let is_damaged = |it: &Object| it.holding == Holding::Damage;
+        let damaged = self.twins.iter().filter(move |(_, it)| it.as_ref().is_some_and(is_damaged));
+        damaged.map(move |held @ (place, _)| {
+            let slot = self.slots.iter().find(|it| it.0.index() == place.index());
+            let intact = slot.and_then(|it| it.1.as_ref()).filter(|it| !is_damaged(it));
+            WeakSlot::new(self.key.with_twin()[1], held, intact.map(|it| it.stored.value.clone()))
+        })
     }
 
     /// For the slot that ends a term, whose gatherer may only be paused (rule L5).
@@ -108,12 +123,13 @@ impl Holders {
         let seals = self.slots.iter().filter(|(_, it)| it.as_ref().is_some_and(is_seal)).count();
         let is_lacking = |object: &Option<Object>| match object {
             Some(object) => object.holding == Holding::Damage,
-            None => seals + self.silent < Quorum::MAJORITY,
+            None => seals < Quorum::MAJORITY,
         };
-        let lacking = self.slots.iter().filter(|(_, object)| is_lacking(object));
-        lacking
-            .map(|held| WeakSlot::new(self.key, held, Some(Seal::FINAL.encode(self.key))))
-            .collect()
+        let weak = |held: &(Place, Option<Object>)| WeakSlot {
+            is_certain: held.1.is_some() || seals + self.silent < Quorum::MAJORITY,
+            ..WeakSlot::new(self.key, held, Some(Seal::FINAL.encode(self.key)))
+        };
+        self.slots.iter().filter(|(_, object)| is_lacking(object)).map(weak).collect()
     }
 
     fn lacking_entry(&self, need: Need) -> Vec<WeakSlot> {
@@ -123,6 +139,10 @@ impl Holders {
         let entries =
             self.slots.iter().chain(&self.copies).filter(|it| holds(&it.1, Holding::Entry));
         let mut holders = BTreeSet::from_iter(entries.clone().map(|(place, _)| place.index()));
+        let entries = entries.chain(self.twins.iter().filter(|it| holds(&it.1, Holding::Entry)));
+        // A twin shows that its place has had the entry.
+        let had_it = BTreeSet::from_iter(entries.clone().map(|(place, _)| place.index()));
+        let was_stored = need == Need::TwoPlaces || had_it.len() >= Quorum::MAJORITY;
         let entry = entries.flat_map(|(_, object)| object).next().filter(|_| need != Need::None);
         let entry = entry.map(|it| it.stored.value.clone());
         let copies = self.copies.iter().filter_map(|held| Some((copy_key(self.key)?, held)));
@@ -142,10 +162,9 @@ impl Holders {
         // To fill a free key is safe, since the owner's own PUT could land there at any time.
         for &(key, held @ (place, _)) in all.iter().filter(|it| it.1.1.is_none() && entry.is_some())
         {
-            let is_short =
-                need == Need::TwoPlaces && holders.len() + self.silent < Quorum::MAJORITY;
-            if is_short && holders.insert(place.index()) {
-                weak.push(WeakSlot::new(key, held, entry.clone()));
+            if holders.len() < Quorum::MAJORITY && holders.insert(place.index()) {
+                let is_certain = was_stored && holders.len() + self.silent <= Quorum::MAJORITY;
+                weak.push(WeakSlot { is_certain, ..WeakSlot::new(key, held, entry.clone()) });
             }
         }
         weak
@@ -160,7 +179,7 @@ impl WeakSlot {
             None => Damage::Missing,
         };
         let cure = new.map(|new| Cure { place: place.clone(), key, old, new });
-        Self { problem: Problem::in_place(place, key, damage), cure }
+        Self { problem: Problem::in_place(place, key, damage), cure, is_certain: true }
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::{Manifest, Vote};
 use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix, check_follows, read_confirmed};
-use tidemark_places::{Kind, Place, Quorum, Root};
+use tidemark_places::{Kind, Place, Quorum, Root, Unfit};
 
 use super::{Damage, Problem};
 use crate::store::refuse_during_move;
@@ -24,6 +24,8 @@ pub(crate) struct Register {
     votes: InPlaces<Vote>,
     /// How many places have given no vote because they are silent.
     silent: usize,
+    /// The places that have gone back, and the key of the marks that show it.
+    gone_back: Vec<(Place, ObjectKey)>,
 }
 
 impl Register {
@@ -39,7 +41,10 @@ impl Register {
             None => last_vote_key(store).await?.ok_or(BucketError::NoDatabase)?,
         };
         let votes = store.ask(quorum, Kind::Read, |place| read_vote(place, key)).await?;
-        Ok(Self { published, key, silent: quorum.places().len() - votes.len(), votes })
+        let unfit = quorum.unfit_places().await?.into_iter().filter(|it| it.1 == Unfit::GoneBack);
+        let marks = ObjectKey::Continuity(quorum.version());
+        let gone_back = unfit.map(|(index, _)| (quorum.places()[index].clone(), marks)).collect();
+        Ok(Self { published, key, silent: quorum.places().len() - votes.len(), votes, gone_back })
     }
 
     /// Every manifest that a place has published or accepted, newest first.
@@ -97,7 +102,9 @@ impl Register {
         let of_manifests = self.published.iter().filter_map(|(place, manifest)| {
             Some(Problem::in_place(place, ObjectKey::Manifest, manifest.clone().err()?))
         });
-        of_manifests.chain(of_votes).collect()
+        let of_marks = self.gone_back.iter();
+        let of_marks = of_marks.map(|(place, key)| Problem::in_place(place, *key, Damage::Missing));
+        of_manifests.chain(of_votes).chain(of_marks).collect()
     }
 
     fn newest_published(&self) -> Option<&Arc<Manifest>> {

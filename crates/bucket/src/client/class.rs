@@ -28,7 +28,7 @@ impl RequestClass {
 
     /// The class of a GET of all of `key`.
     pub fn read_of(key: ObjectKey) -> Self {
-        match key {
+        match key.original() {
             ObjectKey::Tide(..) => Self::TideRead,
             ObjectKey::Segment(_) => Self::SegmentRead,
             _ => Self::OtherRead,
@@ -36,7 +36,7 @@ impl RequestClass {
     }
 
     pub fn write_of(key: ObjectKey) -> Self {
-        match key {
+        match key.original() {
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => Self::TideWrite,
             ObjectKey::Segment(_) => Self::SegmentWrite,
             _ => Self::OtherWrite,

@@ -51,6 +51,7 @@ pub(crate) enum Kind {
     SavedMark = b'K',
     Vote = b'V',
     RestorePlan = b'P',
+    Continuity = b'C',
 }
 
 impl Kind {

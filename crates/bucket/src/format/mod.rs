@@ -6,6 +6,7 @@
 
 mod clocks;
 pub(crate) mod column;
+mod continuity;
 mod features;
 mod format3;
 pub(crate) mod frame;
@@ -29,6 +30,7 @@ mod vote;
 mod write_times;
 
 pub use clocks::{Clocks, Reading};
+pub use continuity::Continuity;
 pub use features::Features;
 pub use frame::VERSION;
 pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};

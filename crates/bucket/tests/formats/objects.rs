@@ -97,6 +97,10 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
             format!("{:?}", SavedMark::decode(key, &bytes)?)
         }
         ObjectKey::Vote(_) => format!("{:?}", Vote::decode(key, &bytes)?),
+        ObjectKey::Continuity(_) => {
+            format!("{:?}", tidemark_bucket::format::Continuity::decode(key, &bytes)?)
+        }
+        ObjectKey::Twin(original) => read(original.key(), &bytes)?,
         RestorePlan::KEY => format!("{:?}", RestorePlan::decode(&bytes)?),
         ObjectKey::Segment(position) => {
             let slot = Slot::<Segment>::decode(key, bytes)?;

@@ -2,25 +2,30 @@
 //!
 //! A place that was silent, or has forgotten, lacks files and seals. The sweeper's listings show
 //! which, and they are copied from the other places. Segments, tides and votes need no healing, since
-//! the next snapshot replaces them.
+//! the next snapshot replaces them, unless the whole place has gone back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidemark_bucket::format::{File, Manifest, Seal};
-use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result};
+use tidemark_bucket::format::{File, Manifest, Seal, may_be_seal};
+use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_log::is_exactly_seal;
 use tidemark_places::{Kind, Place, Quorum};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::{SweepTask, report_failure};
 
 const COPY_CONCURRENCY: usize = 6;
 const SEAL_CONCURRENCY: usize = 8;
+/// A listing shows no damage that leaves the size as it was. So this many seals are read after each.
+const SCRUBBED_SEALS: usize = 8;
+/// A place that is rolled back by less than twice this may not be seen to have gone back.
+const CONTINUITY_INTERVAL: Duration = Duration::from_secs(2);
 /// With a shorter `keep`, an earlier snapshot's files are gone too soon to be of use.
 const MIN_KEEP_FOR_WHOLE: Duration = Duration::from_secs(10);
 
@@ -33,6 +38,8 @@ pub(super) struct PlaceHealer {
     quorum: Quorum,
     place: Place,
     seals: Arc<Mutex<ListedSeals>>,
+    /// The seals that have been read since all were last read.
+    scrubbed: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// The named files that the last listing lacked. The first is the newest.
     missing: watch::Sender<Vec<File>>,
 }
@@ -45,6 +52,7 @@ impl PlaceHealer {
             quorum: quorum.clone(),
             place: place.clone(),
             seals: seals.clone(),
+            scrubbed: Arc::default(),
             missing: watch::Sender::default(),
         };
         quorum.places().iter().map(healer).collect()
@@ -90,6 +98,10 @@ impl PlaceHealer {
             files.retain(|file| !copied.contains(&file.name));
             copied.clear();
             gauge.set(files.len() as f64);
+            // An operator takes a place that has all files for one that counts again.
+            if !files.is_empty() && self.has_lost_marks().await {
+                self.quorum.keep_continuity().await.ok();
+            }
             let copy = |file| self.copy(&sweep, file);
             let mut copies = stream::iter(files).map(copy).buffer_unordered(COPY_CONCURRENCY);
             while let Some(result) = copies.next().await {
@@ -105,6 +117,11 @@ impl PlaceHealer {
                 copied.clear();
             }
         }
+    }
+
+    async fn has_lost_marks(&self) -> bool {
+        let marks = ObjectKey::Continuity(self.quorum.version());
+        matches!(self.place.bucket().head(marks).await, Ok(None))
     }
 
     async fn copy(&self, sweep: &SweepTask, file: File) -> Result<File> {
@@ -135,50 +152,98 @@ impl PlaceHealer {
         }
     }
 
-    /// Notes the seals that a listing of `folder` has `found` in this place. Puts back those that only
-    /// this place lacks, if the snapshot covers them.
+    /// Notes the seals that a listing of `folder` has `found` in this place. Puts back those that it
+    /// lacks or has damaged, if the snapshot covers them.
     ///
-    /// A seal that only one place has never ended a log, or its owner is deleting it.
+    /// A seal that only one place has may be the last that stops a paused owner.
     pub async fn heal_seals(&self, sweep: &SweepTask, folder: Prefix, found: BTreeSet<ObjectKey>) {
         let manifest = sweep.manifest();
-        let lacking: Vec<_> = {
+        let (unread, mut keys) = (self.next_to_scrub(&found, &manifest), Vec::new());
+        {
             let listed = &mut self.seals.lock()[usize::from(folder == Prefix::Tides)];
-            listed.insert(self.place.index(), found);
-            let holders = |key: &ObjectKey| listed.values().filter(|it| it.contains(key)).count();
             let all: BTreeSet<_> = listed.values().flatten().copied().collect();
-            let is_lacking = |key: &ObjectKey| {
-                !listed[&self.place.index()].contains(key) && holders(key) >= Quorum::MAJORITY
-            };
-            all.into_iter().filter(|key| is_lacking(key) && manifest.has_ended(*key)).collect()
-        };
+            let is_lacking = |key: &ObjectKey| !found.contains(key);
+            keys.extend(all.into_iter().filter(|key| is_lacking(key) && manifest.has_ended(*key)));
+            listed.insert(self.place.index(), found);
+        }
+        let keys = stream::iter(keys.into_iter().chain(unread).map(Ok));
         let heal = |key| self.heal_seal(&manifest, key);
-        let mut results = stream::iter(lacking).map(heal).buffer_unordered(SEAL_CONCURRENCY);
-        while let Some(result) = results.next().await {
-            if let Err(error) = result {
-                return report_failure("seal", &error);
-            }
+        if let Err(error) = keys.try_for_each_concurrent(SEAL_CONCURRENCY, heal).await {
+            report_failure("seal", &error);
         }
     }
 
+    /// A few of these `seals`, so that each gets its turn.
+    fn next_to_scrub(&self, seals: &BTreeSet<ObjectKey>, manifest: &Manifest) -> Vec<ObjectKey> {
+        let mut scrubbed = self.scrubbed.lock();
+        let ended = seals.iter().rev().copied().filter(|&key| manifest.has_ended(key));
+        let next = Vec::from_iter(ended.filter(|&key| scrubbed.insert(key)).take(SCRUBBED_SEALS));
+        if next.len() < SCRUBBED_SEALS {
+            scrubbed.retain(|key| !seals.contains(key));
+        }
+        next
+    }
+
     async fn heal_seal(&self, manifest: &Arc<Manifest>, key: ObjectKey) -> Result<()> {
-        self.publish(manifest).await?;
-        // The listings may be old.
+        let (bucket, decode) = (self.place.bucket(), |bytes: &[u8]| Seal::decode(key, bytes));
+        let size = match read_confirmed(bucket, key, |bytes| decode(&bytes)).await {
+            Ok(Some(_)) => return Ok(()),
+            Ok(None) => None,
+            Err(Error::Corrupt { .. }) => bucket.head(key).await?,
+            Err(error) => return Err(error),
+        };
+        // The listings may be old, and the owner may have deleted its seals since.
         let others = self.quorum.places().iter().filter(|it| it.index() != self.place.index());
-        let held = try_join_all(others.map(|it| it.bucket().get(key))).await?;
-        let seal_in = |bytes: Option<&[u8]>| Seal::decode(key, bytes?).ok();
-        if let Some([seal, ..]) =
-            held.iter().map(|it| seal_in(it.as_deref())).collect::<Option<Vec<_>>>().as_deref()
-        {
-            self.place.bucket().put(key, seal.encode(key)).await?;
+        let others = others.filter(|it| !it.is_silent(Kind::read_of(key)));
+        let held = join_all(others.map(|it| it.bucket().get(key))).await;
+        let seals = Vec::from_iter(held.into_iter().filter_map(|it| decode(&it.ok()??).ok()));
+        // One seal may never have ended a log, so it does not replace an entry.
+        let is_entry = size.is_some_and(|size| !may_be_seal(size));
+        if seals.len() > usize::from(is_entry) {
+            self.publish(manifest).await?;
+            match size {
+                Some(_) => bucket.put(key, seals[0].encode(key)).await?,
+                None => drop(bucket.create(key, seals[0].encode(key)).await?),
+            }
             self.count("seal");
         }
         Ok(())
+    }
+
+    /// Deletes the twins among the seals that were `found` in the copies, once their slots are sealed
+    /// in all three places, or their owner has deleted those seals.
+    pub async fn sweep_twin_seals(&self, sweep: &SweepTask, found: BTreeSet<ObjectKey>) {
+        let (manifest, places) = (sweep.manifest(), self.quorum.places());
+        if places.iter().any(Place::is_silent_for_any) {
+            return;
+        }
+        let if_unneeded = |twin: ObjectKey| async move {
+            let heads = places.iter().map(|it| it.bucket().head(twin.original()));
+            let sizes = try_join_all(heads).await.ok()?;
+            let is_sealed = sizes.iter().all(|it| it.is_some_and(is_exactly_seal));
+            (is_sealed || sizes.iter().all(Option::is_none)).then_some(twin)
+        };
+        let ended = |key: &ObjectKey| key.original() != *key && manifest.has_ended(key.original());
+        let twins = stream::iter(Vec::from_iter(found.into_iter().filter(ended))).map(if_unneeded);
+        let twins: Vec<_> = twins.buffered(SEAL_CONCURRENCY).collect().await;
+        sweep.delete(twins.into_iter().flatten().collect()).await.ok();
     }
 
     fn count(&self, kind: &'static str) {
         let place = self.place.name().to_owned();
         metrics::counter!("tidemark_place_healed_total", "place" => place, "kind" => kind)
             .increment(1);
+    }
+}
+
+/// Keeps the marks that show whether a place has gone back, for ever (rules Q27 and Q28).
+pub(super) async fn keep_continuity(quorum: Quorum) {
+    // The first round gives each place a counter, and only the second tells the others of it.
+    for round in 0u64.. {
+        if let Err(error) = quorum.keep_continuity().await {
+            tracing::debug!(%error, "some place has missed a round of the continuity marks");
+        }
+        sleep(CONTINUITY_INTERVAL * u32::from(round > 0)).await;
     }
 }
 

@@ -66,6 +66,12 @@ impl<'a> SweepRules<'a> {
                 Verdict::Needed
             }
             ObjectKey::Segment(_) => Verdict::Garbage,
+            ObjectKey::Twin(original) => {
+                match self.verdict(Listed { key: original.key(), ..object }) {
+                    Verdict::Superseded => Verdict::Garbage,
+                    verdict => verdict,
+                }
+            }
             ObjectKey::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
             ObjectKey::Tide(..) => Verdict::Superseded,
             // If the bucket loses a seal, only its copy keeps the paused gatherer out of the slot.
@@ -107,6 +113,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Manifest
             | ObjectKey::NewestCopy
             | ObjectKey::Vote(_)
+            | ObjectKey::Continuity(_)
             | ObjectKey::LossReport(_)
             | ObjectKey::OrphanMark(..)
             | ObjectKey::IndexFile(_)

@@ -63,7 +63,7 @@ impl Standby {
         let free = TideId { term: at.term, tide: at.header.tide + 1 };
         let find = async {
             let (silent_after, mut end, mut unproven) = (at.header.tide, End::at(at), Vec::new());
-            let read = |key| quorum.read_slot(key);
+            let read = |key| quorum.probe_slot(key);
             let keep = |id, bytes| unproven.push((id, bytes));
             let is_sealed = walk(&mut end.after, 1, read, keep).await.ok()?;
             (end.prepared.unproven, end.prepared.has_found_end) = (unproven, true);
@@ -199,12 +199,12 @@ async fn seal(quorum: &Quorum, End { after, prepared }: &mut End) -> Result<()> 
 /// A place that lacks the tide also gets a seal, or two 404s would tell a reader that it is current.
 async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
     let put = |place: Place| {
-        place.note_upload(bytes.len());
+        place.note_upload(2 * bytes.len());
         let bytes = bytes.clone();
         async move {
             let (bucket, seal) = (place.bucket(), Seal::FINAL.encode(id.key()));
-            futures::try_join!(bucket.put(id.copy_key(), bytes), bucket.create(id.key(), seal))
-                .map(drop)
+            let copies = id.copy_key().with_twin().map(|key| bucket.put(key, bytes.clone()));
+            futures::try_join!(try_join_all(copies), bucket.create(id.key(), seal)).map(drop)
         }
     };
     quorum.store_in_two(Kind::TideWrite, put).await

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::Result;
 use tidemark_bucket::format::{Manifest, TideId};
+use tidemark_bucket::{Error, Result};
 use tidemark_places::{Kind, Place, Quorum};
 use tokio::time::Instant;
 
@@ -20,7 +20,10 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     if manifest.header.tide >= head.tide {
         // Reading the tide is better than a resync, which discards the caches.
         let is_there = manifest.header.descends_from(head)
-            && download_anywhere(&quorum, head).await?.is_some();
+            && match download_anywhere(&quorum, head).await {
+                Err(Error::Corrupt { .. }) => false,
+                tide => tide?.is_some(),
+            };
         let covered = manifest.header.tide + 1 - head.tide;
         return Ok(if is_there { Finding::Overtaken(covered) } else { Finding::Resync(manifest) });
     }
@@ -46,7 +49,7 @@ pub(super) async fn probe_ahead(quorum: Quorum, slot: TideId) -> Result<Finding>
 }
 
 async fn ask(quorum: &Quorum, slot: TideId) -> Result<Vec<Held>> {
-    let head = |place: Place| async move { place.bucket().head(slot.key()).await };
+    let head = |place: Place| place.slot_size(slot.key());
     let sizes = quorum.ask_all(Kind::TideRead, head).await?;
     Ok(sizes.into_pairs().map(|(_, size)| Held::of_size(size)).collect())
 }

@@ -37,15 +37,28 @@ pub(crate) async fn download(place: &Place, id: TideId) -> Option<(Held, Tide)> 
 }
 
 /// The tide `id`, from its slot in any place, or else from the copy of a takeover that adopted it.
+/// Damage that may hide it is an error, since it may have happened in transit.
 pub(crate) async fn download_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
-    match quorum.read_slot(id.key()).await? {
+    let mut damage = match quorum.read_slot(id.key()).await? {
         Verdict::Entry(_, tide, _) => return Ok(Some(tide)),
-        Verdict::Damaged(error) => error.raise_alarm(),
-        Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => {}
+        Verdict::Damaged(error) => Some(error),
+        Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => None,
+    };
+    let read = |place| async move {
+        match read_copy(place, id).await {
+            Err(error @ Error::Corrupt { .. }) => Ok(Err(error)),
+            copy => copy.map(Ok),
+        }
+    };
+    let has_one = |copies: &Answers<Result<_>>| copies.count(|it| matches!(it, Ok(Some(_)))) > 0;
+    for (_, copy) in quorum.ask_to_decide(Kind::TideRead, read, has_one).await?.into_pairs() {
+        match copy {
+            Ok(Some(tide)) => return Ok(Some(tide)),
+            Ok(None) => {}
+            Err(error) => damage = Some(error),
+        }
     }
-    let has_one = |copies: &Answers<Option<Tide>>| copies.count(Option::is_some) > 0;
-    let copies = quorum.ask_until(Kind::TideRead, |it| read_copy(it, id), has_one).await?;
-    Ok(copies.into_pairs().find_map(|(_, copy)| copy))
+    damage.inspect(Error::raise_alarm).map_or(Ok(None), Err)
 }
 
 /// The tide `id`, which is known to count, if `place` has it in its slot or as an adopted copy.
@@ -60,12 +73,20 @@ pub(super) async fn download_settled(place: &Place, id: TideId) -> Option<Tide> 
 }
 
 async fn read_copy(place: Place, id: TideId) -> Result<Option<Tide>> {
-    let read = || async {
-        let bytes = place.bucket().get(id.copy_key()).await?;
-        bytes.map(|bytes| Tide::decode(id.key(), bytes)).transpose()
+    let read = async |key| {
+        let attempt = || async {
+            let bytes = place.bucket().get(key).await?;
+            bytes.map(|bytes| Tide::decode(id.key(), bytes)).transpose()
+        };
+        twice_if_corrupt(attempt).await
     };
-    match twice_if_corrupt(read).await {
-        Err(Error::Corrupt { .. }) => Ok(None),
+    let [copy, twin] = id.copy_key().with_twin();
+    match read(copy).await {
+        Ok(None) => {
+            place.note_progress();
+            read(twin).await
+        }
+        Err(damage @ Error::Corrupt { .. }) => read(twin).await?.map(Some).ok_or(damage),
         copy => copy,
     }
 }

@@ -94,23 +94,40 @@ impl QuorumTides {
 
     /// Sends `request` to the `first` places, and to the others if that does not `suffice`. Records
     /// the answers about `tide`.
-    async fn ask<F: Future<Output = Result<Answer>> + Send + 'static>(
+    async fn ask(
         &self,
         tide: TideNo,
         first: Subset,
-        request: impl Fn(Place) -> F,
+        request: impl Fn(usize) -> Request,
         suffice: impl Fn(&Answers<Answer>) -> bool,
     ) -> Result<Answers<Answer>> {
-        let sent = Instant::now();
+        let (sent, slot) = (Instant::now(), self.id(tide));
+        // Without the third place, a lost tide shows only in its twin (rule Q26).
+        let asks_twins = first == Subset::ALL
+            && self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead));
+        let request = |place: Place| match request(place.index()) {
+            request if asks_twins => request.send_with_twin(place, slot).left_future(),
+            request => request.send(place, slot).right_future(),
+        };
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
         let held = Vec::from_iter(answers.iter().map(|(place, answer)| (place, answer.held)));
         self.sightings.lock().record(tide, &held, sent, Instant::now());
-        let (absences, slot) = (self.absences.clone(), self.id(tide));
+        let (absences, quorum, unheard) =
+            (self.absences.clone(), self.quorum.clone(), answers.unheard());
         rest.finish(move |further| {
             let mut all = held.iter().map(|it| it.1).chain(further.iter().map(|it| it.held));
-            if all.all(|it| it == Held::Nothing) {
-                absences.try_send(Absence { slot, at: sent }).ok();
+            if !all.all(|it| it == Held::Nothing) {
+                return;
+            }
+            match unheard.filter(|_| further.is_empty()) {
+                None => drop(absences.try_send(Absence { slot, at: sent })),
+                Some(index) if asks_twins => quorum.env().clone().spawn_detached(async move {
+                    if quorum.check_without(index, sent).await.is_ok() {
+                        absences.try_send(Absence { slot, at: sent }).ok();
+                    }
+                }),
+                Some(_) => {}
             }
         });
         Ok(answers)
@@ -135,7 +152,6 @@ impl QuorumTides {
         counts: bool,
         late_by: Option<Duration>,
     ) -> Result<Answers<Answer>> {
-        let id = self.id(tide);
         let before = self.sightings.lock().of(tide);
         // Both of the pair may lack a tide that is stored, if one has forgotten it.
         let is_overdue = self.last_fetched.lock().elapsed() > VERIFY_404_AFTER;
@@ -145,10 +161,10 @@ impl QuorumTides {
             expected.requests(pair, late_by.filter(|_| !is_overdue));
         let confirms = !counts && !is_overdue && late_by.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
-        let request = move |place: Place| match place.index() {
-            index if index == indexes[0] => to_near.send(place, id),
-            index if index == indexes[1] => to_witness.send(place, id),
-            _ => to_third.send(place, id),
+        let request = move |index| match index {
+            _ if index == indexes[0] => to_near,
+            _ if index == indexes[1] => to_witness,
+            _ => to_third,
         };
         let suffice = move |answers: &Answers<Answer>| {
             let (all, tides) = (answers.iter().count(), answers.count(Answer::is_tide));
@@ -227,12 +243,10 @@ impl QuorumTides {
     }
 
     async fn search_for_proof(&self, tide: TideNo) {
-        let (id, mut interval) = (self.id(tide), PROOF_INTERVAL);
+        let mut interval = PROOF_INTERVAL;
         let is_stored = |it: &Answers<Answer>| it.count(Answer::is_tide) >= Quorum::MAJORITY;
         loop {
-            if let Ok(answers) =
-                self.ask(tide, Subset::ALL, |it| Request::Head.send(it, id), is_stored).await
-            {
+            if let Ok(answers) = self.ask(tide, Subset::ALL, |_| Request::Head, is_stored).await {
                 let lacking = answers.iter().filter(|(_, it)| it.held == Held::Nothing);
                 lacking.for_each(|(place, _)| self.detours[place].record(false));
             }
@@ -294,8 +308,7 @@ impl SlotSource<Tide> for QuorumTides {
         let probe = async move {
             let id = self.id(number_of(key));
             let are_two = |it: &Answers<Answer>| it.iter().count() >= Quorum::MAJORITY;
-            let request = move |place| Request::Head.send(place, id);
-            let answers = self.ask(id.tide, Subset::ALL, request, are_two).await?;
+            let answers = self.ask(id.tide, Subset::ALL, |_| Request::Head, are_two).await?;
             Ok(answers.iter().find_map(|(_, answer)| answer.size))
         };
         probe.boxed()

@@ -105,6 +105,15 @@ impl Request {
             }
         }
     }
+
+    /// As [`Self::send`], but shows an absence only if the slot's twin is absent too.
+    pub async fn send_with_twin(self, place: Place, id: TideId) -> Result<Answer> {
+        let [_, twin] = id.key().with_twin();
+        let (answer, twin) =
+            futures::try_join!(self.send(place.clone(), id), place.bucket().head(twin))?;
+        let is_in_doubt = answer.held == Held::Nothing && twin.is_some();
+        Ok(Answer { held: if is_in_doubt { Held::Unknown } else { answer.held }, ..answer })
+    }
 }
 
 impl Answer {

@@ -15,6 +15,7 @@ use tidemark_bucket::{Error, Result};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::lateness::{Transfer, until_late};
+use super::place::DOWN_AFTER;
 use super::{Kind, Place, Quorum, Subset};
 
 /// A place that was not asked at first is asked once the others have taken this much longer than a
@@ -47,13 +48,18 @@ impl<T> Answers<T> {
     }
 
     /// Puts a later `answer` of the place at `index` in place of its last.
-    pub(super) fn replace(&mut self, index: usize, answer: T) {
+    pub fn replace(&mut self, index: usize, answer: T) {
         self.0[index] = Some(answer);
     }
 
     /// How many answers `match`.
     pub fn count(&self, matches: impl Fn(&T) -> bool) -> usize {
         self.iter().filter(|(_, answer)| matches(answer)).count()
+    }
+
+    /// The index of the first place that has not answered.
+    pub fn unheard(&self) -> Option<usize> {
+        self.0.iter().position(Option::is_none)
     }
 
     /// Whether every place has answered.
@@ -196,6 +202,29 @@ impl Quorum {
 pub struct Rest<T>(Round<T>);
 
 impl<T: Send + 'static> Rest<T> {
+    /// The answer of `last`, the one place that was left out, however late that is. Sends it the
+    /// `request` unless that is still in flight. Safe to cancel.
+    pub(super) async fn answer_of<F>(
+        &mut self,
+        last: &Place,
+        request: impl Fn(Place) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let Self(round) = self;
+        if round.requests.is_empty() {
+            round.send(last, request);
+        }
+        loop {
+            match round.next().await.expect("a request is in flight") {
+                Event::Answer(_, answer) => return Ok(answer),
+                Event::Failure(_, error) => return Err(error),
+                Event::Late => {}
+            }
+        }
+    }
+
     /// Lets them go on in the background. If every place of Q2 comes to answer, `on_complete` gets
     /// the further answers.
     pub fn finish(self, on_complete: impl FnOnce(Vec<T>) + Send + 'static) {
@@ -321,6 +350,8 @@ impl<T: Send + 'static> Round<T> {
                 self.quorum.places()[index].note_answer(self.kind);
             }
             self.judge_last();
+        } else if matches!(event, Event::Answer(..)) && self.began.elapsed() < DOWN_AFTER {
+            self.quorum.places()[index].note_slow_answer(self.kind);
         }
         Some(event)
     }

@@ -55,12 +55,16 @@ impl Places {
 }
 
 impl Quorum {
-    /// How many places beyond a majority have a manifest, and are silent for no kind of request.
+    /// How many places beyond a majority have a manifest, have not gone back, take writes, and are
+    /// silent for no kind of request.
     pub async fn spare_places(&self) -> usize {
         let head = |place: Place| async move { place.bucket().head(ObjectKey::Manifest).await };
-        let Ok(sizes) = self.ask_all(Kind::Read, head).await else { return 0 };
+        let asked = futures::try_join!(self.ask_all(Kind::Read, head), self.unfit_places());
+        let Ok((sizes, unfit)) = asked else { return 0 };
         let is_sound = |&(index, size): &(usize, &Option<u64>)| {
-            size.is_some() && !self.places()[index].is_silent_for_any()
+            size.is_some()
+                && !unfit.contains_key(&index)
+                && !self.places()[index].is_silent_for_any()
         };
         sizes.iter().filter(is_sound).count().saturating_sub(Self::MAJORITY)
     }

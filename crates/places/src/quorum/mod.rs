@@ -3,12 +3,15 @@
 //!
 //! An object is *stored* once two places have acknowledged it (Q1). Unlike in the usual quorum, two
 //! answers do not show that it is *absent*: that takes every place but one that is *silent* (Q2). So
-//! one place may also forget what it has acknowledged.
+//! one place may also forget what it has acknowledged. Each place has everything twice (Q26), and
+//! two places decide without the third only if neither has gone back (Q27).
 //!
 //! - `place` is one place, and whether it is silent.
 //! - `clients` makes the quorum of each list of places that the process meets.
 //! - `lateness` says how long the last place may take.
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
+//! - `decide` says when the answers of two places may show an absence.
+//! - `continuity` finds a place that has been emptied or rolled back, and `catch_up` refills it.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
@@ -16,7 +19,10 @@
 //! - `gauges` has the metrics.
 
 mod ask;
+mod catch_up;
 mod clients;
+mod continuity;
+mod decide;
 mod files;
 mod gauges;
 mod lateness;
@@ -34,6 +40,7 @@ use tidemark_bucket::{Bucket, Env, Result};
 
 pub use self::ask::{Answers, Rest};
 pub(crate) use self::clients::Clients;
+pub use self::continuity::Unfit;
 pub use self::place::{Kind, Place};
 pub use self::register::{Promise, Votes};
 pub use self::slots::{Filled, Verdict};

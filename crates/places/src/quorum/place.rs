@@ -13,12 +13,15 @@ use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
 
+use super::continuity::LastCheck;
 use super::lateness::Transfer;
 use crate::silence::Silence;
 use crate::spill::{Spill, SpillRate};
 
 /// A silence ends by itself after this long, unless a trial has failed meanwhile.
 const SILENCE_TTL: Duration = Duration::from_secs(3);
+/// A place that answers within this time is only slow, and every decision waits for it.
+pub(super) const DOWN_AFTER: Duration = Duration::from_millis(2500);
 const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent place gets no trial while this many requests of that kind are unanswered.
 const MAX_TRIALS_IN_FLIGHT: usize = 8;
@@ -62,7 +65,7 @@ impl Kind {
 
     /// The kind of a GET or HEAD of `key`.
     pub fn read_of(key: ObjectKey) -> Self {
-        match key {
+        match key.original() {
             ObjectKey::Segment(_) => Self::SegmentRead,
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => Self::TideRead,
             ObjectKey::File(_) => Self::FileRead,
@@ -95,12 +98,15 @@ struct Shared {
     name: String,
     kinds: Mutex<[KindState; Kind::COUNT]>,
     spill: Mutex<Spill>,
+    last_check: LastCheck,
 }
 
 #[derive(Default)]
 struct KindState {
     /// The last request that failed or was late, unless a timely answer has come since.
     failure: Option<Failure>,
+    /// When the first of these failures was sent, unless a slow answer has come since.
+    unanswered_since: Option<Instant>,
     /// Counts the failures of reads of files.
     rounds: Silence,
     last_trial: Option<Instant>,
@@ -109,6 +115,10 @@ struct KindState {
 }
 
 impl KindState {
+    fn has_failed_lately(&self) -> bool {
+        self.failure.is_some_and(|it| it.noted.elapsed() < SILENCE_TTL)
+    }
+
     fn is_trial_due(&self) -> bool {
         self.last_trial.is_none_or(|last| last.elapsed() >= TRIAL_INTERVAL)
             && Arc::strong_count(&self.in_flight) <= MAX_TRIALS_IN_FLIGHT
@@ -124,7 +134,8 @@ struct Failure {
 impl Place {
     pub(super) fn new(index: usize, name: &str, bucket: Bucket) -> Self {
         bucket.widen_for_quorum();
-        let shared = Shared { name: name.into(), kinds: Mutex::default(), spill: Mutex::default() };
+        let (kinds, spill, last_check) = Default::default();
+        let shared = Shared { name: name.into(), kinds, spill, last_check };
         Self { index, bucket, shared: Arc::new(shared), transfer: None }
     }
 
@@ -164,6 +175,24 @@ impl Place {
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
     }
 
+    /// When the place counts as down for this `kind` of request, unless it answers before. A place
+    /// that answers no GET is down for every kind.
+    pub(super) fn down_at(&self, kind: Kind) -> Option<Instant> {
+        let kinds = self.shared.kinds.lock();
+        let states = Kind::GETS.into_iter().chain([kind]).map(|it| &kinds[it as usize]);
+        let failing = states.filter(|it| it.has_failed_lately());
+        failing.filter_map(|it| it.unanswered_since).min().map(|since| since + DOWN_AFTER)
+    }
+
+    /// Notes an answer that came late, and within [`DOWN_AFTER`].
+    pub(super) fn note_slow_answer(&self, kind: Kind) {
+        self.shared.kinds.lock()[kind as usize].unanswered_since = None;
+    }
+
+    pub(super) fn last_check(&self) -> &LastCheck {
+        &self.shared.last_check
+    }
+
     /// Whether the place is short of capacity for tides or segments. Those go around it if they can.
     pub fn is_throttling(&self) -> bool {
         self.bucket.pressure() > Pressure::None
@@ -172,7 +201,7 @@ impl Place {
     /// Whether the place is silent for any kind of request.
     pub fn is_silent_for_any(&self) -> bool {
         let kinds = self.shared.kinds.lock();
-        kinds.iter().filter_map(|it| it.failure).any(|it| it.noted.elapsed() < SILENCE_TTL)
+        kinds.iter().any(KindState::has_failed_lately)
     }
 
     /// Notes a timely answer, even one that says "no such object".
@@ -189,6 +218,8 @@ impl Place {
         let failure = Failure { sent, noted: Instant::now() };
         let state = &mut self.shared.kinds.lock()[kind as usize];
         state.rounds.on_failure(sent, failure.noted);
+        let earlier = state.unanswered_since.filter(|_| state.has_failed_lately());
+        state.unanswered_since = earlier.or(Some(sent));
         // A busy process often gets a file sooner from its hedge.
         let counts = kind != Kind::FileRead || state.rounds.is_silent();
         if counts && state.failure.replace(failure).is_none() {

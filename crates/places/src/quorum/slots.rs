@@ -2,9 +2,16 @@
 //!
 //! Each place picks its own winner between the owner's entry and a seal. The entry is stored if it
 //! wins in two. The slot is sealed if a seal wins in every place that is not silent.
+//!
+//! In each place the two compete for the slot's twin too, and only one that has both has won there
+//! (rule Q26). Whichever object is then lost, the other shows the entry or stops the owner.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Seal, Slot};
+use futures::future::try_join_all;
+use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
 use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
 
 use super::{Answers, Kind, Place, Quorum, Subset};
@@ -25,8 +32,9 @@ pub enum Filled {
 /// What the places together hold in a slot.
 #[derive(Debug)]
 pub enum Verdict<T> {
-    /// The place at this index has the owner's entry, whatever the others hold.
-    Entry(usize, T, Bytes),
+    /// A place has the owner's entry, whatever the others hold. This is its index, unless it has only
+    /// the twin.
+    Entry(Option<usize>, T, Bytes),
     /// No place has anything.
     Free,
     /// The entry is absent, and some places hold a seal.
@@ -40,9 +48,14 @@ pub enum Verdict<T> {
 /// What one place holds in a slot.
 enum Held<T> {
     Free,
+    /// A seal in one of the two objects, and nothing in the other.
+    HalfSealed,
     Seal,
     Entry(T, Bytes),
-    Damaged(Error),
+    /// The entry, in the twin alone.
+    Twin(T, Bytes),
+    /// Damaged bytes of this size.
+    Damaged(Error, u64),
 }
 
 impl Quorum {
@@ -58,12 +71,14 @@ impl Quorum {
         on_failure: impl Fn(),
     ) -> Filled {
         let put = |place: Place| {
-            place.note_upload(bytes.len());
+            place.note_upload(2 * bytes.len());
             let bytes = bytes.clone();
             async move {
-                let held = place.bucket().create_or_get(key, &bytes).await?;
-                let other = || Seal::decode(key, &held).map_or(Filled::Damaged, Filled::Sealed);
-                Ok(if held == bytes { Filled::Stored } else { other() })
+                let puts = key.with_twin().map(|at| place.bucket().create_or_get(at, &bytes));
+                let held = try_join_all(puts).await?;
+                let seal = held.iter().find_map(|held| Seal::decode(key, held).ok());
+                let other = seal.map_or(Filled::Damaged, Filled::Sealed);
+                Ok(if held.iter().all(|held| *held == bytes) { Filled::Stored } else { other })
             }
         };
         let outcome = |answers: &Answers<Filled>| {
@@ -91,7 +106,13 @@ impl Quorum {
 
     /// Reads the slot `key` in every place.
     pub async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Verdict<T>> {
-        let read = |place: Place| async move { Held::read(&place, key).await };
+        let read = |place| Held::read(place, key);
+        self.ask_to_decide(Kind::read_of(key), read, has_entry).await.map(verdict)
+    }
+
+    /// As [`Self::read_slot`], but waits for no slow place. So it shows no absence.
+    pub async fn probe_slot<T: Entry>(&self, key: ObjectKey) -> Result<Verdict<T>> {
+        let read = |place| Held::read(place, key);
         self.ask_until(Kind::read_of(key), read, has_entry).await.map(verdict)
     }
 
@@ -99,63 +120,96 @@ impl Quorum {
     /// the log up to this slot.
     pub async fn seal_slot<T: Entry>(&self, key: ObjectKey, seal: Seal) -> Result<Verdict<T>> {
         let put = |place: Place| async move {
-            if place.bucket().create(key, seal.encode(key)).await? {
-                return Ok(Held::Seal);
-            }
-            place.note_progress();
-            match Held::read(&place, key).await? {
-                Held::Free => {
-                    Err(Error::Unreachable(format!("a conflict at {key} stored nothing")))
-                }
-                held => Ok(held),
-            }
+            let [slot, twin] = key.with_twin().map(|at| Held::seal_object(&place, at, seal));
+            futures::try_join!(slot, twin).map(Held::of_both)
         };
-        self.ask_until(Kind::Seal, put, has_entry).await.map(verdict)
+        self.ask_to_decide(Kind::Seal, put, has_entry).await.map(verdict)
+    }
+}
+
+impl Place {
+    /// The size of the slot `key` or of its twin, whichever is larger.
+    pub async fn slot_size(self, key: ObjectKey) -> Result<Option<u64>> {
+        let [slot, twin] = key.with_twin().map(|at| self.bucket().head(at));
+        futures::try_join!(slot, twin).map(|(slot, twin)| slot.max(twin))
     }
 }
 
 impl<T: Entry> Held<T> {
-    /// Reads the slot `key` in `place`. Bytes that fail their checksum are fetched again.
-    async fn read(place: &Place, key: ObjectKey) -> Result<Self> {
-        let bucket = place.bucket();
-        let on_found = |_| {
+    async fn read(place: Place, key: ObjectKey) -> Result<Self> {
+        let [slot, twin] = key.with_twin().map(|at| Self::read_object(&place, at));
+        futures::try_join!(slot, twin).map(Self::of_both)
+    }
+
+    /// What a place holds, given what its slot and the slot's twin do.
+    fn of_both(both: (Self, Self)) -> Self {
+        match both {
+            (entry @ Self::Entry(..), _) => entry,
+            (_, Self::Entry(entry, bytes)) => Self::Twin(entry, bytes),
+            (Self::Damaged(_, size), Self::Seal) if may_be_seal(size) => Self::Seal,
+            // It may be an entry of a release that stored no twins.
+            (damage @ Self::Damaged(..), _) => damage,
+            (Self::Seal, Self::Seal | Self::Damaged(..)) => Self::Seal,
+            (Self::Seal, _) | (_, Self::Seal) => Self::HalfSealed,
+            _ => Self::Free,
+        }
+    }
+
+    async fn seal_object(place: &Place, key: ObjectKey, seal: Seal) -> Result<Self> {
+        if place.bucket().create(key, seal.encode(key.original())).await? {
+            return Ok(Self::Seal);
+        }
+        place.note_progress();
+        match Self::read_object(place, key).await? {
+            Self::Free => Err(Error::Unreachable(format!("a conflict at {key} stored nothing"))),
+            held => Ok(held),
+        }
+    }
+
+    /// Reads a slot or a twin in `place`. Bytes that fail their checksum are fetched again.
+    async fn read_object(place: &Place, key: ObjectKey) -> Result<Self> {
+        let (bucket, size) = (place.bucket(), AtomicU64::new(0));
+        let on_found = |found| {
             place.note_progress();
+            size.store(found, Relaxed);
             true
         };
         let attempt = || async {
             let Some(bytes) = bucket.get_if(key, on_found).await? else { return Ok(Self::Free) };
-            Ok(match Slot::decode(key, bytes.clone())? {
+            Ok(match Slot::decode(key.original(), bytes.clone())? {
                 Slot::Filled(entry) => Self::Entry(entry, bytes),
                 Slot::Sealed(_) => Self::Seal,
             })
         };
         match twice_if_corrupt(attempt).await {
-            Err(error @ Error::Corrupt { .. }) => Ok(Self::Damaged(error)),
+            Err(error @ Error::Corrupt { .. }) => Ok(Self::Damaged(error, size.load(Relaxed))),
             held => held.inspect_err(|error| bucket.halt_if_fatal(error)),
         }
     }
 }
 
 fn has_entry<T>(answers: &Answers<Held<T>>) -> bool {
-    answers.count(|held| matches!(held, Held::Entry(..))) > 0
+    answers.count(|held| matches!(held, Held::Entry(..) | Held::Twin(..))) > 0
 }
 
 fn verdict<T>(answers: Answers<Held<T>>) -> Verdict<T> {
     let seals = answers.count(|held| matches!(held, Held::Seal));
     let free = answers.count(|held| matches!(held, Held::Free));
+    let half = answers.count(|held| matches!(held, Held::HalfSealed));
     let mut damage = None;
     for (index, held) in answers.into_pairs() {
         match held {
-            Held::Entry(entry, bytes) => return Verdict::Entry(index, entry, bytes),
-            Held::Damaged(error) => damage = Some(error),
-            Held::Free | Held::Seal => {}
+            Held::Entry(entry, bytes) => return Verdict::Entry(Some(index), entry, bytes),
+            Held::Twin(entry, bytes) => return Verdict::Entry(None, entry, bytes),
+            Held::Damaged(error, _) => damage = Some(error),
+            Held::Free | Held::HalfSealed | Held::Seal => {}
         }
     }
     match damage {
         // A stored entry would be in one of the two other places too.
-        Some(error) if seals + free < Quorum::MAJORITY => Verdict::Damaged(error),
-        _ if seals == 0 => Verdict::Free,
-        _ if free > 0 => Verdict::PartlySealed,
+        Some(error) if seals + free + half < Quorum::MAJORITY => Verdict::Damaged(error),
+        _ if seals + half == 0 => Verdict::Free,
+        _ if free + half > 0 => Verdict::PartlySealed,
         _ => Verdict::Sealed,
     }
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::pending;
+use futures::future::{pending, try_join_all};
 use object_store::memory::InMemory;
 use tidemark_bucket::format::{PlaceInfo, Seal, Segment};
 use tidemark_bucket::{Error, Nonce, ObjectKey};
@@ -73,7 +73,7 @@ async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
     let (quorum, segment) = new_quorum();
     quorum.places()[2].bucket().put(KEY, segment.clone()).await.unwrap();
     let sealed = quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
-    assert!(matches!(sealed, Verdict::Entry(2, ..)));
+    assert!(matches!(sealed, Verdict::Entry(Some(2), ..)));
     let filled = quorum.fill_slot(KEY, segment, Subset::ALL, || ()).await;
     assert_eq!(filled, Filled::Sealed(Seal::FINAL));
 }
@@ -93,7 +93,10 @@ async fn an_owner_uses_the_third_place_only_if_it_must() {
 #[tokio::test(start_paused = true)]
 async fn a_slot_is_sealed_only_by_every_place_and_damage_in_two_decides_nothing() {
     let (quorum, _) = new_quorum();
-    let put = async |index: usize, bytes| quorum.places()[index].bucket().put(KEY, bytes).await;
+    let put = async |index: usize, bytes: bytes::Bytes| {
+        let bucket = quorum.places()[index].bucket();
+        try_join_all(KEY.with_twin().map(|key| bucket.put(key, bytes.clone()))).await
+    };
     let read = async || quorum.read_slot::<Segment>(KEY).await.unwrap();
     assert!(matches!(read().await, Verdict::Free));
     for index in [0, 1] {
@@ -153,4 +156,39 @@ async fn a_place_is_silent_for_one_kind_of_request_although_it_answers_others() 
         }
     });
     assert_eq!(heard.unwrap().0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_does_not_pass_a_seal_that_one_place_has_lost_and_another_never_got() {
+    for lost in KEY.with_twin() {
+        let (quorum, segment) = new_quorum();
+        quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
+        quorum.places()[1].bucket().delete(&KEY.with_twin()).await.unwrap();
+        quorum.places()[0].bucket().delete(&[lost]).await.unwrap();
+        let filled = quorum.fill_slot(KEY, segment, Subset::from_iter([0, 1]), || ()).await;
+        assert_eq!(filled, Filled::Sealed(Seal::FINAL));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
+    let (quorum, segment) = new_quorum();
+    quorum.keep_continuity().await.unwrap();
+    quorum.keep_continuity().await.unwrap();
+    quorum.fill_slot(KEY, segment.clone(), Subset::from_iter([0, 2]), || ()).await;
+    let emptied = quorum.own().bucket();
+    let [marks, twin] = ObjectKey::Continuity(0).with_twin();
+    emptied.delete(&[marks]).await.unwrap();
+    quorum.check_without(2, Instant::now()).await.unwrap();
+
+    sleep(Duration::from_secs(1)).await;
+    emptied.delete(&[&KEY.with_twin()[..], &[twin]].concat()).await.unwrap();
+    assert!(quorum.check_without(2, Instant::now()).await.is_err());
+    assert_eq!(quorum.unfit_places().await.unwrap(), [(0, Unfit::GoneBack)].into());
+    for key in KEY.with_twin() {
+        emptied.put(key, Seal::FINAL.encode(KEY)).await.unwrap();
+    }
+    quorum.keep_continuity().await.unwrap();
+    quorum.check_without(2, Instant::now()).await.unwrap();
+    assert_eq!(emptied.get(KEY.with_twin()[1]).await.unwrap(), Some(segment));
 }

@@ -51,11 +51,16 @@ impl Args {
             for (place, files) in &report.uncopied {
                 say!("The place {place} lacks {files} files. A compactor or `repair` copies them.");
             }
+            if let Some(first) = report.in_one_place.first() {
+                let count = report.in_one_place.len();
+                say!("Objects that only one place was seen to have: {count}, such as {first}.");
+            }
+            let is_exposed = !report.uncopied.is_empty() || !report.in_one_place.is_empty();
             let mut problems = report.problems;
             problems.sort_by_key(|problem| !problem.needed);
             problems.iter().for_each(|problem| say!("{problem}"));
             let damaged = match &problems[..] {
-                [] if !report.unreached.is_empty() || !report.uncopied.is_empty() => {
+                [] if !report.unreached.is_empty() || is_exposed => {
                     say!("Nothing is found to be lost, but the database has no place to spare.");
                     return Ok(());
                 }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Ballot, Manifest, Seal, Slot, Tide, TideHeader, Vote};
+use tidemark_bucket::{ObjectKey, Original};
 use tidemark_crdt::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,11 +38,20 @@ pub(super) struct Copies {
 
 impl Copies {
     fn add(&mut self, place: BucketId, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+        self.note_bytes(key, bytes)?.insert(place);
+        Ok(())
+    }
+
+    /// Checks that `key` has had no other bytes, and returns its holders.
+    fn note_bytes(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+    ) -> Result<&mut BTreeSet<BucketId>, Violation> {
         let hash = xxh3_64(bytes);
         let (first, holders) = self.holders.entry(key).or_insert((hash, BTreeSet::new()));
         ensure!(*first == hash, Saved, "{key} was stored again with other bytes");
-        holders.insert(place);
-        Ok(())
+        Ok(holders)
     }
 
     fn is_stored(&self, key: ObjectKey) -> bool {
@@ -81,11 +90,21 @@ impl Oracle {
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
-        if Seal::decode(key, bytes).is_ok() {
+        if Seal::decode(key.original(), bytes).is_ok() {
             self.copies.seals.entry(key).or_default().insert(place);
             return Ok(());
         }
         match key {
+            // A decision may take an entry that only a twin has. It makes no place a holder.
+            ObjectKey::Twin(Original::Segment(at)) => {
+                let is_copy = self.copies.holders.contains_key(&key.original());
+                self.copies.note_bytes(key.original(), bytes)?;
+                if is_copy { Ok(()) } else { self.note_segment(at, bytes, sender) }
+            }
+            ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
+                self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
+                self.note_tide(ObjectKey::Tide(term, tide), bytes)
+            }
             ObjectKey::Segment(at) => {
                 self.copies.add(place, key, bytes)?;
                 self.tally.late_puts += u64::from(self.swept.contains(&key));
@@ -93,12 +112,8 @@ impl Oracle {
                 self.count_stored_segments(Position { seq: 0, ..at })
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
-                let slot = ObjectKey::Tide(term, tide);
                 self.copies.add(place, key, bytes)?;
-                let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
-                if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
-                    self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
-                }
+                self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
                 self.count_stored_tides()
             }
             ObjectKey::File(_) => self.copies.add(place, key, bytes),
@@ -138,6 +153,14 @@ impl Oracle {
             }
             _ => Ok(()),
         }
+    }
+
+    fn note_tide(&mut self, slot: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+        let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
+        if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
+            self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
+        }
+        Ok(())
     }
 
     /// Counts the segments of a live log up to `taken`, and then those that are stored.
@@ -230,6 +253,10 @@ impl Oracle {
         let covered_here = self.copies.published.get(&place).map_or(0, |it| it.header.tide);
         let covered_here = covered_here.max(self.last_folded_at_home());
         let is_needed = match key {
+            ObjectKey::Twin(Original::Segment(at)) => !manifest.header.vector.includes(at),
+            ObjectKey::Twin(Original::Tide(_, tide) | Original::TideCopy(tide, _)) => {
+                tide > manifest.header.tide
+            }
             ObjectKey::Segment(at) if was_seal => !self.newest_tide().vector.includes(at),
             // A DELETE of a seal can land again, after a late PUT of a segment.
             ObjectKey::Segment(at) if is_repeated && self.copies.seals.contains_key(&key) => {
@@ -243,7 +270,10 @@ impl Oracle {
                 tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => self.keeps(key),
-            _ => matches!(key, ObjectKey::Manifest | ObjectKey::Vote(_)),
+            _ => matches!(
+                key.original(),
+                ObjectKey::Manifest | ObjectKey::Vote(_) | ObjectKey::Continuity(_)
+            ),
         };
         ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");
         Ok(())

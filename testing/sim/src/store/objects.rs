@@ -47,6 +47,7 @@ impl Request {
 
 /// The key against which the bytes at `key` are checked.
 fn original(key: ObjectKey) -> ObjectKey {
+    let key = key.original();
     if let ObjectKey::TideCopy(tide, term) = key { ObjectKey::Tide(term, tide) } else { key }
 }
 

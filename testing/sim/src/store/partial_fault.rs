@@ -10,7 +10,7 @@ use super::{Request, RequestKind};
 pub struct PartialFault {
     /// The kind of the requests, or `None` for all.
     pub kind: Option<RequestKind>,
-    /// Their keys begin with this.
+    /// Their keys begin with this. The twin of a slot or vote goes by its original's key.
     pub prefix: &'static str,
     /// Their bodies have at least this many bytes.
     pub min_size: usize,
@@ -42,7 +42,7 @@ impl PartialFault {
     pub(super) fn matches(&self, request: &Request) -> bool {
         let is_under_prefix = match request {
             Request::Get { key, .. } | Request::Put { key, .. } => {
-                key.to_string().starts_with(self.prefix)
+                key.original().to_string().starts_with(self.prefix)
             }
             Request::List(folder) => folder.starts_with(self.prefix),
             Request::Delete(keys) => keys.iter().any(|it| it.to_string().starts_with(self.prefix)),

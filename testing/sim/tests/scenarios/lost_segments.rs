@@ -383,3 +383,38 @@ fn an_owner_stores_a_row_of_lost_segments_again_without_waiting_for_a_tide() {
         Ok(())
     });
 }
+
+#[test]
+fn a_paused_owner_confirms_no_write_behind_seals_that_are_all_lost() {
+    for quorum in [false, true] {
+        run_scenario(Plan { quorum, ..crate::short_timers() }, async |world| {
+            let ([us_east, ..], mut client) = (regions(world), world.client());
+            all_ready(world).await?;
+            let log = client.write(us_east, set("earlier", "booked")).await.unwrap().position.log;
+            sleep(millis(500)).await;
+            client.timeout = secs(120);
+            let (saved, retired) = futures::join!(
+                client.write(us_east, set("S1", "booked")),
+                async {
+                    us_east.pause_at(false, crate::quorum_segments::is_segment_put).await;
+                    let is_retired = || world.newest_tide().vector.is_retired(log);
+                    let retired =
+                        crate::expect(world, secs(30), "the log is retired", is_retired).await;
+                    sleep(secs(1)).await;
+                    for bucket in tidemark_sim::Region::ALL.map(|it| world.bucket(it)) {
+                        let is_of_log = |key: &ObjectKey| matches!(key.original(), ObjectKey::Segment(at) if at.log == log);
+                        bucket
+                            .objects()
+                            .into_iter()
+                            .filter(is_of_log)
+                            .for_each(|it| bucket.lose(it));
+                    }
+                    us_east.resume();
+                    retired
+                }
+            );
+            assert!(saved.is_err());
+            retired
+        });
+    }
+}

@@ -41,6 +41,7 @@ mod proposals;
 mod quorum_ages;
 mod quorum_deadlines;
 mod quorum_drains;
+mod quorum_losses;
 mod quorum_move_safety;
 mod quorum_moves;
 mod quorum_repairs;

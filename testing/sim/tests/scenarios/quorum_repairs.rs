@@ -4,6 +4,7 @@ use tidemark_bucket::ObjectKey;
 use tidemark_sim::{Latency, Node, Plan, Region, Violation, Workload, World};
 use tokio::time::{Instant, sleep};
 
+use crate::quorum_losses::lose_both;
 use crate::{all_ready, run_scenario, secs, set};
 
 fn plan() -> Plan {
@@ -31,7 +32,7 @@ fn a_standby_does_not_seal_a_tide_that_every_place_has_lost() {
         let tide = stop_after_tides(world).await?;
         let (backup, takeovers) =
             (world.bucket(Region::London).back_up(), world.manifest().terms.takeovers);
-        Region::ALL.into_iter().for_each(|region| world.bucket(region).lose(tide));
+        Region::ALL.into_iter().for_each(|region| lose_both(world, region, tide));
         world.compactors.iter().for_each(Node::start);
         sleep(secs(20)).await;
         assert_eq!(world.manifest().terms.takeovers, takeovers);
@@ -47,7 +48,7 @@ fn repair_lets_a_quorum_go_on_that_has_lost_every_vote() {
     run_scenario(plan(), async |world| {
         stop_after_tides(world).await?;
         let before = world.manifest();
-        Region::ALL.into_iter().for_each(|region| world.bucket(region).lose(ObjectKey::Vote(0)));
+        Region::ALL.into_iter().for_each(|region| lose_both(world, region, ObjectKey::Vote(0)));
         assert!(world.repair().await.unwrap()[0].applied);
         assert!(
             world.manifest().epoch > before.epoch + 1,

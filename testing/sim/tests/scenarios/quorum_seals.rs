@@ -6,6 +6,7 @@ use tidemark_sim::Region::{Sydney, UsEast};
 use tidemark_sim::{Cut, Region, Request, World};
 use tokio::time::sleep;
 
+use crate::quorum_losses::lose_both;
 use crate::quorum_segments::{is_segment_put, quorum};
 use crate::quorum_tides::{self, leave_tide_in_sydney, no_tides, settle};
 use crate::{expect, regions, run_scenario, secs, set, shows};
@@ -22,7 +23,7 @@ async fn save_just_before_seals(world: &World) -> Position {
     });
     sydney.kill();
     let at = saved.unwrap().position;
-    world.bucket(UsEast).lose(ObjectKey::Segment(at));
+    lose_both(world, UsEast, ObjectKey::Segment(at));
     at
 }
 

@@ -11,6 +11,7 @@ use tidemark_sim::{
 use tokio::time::{Instant, sleep};
 
 use crate::early_tides::fill_tides;
+use crate::quorum_losses::lose_both;
 use crate::quorum_tides::settle;
 use crate::{
     all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
@@ -178,7 +179,7 @@ fn a_segment_that_both_places_lose_raises_an_alarm_and_keeps_its_log_from_ending
         let at = client.write(london, set("a", "booked")).await.unwrap().position;
         client.write(london, set("b", "booked")).await.unwrap();
         london.pause();
-        holders(world, at).into_iter().for_each(|it| world.bucket(it).lose(ObjectKey::Segment(at)));
+        holders(world, at).into_iter().for_each(|it| lose_both(world, it, ObjectKey::Segment(at)));
         world.compactors[0].resume();
         sleep(secs(15)).await;
         assert!(world.has_alarm_about(ObjectKey::Segment(at)));
@@ -285,7 +286,10 @@ fn a_log_does_not_end_at_a_damaged_segment_while_its_other_place_is_silent() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
         let at = save_out_of_the_gatherers_sight(world).await;
-        world.bucket(London).damage(ObjectKey::Segment(at), Damage::FlippedBit);
+        // An earlier release stored no twin.
+        let [slot, twin] = ObjectKey::Segment(at).with_twin();
+        world.bucket(London).lose(twin);
+        world.bucket(London).damage(slot, Damage::FlippedBit);
         world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
         world.compactors[0].resume();
         sleep(secs(15)).await;

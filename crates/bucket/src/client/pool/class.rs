@@ -31,10 +31,14 @@ impl PoolClass {
             // Requests to Google Cloud Storage escape the slashes in an object's name.
             path = path.replace("%2F", "/").into();
         }
+        let name = path.rsplit('/').next().unwrap_or_default();
         // Each tide waits for the PUT of its copy.
-        let is_copy = path.rsplit('/').next().is_some_and(|name| name.starts_with("tide-"));
-        if is_copy && request.method() == http::Method::PUT {
+        let is_copy = name.starts_with("tide-") && request.method() == http::Method::PUT;
+        if is_copy || name.starts_with("twin-term-") {
             return Self::Tide;
+        }
+        if name.starts_with("twin-log-") {
+            return Self::Segment;
         }
         let mut folders = path.rsplit('/').skip(3);
         match (folders.next(), folders.next()) {

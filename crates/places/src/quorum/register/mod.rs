@@ -58,6 +58,8 @@ pub struct Votes {
     /// What the process knew before it read them.
     known: Arc<Manifest>,
     held: Answers<Held>,
+    /// The vote of a slow place that has been read, and has not answered since.
+    earlier: Option<Vote>,
 }
 
 /// A ballot that every place of rule Q2 has promised.
@@ -72,6 +74,10 @@ impl Votes {
         self.held.iter().filter_map(|(_, held)| held.vote.as_ref())
     }
 
+    fn chosen(&self) -> Option<&Arc<Manifest>> {
+        rules::chosen(self.held.iter().filter_map(|(_, held)| held.firm_vote()))
+    }
+
     /// The manifest with the highest ballot. Halts the process if that does not follow the one that
     /// it knew (rule Q18).
     fn newest(&self, bucket: &Bucket) -> Result<Arc<Manifest>> {
@@ -79,7 +85,13 @@ impl Votes {
             let error = Error::corrupt(self.key, "it is damaged, and only one other place answers");
             return Err(error).inspect_err(Error::raise_alarm);
         }
-        rules::newest(self.intact(), &self.known).inspect_err(|error| bucket.halt_if_fatal(error))
+        match rules::newest(self.intact().chain(&self.earlier), &self.known) {
+            Err(_) if !self.held.is_complete() && self.earlier.is_none() => {
+                let why = "two places have old votes, and the third does not answer";
+                Err(Error::Unreachable(why.into()))
+            }
+            newest => newest.inspect_err(|error| bucket.halt_if_fatal(error)),
+        }
     }
 }
 
@@ -120,7 +132,12 @@ impl Quorum {
         }
         let key = ObjectKey::Vote(self.version);
         let read = |place: Place| async move { Held::read(place.bucket(), key).await };
-        Ok(Votes { key, known, held: self.ask_all(Kind::Read, read).await? })
+        Ok(Votes {
+            key,
+            known,
+            held: self.ask_to_decide(Kind::Read, read, |_| false).await?,
+            earlier: None,
+        })
     }
 
     /// Halts the process if the votes have gone back. A place that is behind is normal, but a
@@ -144,7 +161,7 @@ impl Quorum {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
         let can_follow = |it: &Manifest| it.places.version == self.version && can_follow(it);
-        if let Some(chosen) = rules::chosen(votes.intact()).filter(|it| !can_follow(it)) {
+        if let Some(chosen) = votes.chosen().filter(|it| !can_follow(it)) {
             self.own().bucket().learn_manifest(chosen)?;
             return self.publish(chosen).await.map(|()| None);
         }
@@ -153,7 +170,9 @@ impl Quorum {
             return Ok(self.give_way().await);
         }
         let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
-        votes.held = self.send(&votes, Request::Promise(ballot), is_lost).await?;
+        let promised = self.send(&votes, Request::Promise(ballot), is_lost).await?;
+        votes.earlier = promised.unheard().and_then(|index| votes.held.get(index)?.vote.clone());
+        votes.held = promised;
         if is_lost(&votes.held) {
             return Ok(self.give_way().await);
         }
@@ -185,8 +204,10 @@ impl Quorum {
         }
         self.own().bucket().learn_manifest(&new)?;
         for (index, damaged) in votes.held.into_pairs().filter(|(_, it)| it.vote.is_none()) {
-            let (bucket, chosen) = (self.places()[index].bucket().clone(), request.clone());
-            self.env().spawn_detached(damaged.replace_damaged(bucket, votes.key, chosen));
+            let bucket = self.places()[index].bucket().clone();
+            let chosen = Vote { promised: ballot, accepted: Some((ballot, new.clone())) };
+            let replace = async move { drop(damaged.raise_to(&bucket, votes.key, &chosen).await) };
+            self.env().spawn_detached(replace);
         }
         Ok(Some(new))
     }
@@ -214,8 +235,19 @@ impl Quorum {
             let is_wanted = move || waiting.strong_count() > 0;
             async move { Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await }
         };
-        let kind = if matches!(request, Request::Promise(_)) { Kind::Promise } else { Kind::Write };
-        self.ask_until(kind, send, suffice).await
+        match request {
+            Request::Promise(_) => self.ask_to_decide(Kind::Promise, send, suffice).await,
+            Request::Accept(..) => self.ask_until(Kind::Write, send, suffice).await,
+        }
+    }
+
+    /// Gives `place`, which has gone back, all that `source` has promised and accepted.
+    pub(super) async fn copy_vote(&self, source: &Place, place: &Place) -> Result<()> {
+        let key = ObjectKey::Vote(self.version);
+        let [theirs, own] = [source, place].map(|it| Held::read(it.bucket(), key));
+        let (theirs, own) = futures::try_join!(theirs, own)?;
+        let damage = || Error::corrupt(key, "it is damaged, and another place has gone back");
+        own.raise_to(place.bucket(), key, &theirs.vote.ok_or_else(damage)?).await.map(drop)
     }
 
     /// Tries once to promise `ballot` in the first place that has answered. Of all who have read the
@@ -226,11 +258,12 @@ impl Quorum {
         };
         let Some((index, held)) = votes.held.iter().find(is_usable) else { return true };
         let (place, request) = (&self.places()[index], Request::Promise(ballot));
-        let once = Held::apply(place.bucket(), votes.key, Some(held.clone()), &request, || false);
-        let Ok(Ok(held)) = timeout(FIRST_PROMISE_PATIENCE + place.distance(), once).await else {
+        let once = held.clone().race(place.bucket(), votes.key, &request);
+        let Ok(Ok((held, has_won))) =
+            timeout(FIRST_PROMISE_PATIENCE + place.distance(), once).await
+        else {
             return true;
         };
-        let has_won = held.grants(&request);
         votes.held.replace(index, held);
         has_won
     }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use tidemark_bucket::format::{Ballot, Manifest, Vote};
 use tidemark_bucket::{ObjectKey, Result};
 
@@ -46,7 +47,9 @@ impl Quorum {
         let bytes = Vote { promised, accepted: Some((promised, chosen.clone())) }.encode(key);
         let put = |place: Place| {
             let bytes = bytes.clone();
-            async move { place.bucket().put(key, bytes).await }
+            async move {
+                try_join_all(key.with_twin().map(|at| place.bucket().put(at, bytes.clone()))).await
+            }
         };
         self.ask_all(Kind::Promise, put).await.map(drop)
     }

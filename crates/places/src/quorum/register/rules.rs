@@ -24,14 +24,23 @@ impl Request {
     }
 
     /// The vote that replaces `vote`, unless this request is granted already or must be refused.
+    ///
+    /// A vote that lacks a ballot's promise may have forgotten a higher one too, so it does not accept.
     pub fn apply_to(&self, vote: &Vote) -> Option<Vote> {
         let (&promised, accepted) = match self {
             Self::Promise(ballot) => (ballot, vote.accepted.clone()),
+            Self::Accept(ballot, _) if vote.promised != *ballot => return None,
             Self::Accept(ballot, manifest) => (ballot, Some((*ballot, manifest.clone()))),
         };
         let is_outbid = vote.promised > promised;
         (!is_outbid && !self.is_granted_by(vote)).then_some(Vote { promised, accepted })
     }
+}
+
+/// The higher promise and the later manifest of two votes.
+pub(super) fn joined(one: &Vote, other: &Vote) -> Vote {
+    let later = if other.accepted_ballot() > one.accepted_ballot() { other } else { one };
+    Vote { promised: one.promised.max(other.promised), accepted: later.accepted.clone() }
 }
 
 /// A ballot above all that `votes` have promised.

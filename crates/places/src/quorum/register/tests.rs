@@ -155,6 +155,29 @@ async fn one_place_may_forget_or_damage_its_vote_and_manifest_and_gets_them_back
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_or_damaged_vote_costs_nothing_while_its_other_holder_is_down() {
+    for (key, is_lost) in VOTE.with_twin().into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let database = Database::new().await;
+        let winner = database.connect("c").await;
+        winner.choose(promise(&winner).await, renamed).await.unwrap().unwrap();
+        match is_lost {
+            true => winner.own().bucket().delete(&[key]).await.unwrap(),
+            false => winner.own().bucket().put(key, "damaged".into()).await.unwrap(),
+        }
+        assert_eq!(promise(&database.connect("b").await).await.found.compactor, "stale");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_swap_is_not_accepted_by_a_place_that_has_forgotten_a_higher_promise() {
+    let database = Database::new().await;
+    let (paused, rival) = (database.connect("").await, database.connect("b").await);
+    let (old, _) = (promise(&paused).await, promise(&rival).await);
+    paused.own().bucket().delete(&VOTE.with_twin()).await.unwrap();
+    assert_eq!(paused.choose(old, renamed).await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_process_halts_if_the_votes_of_all_places_have_gone_back() {
     let database = Database::new().await;
     let quorum = database.connect("").await;
@@ -163,7 +186,9 @@ async fn a_process_halts_if_the_votes_of_all_places_have_gone_back() {
     append(&quorum, 'y').await;
     sleep(Duration::from_secs(1)).await;
     for (index, place) in quorum.places().iter().enumerate() {
-        place.bucket().put(VOTE, old.clone()).await.unwrap();
+        for key in VOTE.with_twin() {
+            place.bucket().put(key, old.clone()).await.unwrap();
+        }
         assert_eq!(quorum.check_votes().await.is_err(), index == 2);
     }
     assert!(quorum.own().bucket().check_not_halted().is_err());

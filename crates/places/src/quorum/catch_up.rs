@@ -1,0 +1,128 @@
+//! Refilling a place that has gone back, so that its answers count again (rule Q28 in
+//! `docs/protocol.md`).
+//!
+//! The place gets all that it may have acknowledged: each seal, each entry that the snapshot does not
+//! cover, and the vote. A seal goes into its slot, where it stops the owner. An entry goes into the
+//! slot's twin, where a sealer finds it and no reader takes it for a proof.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::{TryStreamExt, stream};
+use tidemark_bucket::format::{Manifest, Segment, Slot, Tide, may_be_seal};
+use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
+use tokio::time::timeout;
+
+use super::continuity::Marks;
+use super::place::DOWN_AFTER;
+use super::{Place, Quorum, Unfit};
+
+const COPY_CONCURRENCY: usize = 32;
+/// An operator who gives up a place waits this long for it.
+const LAST_CHANCE: Duration = Duration::from_secs(10);
+
+impl Quorum {
+    /// Raises each place's counter, and first refills a place that has gone back. Fails unless all three
+    /// answer, since the third may be the only one that shows or has what was lost.
+    pub async fn keep_continuity(&self) -> Result<()> {
+        let reads = self.places().iter().map(|it| Marks::read(it.clone(), self.version));
+        let all = try_join_all(reads).await?;
+        join_all(all.iter().map(|it| self.advance(it, &all))).await.into_iter().collect()
+    }
+
+    /// Refills each place that has gone back, from all that answer.
+    pub async fn catch_up(&self) -> Result<()> {
+        if self.unfit_places().await?.values().any(|&it| it == Unfit::GoneBack) {
+            self.refill(&self.read_patiently().await).await?;
+        }
+        Ok(())
+    }
+
+    /// Does that only if a place does not answer, and so gives up what that alone has. Returns the
+    /// places that were refilled.
+    pub async fn catch_up_without_third(&self) -> Result<Vec<Place>> {
+        if self.unfit_places().await?.values().all(|&it| it != Unfit::GoneBack) {
+            return Ok(Vec::new());
+        }
+        let all = self.read_patiently().await;
+        if all.len() < self.places().len() { self.refill(&all).await } else { Ok(Vec::new()) }
+    }
+
+    async fn read_patiently(&self) -> Vec<Marks> {
+        let read = |it: &Place| timeout(LAST_CHANCE, Marks::read(it.clone(), self.version));
+        join_all(self.places().iter().map(read)).await.into_iter().flatten().flatten().collect()
+    }
+
+    async fn refill(&self, all: &[Marks]) -> Result<Vec<Place>> {
+        let mut refilled = Vec::new();
+        for marks in all.iter().filter(|it| it.has_gone_back(all)) {
+            self.advance(marks, all).await?;
+            refilled.push(marks.place().clone());
+        }
+        Ok(refilled)
+    }
+
+    async fn advance(&self, marks: &Marks, all: &[Marks]) -> Result<()> {
+        let place = marks.place();
+        if marks.has_gone_back(all) {
+            tracing::warn!(place = place.name(), "a place has gone back, and is being refilled");
+            let manifest = self.own().bucket().manifest().await?.value;
+            // A rollback of all places must not be healed over.
+            self.check_votes().await.or_else(|it| if it.is_fatal() { Err(it) } else { Ok(()) })?;
+            for source in all.iter().map(Marks::place).filter(|it| it.index() != place.index()) {
+                copy_slots(source, place, &manifest).await?;
+                self.copy_vote(source, place).await?;
+            }
+            place.bucket().publish_manifest(&manifest).await?;
+        }
+        let late = Error::Unreachable(format!("{} is slow to take a write", place.name()));
+        timeout(2 * DOWN_AFTER, marks.advance(all)).await.unwrap_or(Err(late))
+    }
+}
+
+/// Gives `place` the seals of `source`, and its entries that the snapshot of `manifest` lacks.
+async fn copy_slots(source: &Place, place: &Place, manifest: &Manifest) -> Result<()> {
+    let is_needed = |object: &Listed| match object.key.original() {
+        ObjectKey::Segment(_) | ObjectKey::Tide(..) if may_be_seal(object.size) => true,
+        ObjectKey::Segment(position) => !manifest.header.vector.includes(position),
+        ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > manifest.header.tide,
+        _ => false,
+    };
+    for folder in [Prefix::Logs, Prefix::Tides, Prefix::Copies] {
+        let lists = [source, place].map(|it| it.bucket().list(folder, usize::MAX));
+        let listed = try_join_all(lists).await?;
+        let held = BTreeSet::from_iter(listed[1].iter().map(|it| (it.key, it.size)));
+        let lacking =
+            listed[0].iter().filter(|it| is_needed(it) && !held.contains(&(it.key, it.size)));
+        let keys = stream::iter(Vec::from_iter(lacking.map(|it| Ok(it.key))));
+        keys.try_for_each_concurrent(COPY_CONCURRENCY, |key| copy(source, place, key)).await?;
+    }
+    Ok(())
+}
+
+async fn copy(source: &Place, place: &Place, key: ObjectKey) -> Result<()> {
+    let [original, twin] = key.original().with_twin();
+    let is_seal = |bytes| match original {
+        ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
+            Slot::<Tide>::decode(ObjectKey::Tide(term, tide), bytes)
+                .map(|it| matches!(it, Slot::Sealed(_)))
+        }
+        _ => Slot::<Segment>::decode(original, bytes).map(|it| matches!(it, Slot::Sealed(_))),
+    };
+    let (is_seal, bytes) = match read_confirmed(source.bucket(), key, is_seal).await {
+        Ok(Some(found)) => found,
+        // It has been swept, or the other object of its place stands for it.
+        Ok(None) | Err(Error::Corrupt { .. }) => return Ok(()),
+        Err(error) => return Err(error),
+    };
+    let (bucket, is_small) = (place.bucket(), |it: &Bytes| may_be_seal(it.len() as u64));
+    let held = bucket.create_or_get(if is_seal { original } else { twin }, &bytes).await?;
+    // An owner or a sealer has come since the place went back. The place must then have both.
+    let is_kept_out = match is_seal {
+        true => !is_small(&held),
+        false => is_small(&held) && is_small(&bucket.create_or_get(original, &held).await?),
+    };
+    if is_kept_out { bucket.put(twin, bytes).await } else { Ok(()) }
+}

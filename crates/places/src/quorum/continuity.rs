@@ -1,0 +1,128 @@
+//! Finding a place that has been emptied or rolled back (rule Q27 in `docs/protocol.md`).
+//!
+//! Each place has a counter that only the sweeper raises, and each of the other two has a value that
+//! the counter once had. A place whose counter is below such a value has *gone back*. Its counter then
+//! stays as it is until the place has caught up, whatever else is stored there meanwhile.
+//!
+//! A place that was only down has not gone back, and counts at once when it returns.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tidemark_bucket::format::Continuity;
+use tidemark_bucket::{Error, ObjectKey, Result, Revision};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::{Kind, Place, Quorum};
+
+/// A place whose counter is further behind another's takes no writes.
+const MAX_MISSED_ROUNDS: u64 = 2;
+
+/// Why a place that answers reads could not stand in for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfit {
+    /// It has been emptied or rolled back, and has yet to catch up.
+    GoneBack,
+    /// The sweeper has failed to raise its counter several times in a row.
+    TakesNoWrites,
+}
+
+/// When the last check that two places can do without this one was sent, and under which list. Only
+/// a check that has passed is kept. All who wait meanwhile share the next.
+pub(super) type LastCheck = Mutex<Option<(u32, Instant)>>;
+
+/// What one place holds under the key of its marks and under that key's twin.
+pub(super) struct Marks {
+    place: Place,
+    key: ObjectKey,
+    counters: Continuity,
+    /// The object with the higher counter comes first.
+    revisions: Vec<(ObjectKey, Option<Revision>)>,
+}
+
+impl Marks {
+    pub async fn read(place: Place, version: u32) -> Result<Self> {
+        let (key, bucket) = (ObjectKey::Continuity(version), place.bucket());
+        let read = |at| async move {
+            let decode = |bytes: &Bytes| Continuity::decode(key, bytes);
+            let found = bucket.get_versioned(at).await?;
+            let held = bucket.decode_or_confirm_damage(at, found, decode).await?;
+            let counters = held.as_ref().and_then(|it| it.value).unwrap_or_default();
+            Ok::<_, Error>((counters, at, held.map(|it| it.revision)))
+        };
+        let mut both = try_join_all(key.with_twin().map(read)).await?;
+        both.sort_by_key(|(counters, ..)| std::cmp::Reverse(counters.0[place.index()]));
+        let counters = both[0].0.join(both[1].0);
+        let revisions = both.into_iter().map(|(_, at, revision)| (at, revision)).collect();
+        Ok(Self { place, key, counters, revisions })
+    }
+
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
+    /// Whether any of `all` shows that this place has gone back.
+    pub fn has_gone_back(&self, all: &[Self]) -> bool {
+        let index = self.place.index();
+        all.iter().any(|other| other.counters.0[index] > self.counters.0[index])
+    }
+
+    /// Raises this place's counter above any in `all`, and records those of the others. Does nothing if
+    /// the marks have changed since they were read, as when the place has gone back meanwhile.
+    pub async fn advance(&self, all: &[Self]) -> Result<()> {
+        let mut next = all.iter().fold(self.counters, |next, it| next.join(it.counters));
+        next.0[self.place.index()] = last_round(all) + 1;
+        for (at, old) in self.revisions.clone() {
+            if self.place.bucket().swap_or_create(at, next.encode(self.key), old).await?.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Quorum {
+    /// Fails unless the places other than the one at `index` may decide without it, by what they have
+    /// held at some time from `since` on.
+    pub async fn check_without(&self, index: usize, since: Instant) -> Result<()> {
+        let left_out = &self.places()[index];
+        let mut last = left_out.last_check().lock().await;
+        if last.is_some_and(|(version, sent)| version == self.version && sent >= since) {
+            return Ok(());
+        }
+        let (sent, others) =
+            (Instant::now(), self.places().iter().filter(|it| it.index() != index));
+        let both = try_join_all(others.map(|it| Marks::read(it.clone(), self.version))).await?;
+        if let Some(old) = both.iter().find(|it| it.has_gone_back(&both)) {
+            let (old, left_out) = (old.place.name(), left_out.name());
+            return Err(Error::Unreachable(format!(
+                "the place {old} has been emptied or rolled back, and {left_out} does not answer; \
+                 if {left_out} is lost for good, run `tidemark repair --accept-loss`"
+            )));
+        }
+        *last = Some((self.version, sent));
+        Ok(())
+    }
+
+    /// What the marks show against any place, by its index.
+    pub async fn unfit_places(&self) -> Result<BTreeMap<usize, Unfit>> {
+        let read = |place: Place| {
+            place.note_progress();
+            Marks::read(place, self.version)
+        };
+        let answers = self.ask_all(Kind::Read, read).await?;
+        let all = Vec::from_iter(answers.into_pairs().map(|(_, marks)| marks));
+        let judge = |it: &Marks| {
+            let is_stuck = it.counters.0[it.place.index()] + MAX_MISSED_ROUNDS < last_round(&all);
+            let stuck = is_stuck.then_some(Unfit::TakesNoWrites);
+            Some((it.place.index(), it.has_gone_back(&all).then_some(Unfit::GoneBack).or(stuck)?))
+        };
+        Ok(all.iter().filter_map(judge).collect())
+    }
+}
+
+fn last_round(all: &[Marks]) -> u64 {
+    all.iter().flat_map(|it| it.counters.0).max().unwrap_or(0)
+}

@@ -1,0 +1,74 @@
+//! When the answers of two places may show that something is absent (rules Q2 and Q27 in
+//! `docs/protocol.md`).
+//!
+//! The third place may be the only one that still has it. So it is left out only if it is *down*, and
+//! not just slow, and if neither of the two can be seen to have gone back.
+
+use futures::future::OptionFuture;
+use tidemark_bucket::Result;
+use tokio::time::{Instant, sleep_until};
+
+use super::place::DOWN_AFTER;
+use super::{Answers, Kind, Place, Quorum, Subset};
+
+impl Quorum {
+    /// As [`Self::ask_until`], for a caller that acts on an absence if the answers do not `suffice`.
+    pub async fn ask_to_decide<T, F>(
+        &self,
+        kind: Kind,
+        request: impl Fn(Place) -> F,
+        suffice: impl Fn(&Answers<T>) -> bool,
+    ) -> Result<Answers<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let began = Instant::now();
+        // This saves a round trip. Seals follow no read, so their check must follow the answers.
+        let is_seal = kind == Kind::Seal;
+        let silent = self.places().iter().find(|it| !is_seal && it.is_silent(kind));
+        let _early_check = silent.map(|silent| {
+            let (quorum, index) = (self.clone(), silent.index());
+            self.env().spawn(async move { quorum.check_without(index, began).await })
+        });
+        let (mut answers, mut rest) =
+            self.ask_with_rest(kind, Subset::ALL, &request, &suffice).await?;
+        if let Some(index) = answers.unheard().filter(|_| !suffice(&answers)) {
+            let (last, since) =
+                (&self.places()[index], if is_seal { Instant::now() } else { began });
+            // Rivals would outbid a promise that waited. The votes were read with that patience.
+            let waits = kind != Kind::Promise;
+            let slow_answer = async {
+                tokio::select! {
+                    biased;
+                    () = until_down(last, kind, began) => None,
+                    answer = rest.answer_of(last, &request) => answer.ok(),
+                }
+            };
+            let slow_answer = OptionFuture::from(waits.then_some(slow_answer));
+            let (answer, checked) = futures::join!(slow_answer, self.check_without(index, since));
+            match (answer.flatten(), checked) {
+                (Some(answer), _) => answers.replace(index, answer),
+                (None, Ok(())) => {}
+                (None, Err(why)) => {
+                    answers.replace(index, rest.answer_of(last, &request).await.or(Err(why))?);
+                }
+            }
+        }
+        rest.finish(drop);
+        Ok(answers)
+    }
+}
+
+/// Returns once `place` counts as down, for a request of this `kind` that `began` at that time.
+async fn until_down(place: &Place, kind: Kind, began: Instant) {
+    // A pause of this process must not use up the wait.
+    let limit = (began + DOWN_AFTER).max(Instant::now() + DOWN_AFTER / 4);
+    loop {
+        let down_at = place.down_at(kind).map_or(limit, |at| at.min(limit));
+        if down_at <= Instant::now() {
+            return;
+        }
+        sleep_until(down_at).await;
+    }
+}
