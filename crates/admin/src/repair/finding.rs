@@ -168,6 +168,7 @@ impl Remedy {
             self,
             Retire(_)
                 | Self::Unknown(_)
+                | Self::TrustPlace
                 | Skip { .. }
                 | Restamp { .. }
                 | Truncate { .. }

@@ -24,7 +24,6 @@ use tidemark_bucket::{
     Bucket, Env, Listed, ObjectKey, Prefix, Result, Revision, Versioned, read_confirmed,
 };
 use tidemark_places::{Answers, Kind, Place, Places, Quorum};
-use tokio::time::Instant;
 
 pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::{Chain, refuse_during_move};
@@ -32,9 +31,6 @@ pub(crate) use self::merge::{Holding, Object};
 
 /// No region is this far away, so the only place that never answers sooner counts as silent.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
-
-/// A command sends many requests, which share a check that two places can do without the third.
-const CHECK_TTL: Duration = Duration::from_secs(1);
 
 /// The objects of one database. Clones share what they have noticed.
 #[derive(Clone)]
@@ -129,7 +125,7 @@ impl Store {
             }
             request(place)
         };
-        let (places, began) = (quorum.places(), Instant::now());
+        let places = quorum.places();
         let slow = places.iter().filter(|it| it.bucket().min_rtt() > MAX_ROUND_TRIP);
         if let [slow] = Vec::from_iter(slow)[..] {
             self.leave_out(slow);
@@ -140,8 +136,7 @@ impl Store {
         let mut answers =
             quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice).await?;
         if let Some(index) = answers.unheard()
-            && let Err(why) =
-                quorum.check_without(index, began.checked_sub(CHECK_TTL).unwrap_or(began)).await
+            && let Err(why) = quorum.check_without(index).await
         {
             answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
         }

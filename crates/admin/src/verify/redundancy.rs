@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Seal, TideId, may_be_seal};
 use tidemark_bucket::{ObjectKey, Revision};
@@ -97,12 +98,11 @@ impl History {
 
 impl Holders {
     async fn read(store: &Store, quorum: &Quorum, key: ObjectKey) -> Result<Self> {
-        let slots = store.read_each(quorum, key).await?;
-        let copies = match copy_key(key) {
-            Some(copy) => store.read_each(quorum, copy).await?,
-            None => Vec::new(),
-        };
-        let twins = store.read_each(quorum, key.with_twin()[1]).await?;
+        let read = |key| store.read_each(quorum, key);
+        let copies = async { OptionFuture::from(copy_key(key).map(read)).await.transpose() };
+        let (slots, twins, copies) =
+            futures::try_join!(read(key), read(key.with_twin()[1]), copies)?;
+        let copies = copies.unwrap_or_default();
         Ok(Self { key, silent: quorum.places().len() - slots.len(), slots, copies, twins })
     }
 

@@ -22,6 +22,7 @@ pub(crate) struct Register {
     published: InPlaces<Arc<Manifest>>,
     key: ObjectKey,
     votes: InPlaces<Vote>,
+    twins: InPlaces<Vote>,
     /// How many places have given no vote because they are silent.
     silent: usize,
     /// The places that have gone back, and the key of the marks that show it.
@@ -40,16 +41,25 @@ impl Register {
             Some(key) => key,
             None => last_vote_key(store).await?.ok_or(BucketError::NoDatabase)?,
         };
-        let votes = store.ask(quorum, Kind::Read, |place| read_vote(place, key)).await?;
-        let unfit = quorum.unfit_places().await?.into_iter().filter(|it| it.1 == Unfit::GoneBack);
+        let read = |key| store.ask(quorum, Kind::Read, move |place| read_vote(place, key));
+        let [votes, twins] = key.with_twin().map(read);
+        let (votes, twins, unfit) = futures::try_join!(votes, twins, quorum.unfit_places())?;
+        let unfit = unfit.into_iter().filter(|it| it.1 == Unfit::GoneBack);
         let marks = ObjectKey::Continuity(quorum.version());
         let gone_back = unfit.map(|(index, _)| (quorum.places()[index].clone(), marks)).collect();
-        Ok(Self { published, key, silent: quorum.places().len() - votes.len(), votes, gone_back })
+        Ok(Self {
+            published,
+            key,
+            silent: quorum.places().len() - votes.len(),
+            votes,
+            twins,
+            gone_back,
+        })
     }
 
     /// Every manifest that a place has published or accepted, newest first.
     pub fn manifests(&self) -> Vec<&Arc<Manifest>> {
-        let accepted = intact(&self.votes).filter_map(|vote| Some(&vote.accepted.as_ref()?.1));
+        let accepted = self.all_votes().filter_map(|vote| Some(&vote.accepted.as_ref()?.1));
         let mut all = Vec::from_iter(intact(&self.published).chain(accepted));
         all.sort_by_key(|it| std::cmp::Reverse(it.rank()));
         all
@@ -57,7 +67,7 @@ impl Register {
 
     /// The manifest with the highest ballot.
     pub fn last_accepted(&self) -> Option<&Arc<Manifest>> {
-        let accepted = intact(&self.votes).filter_map(|vote| vote.accepted.as_ref());
+        let accepted = self.all_votes().filter_map(|vote| vote.accepted.as_ref());
         accepted.max_by_key(|(ballot, _)| *ballot).map(|(_, manifest)| manifest)
     }
 
@@ -102,9 +112,16 @@ impl Register {
         let of_manifests = self.published.iter().filter_map(|(place, manifest)| {
             Some(Problem::in_place(place, ObjectKey::Manifest, manifest.clone().err()?))
         });
+        let of_twins = self.twins.iter().filter_map(|(place, twin)| {
+            Some(Problem::in_place(place, self.key.twin()?, twin.clone().err()?))
+        });
         let of_marks = self.gone_back.iter();
         let of_marks = of_marks.map(|(place, key)| Problem::in_place(place, *key, Damage::Missing));
-        of_manifests.chain(of_votes).chain(of_marks).collect()
+        of_manifests.chain(of_votes).chain(of_twins).chain(of_marks).collect()
+    }
+
+    fn all_votes(&self) -> impl Iterator<Item = &Vote> {
+        intact(&self.votes).chain(intact(&self.twins))
     }
 
     fn newest_published(&self) -> Option<&Arc<Manifest>> {
@@ -150,7 +167,7 @@ async fn read_published(place: Place) -> Result<Result<Arc<Manifest>, Damage>, B
 }
 
 async fn read_vote(place: Place, key: ObjectKey) -> Result<Result<Vote, Damage>, BucketError> {
-    match read_confirmed(place.bucket(), key, |bytes| Vote::decode(key, &bytes)).await {
+    match read_confirmed(place.bucket(), key, |bytes| Vote::decode(key.original(), &bytes)).await {
         Ok(found) => Ok(Ok(found.map(|(vote, _)| vote).unwrap_or_default())),
         Err(BucketError::Corrupt { why, .. }) => Ok(Err(Damage::Corrupt(why))),
         Err(error) => Err(error),

@@ -143,3 +143,12 @@ async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_nex
         assert!(db.repaired().await.contains(&Remedy::CopyManifest));
     }
 }
+
+#[tokio::test]
+async fn verify_fails_if_every_copy_and_the_pointer_are_gone() {
+    let db = TestDb::in_use().await;
+    let copy = store_copy(&db).await;
+    db.lose(&[copy, ObjectKey::NewestCopy]).await;
+    assert!(db.named().await == [copy] && !passes(&db).await);
+    assert_eq!(db.repaired().await, [Remedy::CopyManifest]);
+}

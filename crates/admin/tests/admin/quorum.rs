@@ -4,19 +4,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use tidemark_admin::repair::{Remedy, repair};
-use tidemark_bucket::format::{Manifest, Seal};
-use tidemark_bucket::{ObjectKey, Prefix};
+use tidemark_bucket::format::{Manifest, PlaceInfo, Seal, TideId};
+use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
+use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
 
 use crate::quorum_places::roll_back;
 use crate::quorum_rig::{ALL, NAMES, Rig};
+use crate::store::{Action, Intercepted};
 use crate::three_stores::write_rows;
 
 const ANY_DOWN: [Option<usize>; 4] = [None, Some(0), Some(1), Some(2)];
 const WHOLE: [i128; 7] = [1; 7];
 const VOTE: ObjectKey = ObjectKey::Vote(0);
+
+/// Makes every place lose `key`, and its twin if it has one.
+async fn lose_all(rig: &Rig, key: ObjectKey) {
+    for key in key.twin().into_iter().chain([key]) {
+        rig.lose(ALL, key).await;
+    }
+}
+
+/// Damages `key` in every place, and leaves no twin.
+async fn damage_all(rig: &Rig, key: ObjectKey) {
+    rig.damage(ALL, key).await;
+    if let Some(twin) = key.twin() {
+        rig.lose(ALL, twin).await;
+    }
+}
 
 #[tokio::test(start_paused = true)]
 async fn with_any_place_down_an_export_has_every_saved_write_and_verify_names_that_place() {
@@ -39,7 +57,7 @@ async fn an_export_has_a_segment_in_one_place_only_if_the_gatherer_takes_it() {
         let bytes = rig.direct(0).get(key).await.unwrap().unwrap();
         // The owner has died with this segment in one place, and has sent no later one.
         for slot in std::iter::successors(Some(last), |it| Some(it.next())).take(8) {
-            rig.lose(ALL, ObjectKey::Segment(slot)).await;
+            lose_all(&rig, ObjectKey::Segment(slot)).await;
         }
         rig.direct(2).put(key, bytes).await.unwrap();
 
@@ -114,9 +132,9 @@ async fn a_segment_that_no_place_shows_costs_only_its_own_writes() {
         let rig = Rig::new().await;
         let key = ObjectKey::Segment(rig.ungathered[1]);
         if is_damaged {
-            rig.damage(ALL, key).await
+            damage_all(&rig, key).await
         } else {
-            rig.lose(ALL, key).await
+            lose_all(&rig, key).await
         }
         rig.cut_off(down);
         assert!(rig.exported().await.unwrap_err().to_string().contains(&key.to_string()));
@@ -135,7 +153,7 @@ async fn a_log_ends_at_the_seal_of_a_repair_although_a_later_segment_shows_a_hol
         for bucket in ALL.iter().map(|&place| rig.direct(place)) {
             bucket.put(ObjectKey::Segment(last.next()), witness.encode(last.next())).await.unwrap();
         }
-        rig.lose(ALL, ObjectKey::Segment(last)).await;
+        lose_all(&rig, ObjectKey::Segment(last)).await;
         rig.cut_off(down);
         assert!(matches!(rig.repaired().await[..], [Remedy::Retire(_)]));
         rig.goes_on_with([1, 1, 1, 1, 1, 1, 0]).await;
@@ -148,9 +166,9 @@ async fn a_tide_that_no_place_shows_is_rebuilt_even_if_a_standby_has_sealed_its_
         let rig = Rig::new().await;
         let key = rig.tides().await[2];
         if fault == 0 {
-            rig.damage(ALL, key).await
+            damage_all(&rig, key).await
         } else {
-            rig.lose(ALL, key).await
+            lose_all(&rig, key).await
         }
         for &place in ALL.iter().filter(|_| fault == 2) {
             rig.direct(place).put(key, Seal::FINAL.encode(key)).await.unwrap();
@@ -168,7 +186,7 @@ async fn after_several_lost_tides_a_new_term_has_all_their_writes() {
         let rig = Rig::new().await;
         let tides = rig.tides().await;
         for &key in &tides[1..tides.len() - kept] {
-            rig.lose(ALL, key).await;
+            lose_all(&rig, key).await;
         }
         rig.cut_off(down);
         rig.exported().await.unwrap_err();
@@ -188,7 +206,7 @@ async fn after_several_lost_tides_a_new_term_has_all_their_writes() {
 async fn the_writes_of_a_first_history_are_moved_into_the_second() {
     let rig = Rig::new().await;
     for &key in &rig.tides().await[1..] {
-        rig.lose(ALL, key).await;
+        lose_all(&rig, key).await;
     }
     let compactor = rig.compactor().await;
     sleep(Duration::from_secs(8)).await;
@@ -204,9 +222,9 @@ async fn the_votes_are_put_back_from_the_manifests_and_those_from_the_votes() {
         for is_damaged in [false, true] {
             let rig = Rig::new().await;
             if is_damaged {
-                rig.damage(ALL, key).await
+                damage_all(&rig, key).await
             } else {
-                rig.lose(ALL, key).await
+                lose_all(&rig, key).await
             }
             rig.cut_off(down);
             assert!(matches!(
@@ -318,7 +336,7 @@ async fn the_repair_of_many_logs_takes_no_longer_than_that_of_a_few() {
         drop(replicas);
         sleep(Duration::from_secs(1)).await;
         for slot in slots {
-            rig.lose(ALL, ObjectKey::Segment(slot)).await;
+            lose_all(&rig, ObjectKey::Segment(slot)).await;
         }
         rig.delay(2, 250);
         let began = Instant::now();
@@ -326,4 +344,59 @@ async fn the_repair_of_many_logs_takes_no_longer_than_that_of_a_few() {
         times.push(began.elapsed());
     }
     assert!(times[1] < times[0] + Duration::from_secs(3), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_names_a_last_segment_that_one_place_has_lost() {
+    let rig = Rig::new().await;
+    let [slot, twin] = ObjectKey::Segment(rig.ungathered[2]).with_twin();
+    rig.lose(&[0], slot).await;
+    assert!(rig.verify().await.problems.iter().map(|it| it.key).eq([slot]));
+    // Its owner may have died before it stored this one twice.
+    rig.lose(&[0], twin).await;
+    assert_eq!(rig.verify().await.in_one_place, [slot].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tide_that_is_damaged_in_every_place_is_not_absent() {
+    let rig = Rig::new().await;
+    let key @ ObjectKey::Tide(term, tide) = rig.tides().await[1] else { unreachable!() };
+    damage_all(&rig, key).await;
+    let (quorum, id) = (rig.connect().quorum().unwrap().clone(), TideId { term, tide });
+    let read = tidemark_log::read_passed_tide(quorum, id).await;
+    assert!(matches!(read, Err(tidemark_bucket::Error::Corrupt { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_that_refuses_writes_is_not_spare() {
+    let rig = Rig::new().await;
+    let spare = async || {
+        let by_status = tidemark_admin::status::status(rig.connect()).await.unwrap().spare_places;
+        (by_status, rig.connect().quorum().unwrap().spare_places().await)
+    };
+    assert_eq!(spare().await, (Some(1), 1));
+    let refusing = Intercepted::new(|_| async { Action::Reject }).over(&rig.stores[2]);
+    let stores: [Arc<dyn ObjectStore>; 3] =
+        [Arc::new(rig.stores[0].clone()), Arc::new(rig.stores[1].clone()), Arc::new(refusing)];
+    let connect = move |place: &PlaceInfo| {
+        let index = NAMES.iter().position(|&it| it == place.name).unwrap();
+        Ok(Bucket::new(stores[index].clone(), Env::system(0)))
+    };
+    let places = Places::new(rig.direct(0), connect).in_quorum(&*rig.manifest().await, 0).unwrap();
+    for _ in 0..4 {
+        places.quorum().unwrap().keep_continuity().await.unwrap();
+    }
+    assert_eq!(spare().await, (Some(0), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_an_emptied_place_a_command_waits_for_the_third_until_repair_gives_that_up() {
+    let rig = Rig::new().await;
+    roll_back(&rig.stores[0], &InMemory::new()).await;
+    rig.delay(1, 3_600_000);
+    let error = rig.exported().await.unwrap_err().to_string();
+    assert!(error.contains("a has been emptied or rolled back"), "{error}");
+    let findings = repair(&rig.connect(), true, Arc::new(())).await.unwrap();
+    assert_eq!(findings[0].remedy, Remedy::TrustPlace);
+    assert_eq!(rig.exported().await.unwrap()[..4], WHOLE[..4]);
 }

@@ -195,6 +195,8 @@ impl TestDb {
         let generation = old.value.generation + 1;
         let new = Manifest { generation, ..change(Manifest::clone(&old.value)) };
         self.bucket.swap(ObjectKey::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
+        self.bucket.put(ObjectKey::ManifestCopy(generation), new.encode()).await.unwrap();
+        self.lose(&[ObjectKey::ManifestCopy(generation - 1)]).await;
     }
 
     pub async fn files(&self) -> Vec<File> {

@@ -123,7 +123,7 @@ impl QuorumTides {
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(absences.try_send(Absence { slot, at: sent })),
                 Some(index) if asks_twins => quorum.env().clone().spawn_detached(async move {
-                    if quorum.check_without(index, sent).await.is_ok() {
+                    if quorum.check_without(index).await.is_ok() {
                         absences.try_send(Absence { slot, at: sent }).ok();
                     }
                 }),

@@ -7,6 +7,7 @@
 //! A place that was only down has not gone back, and counts at once when it returns.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -17,6 +18,8 @@ use tokio::time::Instant;
 
 use super::{Kind, Place, Quorum};
 
+/// The decisions of this time share one check, which would otherwise add a round trip to each.
+pub(super) const CHECK_TTL: Duration = Duration::from_secs(1);
 /// A place whose counter is further behind another's takes no writes.
 const MAX_MISSED_ROUNDS: u64 = 2;
 
@@ -84,12 +87,17 @@ impl Marks {
 }
 
 impl Quorum {
-    /// Fails unless the places other than the one at `index` may decide without it, by what they have
-    /// held at some time from `since` on.
-    pub async fn check_without(&self, index: usize, since: Instant) -> Result<()> {
+    /// Fails unless the places other than the one at `index` may decide without it.
+    pub async fn check_without(&self, index: usize) -> Result<()> {
+        self.check_within(index, CHECK_TTL).await
+    }
+
+    /// The same, by a check that was sent at most `max_age` before this call.
+    pub(super) async fn check_within(&self, index: usize, max_age: Duration) -> Result<()> {
+        let asked = Instant::now();
         let left_out = &self.places()[index];
         let mut last = left_out.last_check().lock().await;
-        if last.is_some_and(|(version, sent)| version == self.version && sent >= since) {
+        if last.is_some_and(|(version, sent)| version == self.version && sent + max_age >= asked) {
             return Ok(());
         }
         let (sent, others) =
@@ -108,10 +116,7 @@ impl Quorum {
 
     /// What the marks show against any place, by its index.
     pub async fn unfit_places(&self) -> Result<BTreeMap<usize, Unfit>> {
-        let read = |place: Place| {
-            place.note_progress();
-            Marks::read(place, self.version)
-        };
+        let read = |place| Marks::read(place, self.version);
         let answers = self.ask_all(Kind::Read, read).await?;
         let all = Vec::from_iter(answers.into_pairs().map(|(_, marks)| marks));
         let judge = |it: &Marks| {

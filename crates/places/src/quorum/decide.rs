@@ -8,6 +8,7 @@ use futures::future::OptionFuture;
 use tidemark_bucket::Result;
 use tokio::time::{Instant, sleep_until};
 
+use super::continuity::CHECK_TTL;
 use super::place::DOWN_AFTER;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
@@ -24,18 +25,15 @@ impl Quorum {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let began = Instant::now();
-        // This saves a round trip. Seals follow no read, so their check must follow the answers.
-        let is_seal = kind == Kind::Seal;
-        let silent = self.places().iter().find(|it| !is_seal && it.is_silent(kind));
-        let _early_check = silent.map(|silent| {
+        // This saves a round trip.
+        let _early_check = self.places().iter().find(|it| it.is_silent(kind)).map(|silent| {
             let (quorum, index) = (self.clone(), silent.index());
-            self.env().spawn(async move { quorum.check_without(index, began).await })
+            self.env().spawn(async move { quorum.check_within(index, CHECK_TTL / 3).await })
         });
         let (mut answers, mut rest) =
             self.ask_with_rest(kind, Subset::ALL, &request, &suffice).await?;
         if let Some(index) = answers.unheard().filter(|_| !suffice(&answers)) {
-            let (last, since) =
-                (&self.places()[index], if is_seal { Instant::now() } else { began });
+            let last = &self.places()[index];
             // Rivals would outbid a promise that waited. The votes were read with that patience.
             let waits = kind != Kind::Promise;
             let slow_answer = async {
@@ -46,7 +44,7 @@ impl Quorum {
                 }
             };
             let slow_answer = OptionFuture::from(waits.then_some(slow_answer));
-            let (answer, checked) = futures::join!(slow_answer, self.check_without(index, since));
+            let (answer, checked) = futures::join!(slow_answer, self.check_without(index));
             match (answer.flatten(), checked) {
                 (Some(answer), _) => answers.replace(index, answer),
                 (None, Ok(())) => {}

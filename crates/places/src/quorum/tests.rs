@@ -179,16 +179,16 @@ async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
     let emptied = quorum.own().bucket();
     let [marks, twin] = ObjectKey::Continuity(0).with_twin();
     emptied.delete(&[marks]).await.unwrap();
-    quorum.check_without(2, Instant::now()).await.unwrap();
+    quorum.check_without(2).await.unwrap();
 
-    sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(2)).await;
     emptied.delete(&[&KEY.with_twin()[..], &[twin]].concat()).await.unwrap();
-    assert!(quorum.check_without(2, Instant::now()).await.is_err());
+    assert!(quorum.check_without(2).await.is_err());
     assert_eq!(quorum.unfit_places().await.unwrap(), [(0, Unfit::GoneBack)].into());
     for key in KEY.with_twin() {
         emptied.put(key, Seal::FINAL.encode(KEY)).await.unwrap();
     }
     quorum.keep_continuity().await.unwrap();
-    quorum.check_without(2, Instant::now()).await.unwrap();
+    quorum.check_without(2).await.unwrap();
     assert_eq!(emptied.get(KEY.with_twin()[1]).await.unwrap(), Some(segment));
 }

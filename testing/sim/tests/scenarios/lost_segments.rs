@@ -407,7 +407,7 @@ fn a_paused_owner_confirms_no_write_behind_seals_that_are_all_lost() {
                             .objects()
                             .into_iter()
                             .filter(is_of_log)
-                            .for_each(|it| bucket.lose(it));
+                            .for_each(|it| if quorum { bucket.lose(it) } else { world.lose(it) });
                     }
                     us_east.resume();
                     retired
