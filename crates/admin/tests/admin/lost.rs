@@ -733,10 +733,10 @@ async fn with_first_manifest_put_back(has_later_tide: bool) -> (TestDb, [ObjectK
     if has_later_tide {
         db.tide().await;
     }
+    db.lose(&[ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.generation)]).await;
     let mut copies = Vec::new();
     for _ in 0..2 {
-        db.publish(|same| same).await;
-        let manifest = db.bucket.manifest().await.unwrap().value;
+        let manifest = db.publish_without_copy(|same| same).await;
         db.bucket.store_manifest_copy(&manifest).await.unwrap();
         copies.push(ObjectKey::ManifestCopy(manifest.generation));
     }

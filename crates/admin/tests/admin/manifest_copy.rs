@@ -56,7 +56,7 @@ async fn a_lost_or_damaged_copy_of_the_manifest_is_named_and_stored_again() {
 async fn a_manifest_needs_no_copy_of_its_own_while_the_one_before_can_be_used() {
     let db = TestDb::in_use().await;
     store_copy(&db).await;
-    db.publish(|same| same).await;
+    db.publish_without_copy(|same| same).await;
     assert_eq!(db.problems().await, []);
     assert_eq!(db.repaired().await, []);
 }
@@ -128,13 +128,13 @@ async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_nex
         let old = db.bucket.manifest().await.unwrap().value;
         if has_other_settings {
             let settings = Settings { remember: old.settings.remember * 2, ..old.settings };
-            db.publish(|same| Manifest { settings, ..same }).await;
+            db.publish_without_copy(|same| Manifest { settings, ..same }).await;
         } else {
             let header = Arc::new(db.header.clone());
             let span = Span { after: old.header.tide, upto: header.tide };
             let run = Run { span, tidemark: 1, keys: KeyRange::ALL, files: Vec::new() };
             let runs = [old.runs.clone(), vec![run]].concat();
-            db.publish(|same| Manifest { header, runs, ..same }).await;
+            db.publish_without_copy(|same| Manifest { header, runs, ..same }).await;
             let next = TideId { term: db.header.term, tide: old.header.tide + 1 };
             db.lose(&[next.key()]).await;
         }

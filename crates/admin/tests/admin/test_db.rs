@@ -191,12 +191,21 @@ impl TestDb {
 
     /// Swaps the manifest without checking its invariants, so that a test can break them.
     pub async fn publish(&self, change: impl FnOnce(Manifest) -> Manifest) {
+        let new = self.publish_without_copy(change).await;
+        self.bucket.put(ObjectKey::ManifestCopy(new.generation), new.encode()).await.unwrap();
+        self.lose(&[ObjectKey::ManifestCopy(new.generation - 1)]).await;
+    }
+
+    /// The same, as by a process that dies before it stores the copy.
+    pub async fn publish_without_copy(
+        &self,
+        change: impl FnOnce(Manifest) -> Manifest,
+    ) -> Manifest {
         let old = self.bucket.manifest().await.unwrap();
         let generation = old.value.generation + 1;
         let new = Manifest { generation, ..change(Manifest::clone(&old.value)) };
         self.bucket.swap(ObjectKey::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
-        self.bucket.put(ObjectKey::ManifestCopy(generation), new.encode()).await.unwrap();
-        self.lose(&[ObjectKey::ManifestCopy(generation - 1)]).await;
+        new
     }
 
     pub async fn files(&self) -> Vec<File> {

@@ -24,7 +24,7 @@ async fn a_flipped_bit_or_a_truncation_in_any_object_is_named() {
     for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs, Prefix::Joins, Prefix::Copies] {
         keys.extend(db.bucket.list(folder, usize::MAX).await.unwrap().iter().map(|o| o.key));
     }
-    assert_eq!(keys.len(), 14);
+    assert_eq!(keys.len(), 15);
     for key in keys {
         let whole = db.bytes(key).await;
         for at in [0, 5, whole.len() / 2, whole.len() - 1] {
