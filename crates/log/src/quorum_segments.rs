@@ -26,6 +26,8 @@ use super::{LogEnd, Search, read_slot};
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 /// The owner notices within this time that a place does not get its segments.
 const ASK_ALL_FOR: Duration = Duration::from_secs(2);
+/// While a slow place is waited for, the segment may reach another. It is looked for this often.
+const REPROBE_INTERVAL: Duration = Duration::from_millis(600);
 /// A busy log fills fewer slots than this in a round trip to the farthest place.
 const SLOTS_AHEAD: Seq = 5;
 
@@ -164,7 +166,20 @@ impl QuorumSegments {
         let was_stored = self.known.lock().acknowledged >= slot.seq
             || search == Search::Listing && self.is_acknowledged_later(slot).await?;
         let key = ObjectKey::Segment(slot);
-        let verdict = self.quorum.read_slot::<Segment>(key).await?;
+        let arrival = async {
+            loop {
+                sleep(REPROBE_INTERVAL).await;
+                if let Ok(Verdict::Entry(index, ..)) = self.quorum.probe_slot::<Segment>(key).await
+                {
+                    return index;
+                }
+            }
+        };
+        let verdict = tokio::select! {
+            biased;
+            verdict = self.quorum.read_slot::<Segment>(key) => verdict?,
+            index = Box::pin(arrival) => return Ok(self.note_found_in(index)),
+        };
         let has_seal = matches!(verdict, Verdict::Sealed | Verdict::PartlySealed);
         let was_stored = was_stored && !(has_seal && self.is_ended_by_repair(key).await?);
         let loss = match verdict {

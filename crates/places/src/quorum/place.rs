@@ -22,6 +22,8 @@ use crate::spill::{Spill, SpillRate};
 const SILENCE_TTL: Duration = Duration::from_secs(3);
 /// A place that answers within this time is only slow, and every decision waits for it.
 pub(super) const DOWN_AFTER: Duration = Duration::from_millis(2500);
+/// A place that is down, and has not been heard since, is not waited for again for this long.
+const DOWN_TTL: Duration = Duration::from_secs(15);
 const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent place gets no trial while this many requests of that kind are unanswered.
 const MAX_TRIALS_IN_FLIGHT: usize = 8;
@@ -107,6 +109,8 @@ struct KindState {
     failure: Option<Failure>,
     /// When the first of these failures was sent, unless a slow answer has come since.
     unanswered_since: Option<Instant>,
+    /// When the last answer came that was timely, or only slow.
+    heard: Option<Instant>,
     /// Counts the failures of reads of files.
     rounds: Silence,
     last_trial: Option<Instant>,
@@ -117,6 +121,12 @@ struct KindState {
 impl KindState {
     fn has_failed_lately(&self) -> bool {
         self.failure.is_some_and(|it| it.noted.elapsed() < SILENCE_TTL)
+    }
+
+    /// Whether the last failure still counts, if the place was last `heard` at that time.
+    fn is_failing(&self, heard: Option<Instant>) -> bool {
+        let is_last = |it: Failure| it.noted.elapsed() < DOWN_TTL && heard < Some(it.noted);
+        self.has_failed_lately() || self.failure.is_some_and(is_last)
     }
 
     fn is_trial_due(&self) -> bool {
@@ -180,13 +190,15 @@ impl Place {
     pub(super) fn down_at(&self, kind: Kind) -> Option<Instant> {
         let kinds = self.shared.kinds.lock();
         let states = Kind::GETS.into_iter().chain([kind]).map(|it| &kinds[it as usize]);
-        let failing = states.filter(|it| it.has_failed_lately());
+        let heard = kinds.iter().filter_map(|it| it.heard).max();
+        let failing = states.filter(|it| it.is_failing(heard));
         failing.filter_map(|it| it.unanswered_since).min().map(|since| since + DOWN_AFTER)
     }
 
     /// Notes an answer that came late, and within [`DOWN_AFTER`].
     pub(super) fn note_slow_answer(&self, kind: Kind) {
-        self.shared.kinds.lock()[kind as usize].unanswered_since = None;
+        let state = &mut self.shared.kinds.lock()[kind as usize];
+        (state.unanswered_since, state.heard) = (None, Some(Instant::now()));
     }
 
     pub(super) fn last_check(&self) -> &LastCheck {
@@ -208,6 +220,7 @@ impl Place {
     pub fn note_answer(&self, kind: Kind) {
         let state = &mut self.shared.kinds.lock()[kind as usize];
         state.rounds.on_answer();
+        state.heard = Some(Instant::now());
         if state.failure.take().is_some() {
             tracing::debug!(place = self.name(), ?kind, "a place answers again");
         }
@@ -216,9 +229,11 @@ impl Place {
     /// Notes that the request which was `sent` has failed or is late, while another place answers.
     pub fn note_failure(&self, kind: Kind, sent: Instant) {
         let failure = Failure { sent, noted: Instant::now() };
-        let state = &mut self.shared.kinds.lock()[kind as usize];
+        let mut kinds = self.shared.kinds.lock();
+        let heard = kinds.iter().filter_map(|it| it.heard).max();
+        let state = &mut kinds[kind as usize];
         state.rounds.on_failure(sent, failure.noted);
-        let earlier = state.unanswered_since.filter(|_| state.has_failed_lately());
+        let earlier = state.unanswered_since.filter(|_| state.is_failing(heard));
         state.unanswered_since = earlier.or(Some(sent));
         // A busy process often gets a file sooner from its hedge.
         let counts = kind != Kind::FileRead || state.rounds.is_silent();
