@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::checks::Finding;
 use super::cursor::Miss;
-use crate::tide_source::{Held, download_anywhere};
+use crate::tide_source::{Held, probe_anywhere};
 
 /// Finds out why a reader whose next slot is `head` has had a `miss`.
 pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Result<Finding> {
@@ -20,7 +20,7 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     if manifest.header.tide >= head.tide {
         // Reading the tide is better than a resync, which discards the caches.
         let is_there = manifest.header.descends_from(head)
-            && match download_anywhere(&quorum, head).await {
+            && match probe_anywhere(&quorum, head).await {
                 Err(Error::Corrupt { .. }) => false,
                 tide => tide?.is_some(),
             };

@@ -39,7 +39,20 @@ pub(crate) async fn download(place: &Place, id: TideId) -> Option<(Held, Tide)> 
 /// The tide `id`, from its slot in any place, or else from the copy of a takeover that adopted it.
 /// Damage that may hide it is an error, since it may have happened in transit.
 pub(crate) async fn download_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
-    let mut damage = match quorum.read_slot(id.key()).await? {
+    search(quorum, id, true).await
+}
+
+/// As [`download_anywhere`], but waits for no slow place. So it shows no absence.
+pub(crate) async fn probe_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
+    search(quorum, id, false).await
+}
+
+async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Tide>> {
+    let verdict = match decides {
+        true => quorum.read_slot(id.key()).await,
+        false => quorum.probe_slot(id.key()).await,
+    };
+    let mut damage = match verdict? {
         Verdict::Entry(_, tide, _) => return Ok(Some(tide)),
         Verdict::Damaged(error) => Some(error),
         Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => None,
@@ -51,7 +64,11 @@ pub(crate) async fn download_anywhere(quorum: &Quorum, id: TideId) -> Result<Opt
         }
     };
     let has_one = |copies: &Answers<Result<_>>| copies.count(|it| matches!(it, Ok(Some(_)))) > 0;
-    for (_, copy) in quorum.ask_to_decide(Kind::TideRead, read, has_one).await?.into_pairs() {
+    let copies = match decides {
+        true => quorum.ask_to_decide(Kind::TideRead, read, has_one).await,
+        false => quorum.ask_until(Kind::TideRead, read, has_one).await,
+    };
+    for (_, copy) in copies?.into_pairs() {
         match copy {
             Ok(Some(tide)) => return Ok(Some(tide)),
             Ok(None) => {}

@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::detour::Detour;
-use super::download::{download, download_anywhere, download_settled};
+use super::download::{download, download_settled, probe_anywhere};
 use super::requests::{Answer, Expected, Request};
 use super::sightings::{Held, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -205,7 +205,7 @@ impl QuorumTides {
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
             // An adopted tide may be left only as its copy.
-            return if counts { download_anywhere(&self.quorum, id).await } else { Ok(None) };
+            return if counts { probe_anywhere(&self.quorum, id).await } else { Ok(None) };
         };
         let is_coming = !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
@@ -220,7 +220,7 @@ impl QuorumTides {
             (None, Some(Held::Tide(_) | Held::Nothing)) => {
                 self.wait_for(near, id, Duration::ZERO).await
             }
-            (None, _) => download_anywhere(&self.quorum, id).await,
+            (None, _) => probe_anywhere(&self.quorum, id).await,
         }
     }
 
@@ -236,7 +236,7 @@ impl QuorumTides {
             if began.elapsed() >= patience {
                 self.detours[near.index()].record(false);
                 count_fallback(near);
-                return download_anywhere(&self.quorum, id).await;
+                return probe_anywhere(&self.quorum, id).await;
             }
             sleep(RETRY_DELAY).await;
         }
