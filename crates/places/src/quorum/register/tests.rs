@@ -159,7 +159,8 @@ async fn a_lost_or_damaged_vote_costs_nothing_while_its_other_holder_is_down() {
     for (key, is_lost) in VOTE.with_twin().into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let database = Database::new().await;
         let winner = database.connect("c").await;
-        winner.choose(promise(&winner).await, renamed).await.unwrap().unwrap();
+        let change = |old: &Manifest| Some(Manifest { generation: 1, ..renamed(old)? });
+        winner.choose(promise(&winner).await, change).await.unwrap().unwrap();
         match is_lost {
             true => winner.own().bucket().delete(&[key]).await.unwrap(),
             false => winner.own().bucket().put(key, "damaged".into()).await.unwrap(),
