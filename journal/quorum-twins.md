@@ -23,6 +23,8 @@ Options without figures were rejected by reasoning, and were not built.
 The code was written before `testing/models/quorum/twins.py`, and the model then found two mistakes in catching up. A sealer that had come to the emptied place kept the entry out of the twin.
 An owner that had come kept the seal out of the slot. The place now ends with both.
 
+Catching up first moved a small object from the twin into the slot as a seal, although it could be a truncated entry. Fresh seeds of the simulator showed that (`quorum` 7022).
+
 The periodic look at a quiet log first waited for a slow place too. That delayed the first write after a cut link beyond 3 s. It decides nothing, so it no longer waits.
 
 ## Cost

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Segment, Slot, Tide, may_be_seal};
+use tidemark_bucket::format::{Manifest, Seal, Segment, Slot, Tide, may_be_seal};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
 use tokio::time::timeout;
 
@@ -122,7 +122,11 @@ async fn copy(source: &Place, place: &Place, key: ObjectKey) -> Result<()> {
     // An owner or a sealer has come since the place went back. The place must then have both.
     let is_kept_out = match is_seal {
         true => !is_small(&held),
-        false => is_small(&held) && is_small(&bucket.create_or_get(original, &held).await?),
+        // What is in the twin may be damaged, so it is not copied.
+        false if is_small(&held) && !matches!(original, ObjectKey::TideCopy(..)) => {
+            is_small(&bucket.create_or_get(original, &Seal::FINAL.encode(original)).await?)
+        }
+        false => is_small(&held),
     };
     if is_kept_out { bucket.put(twin, bytes).await } else { Ok(()) }
 }
