@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{
@@ -132,8 +133,18 @@ impl Store {
         let asked =
             Vec::from_iter(places.iter().filter(|it| !self.is_left_out(it)).map(Place::index));
         let suffice = |answers: &Answers<T>| asked.iter().all(|&it| answers.get(it).is_some());
-        let answers =
-            quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice).await?;
+        let answers = quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice);
+        // This saves a round trip.
+        let left_out = *self.left_out.lock();
+        let early_check = OptionFuture::from(left_out.map(|index| quorum.check_without(index)));
+        let (answers, early_check) = futures::join!(answers, early_check);
+        let mut answers = answers?;
+        if let Some(index) = answers.unheard()
+            && !(left_out == Some(index) && matches!(early_check, Some(Ok(()))))
+            && let Err(why) = quorum.check_without(index).await
+        {
+            answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
+        }
         places
             .iter()
             .filter(|it| answers.get(it.index()).is_none())
@@ -195,7 +206,19 @@ impl Store {
             Some((place.index(), object.as_ref()?.stored.revision.clone()))
         };
         let revisions = answers.iter().filter_map(revision).collect();
-        Ok(merge::merged(&objects).map(|it| Held { value: it.stored.value.clone(), revisions }))
+        let merged = merge::merged(&objects);
+        let mut value = merged.map(|it| it.stored.value.clone());
+        // A gatherer takes an entry from a twin too.
+        if let Some(twin) = slot_twin(key)
+            && merged.is_none_or(|it| it.holding > Holding::RepairSeal)
+        {
+            let twins = self.read_each(quorum, twin).await?.into_iter().filter_map(|it| it.1);
+            if let Some(entry) = twins.into_iter().find(|it| it.holding == Holding::Entry) {
+                self.weak.lock().insert(key);
+                value = Some(entry.stored.value);
+            }
+        }
+        Ok(value.map(|value| Held { value, revisions }))
     }
 
     /// The decoded object at `key`. Damage in transit is not taken for damage in the store.
@@ -214,7 +237,10 @@ impl Store {
         let Some(quorum) = self.quorum() else { return self.home().put(key, bytes).await };
         let put = |place: Place| {
             let bytes = bytes.clone();
-            async move { place.bucket().put(key, bytes).await }
+            async move {
+                place.bucket().put(key, bytes.clone()).await?;
+                put_twin(place.bucket(), key, bytes).await
+            }
         };
         self.ask(quorum, Kind::write_of(key), put).await.map(drop)
     }
@@ -239,7 +265,14 @@ impl Store {
         let swap = |index: usize, bucket: Bucket| {
             let (old, new) =
                 (old.as_ref().and_then(|it| it.revisions.get(&index).cloned()), new.clone());
-            async move { Ok(bucket.swap_or_create(key, new, old).await?.is_some()) }
+            let has_twins = self.quorum().is_some();
+            async move {
+                let is_swapped = bucket.swap_or_create(key, new.clone(), old).await?.is_some();
+                if is_swapped && has_twins {
+                    put_twin(&bucket, key, new).await?;
+                }
+                Ok(is_swapped)
+            }
         };
         let Some(quorum) = self.quorum() else { return swap(0, self.home().clone()).await };
         let swaps =
@@ -249,10 +282,23 @@ impl Store {
 
     pub(crate) async fn delete(&self, keys: &[ObjectKey]) -> Result<()> {
         match self.quorum() {
-            Some(quorum) => quorum.delete(keys).await,
+            Some(quorum) => {
+                let twins = keys.iter().filter_map(|&key| slot_twin(key));
+                quorum.delete(&Vec::from_iter(twins.chain(keys.iter().copied()))).await
+            }
             None => self.home().delete(keys).await,
         }
     }
+}
+
+/// The twin of a slot, or of a tide's copy.
+fn slot_twin(key: ObjectKey) -> Option<ObjectKey> {
+    key.twin().filter(|_| !matches!(key, ObjectKey::Vote(_) | ObjectKey::Continuity(_)))
+}
+
+/// Makes the twin of a slot agree with the `bytes` that a command has put in that slot.
+async fn put_twin(place: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
+    OptionFuture::from(slot_twin(key).map(|twin| place.put(twin, bytes))).await.unwrap_or(Ok(()))
 }
 
 /// Damage counts only if it comes twice with the same bytes, since `repair` overwrites it.
