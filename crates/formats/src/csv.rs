@@ -70,7 +70,11 @@ impl Survey {
         let count = header.names.len();
         let (evidence, spaced) = (vec![Evidence::default(); count], vec![[None; 2]; count]);
         let mut survey = Self { evidence, spaced, is_padded: None };
-        while table.next(|record, order| Ok(survey.add(record, order)))?.is_some() {}
+        let mut add = |record: &Record<'_>, order: &[usize]| {
+            survey.add(record, order);
+            Ok(())
+        };
+        while table.next(&mut add)?.is_some() {}
         Ok(survey)
     }
 
