@@ -27,7 +27,9 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [sweeping](sweeping.md) | Garbage collection that is safe when a DELETE takes effect late. |
 | [keyed-writes](keyed-writes.md) | Writes that take effect once: receipts, proposals and homes. **Partly superseded** by [no-clock](no-clock.md). |
 | [conditional-writes](conditional-writes.md) | Linearizable conditions on top of proposals, and how slow one row is. |
+| [bulk-writes](bulk-writes.md) | Tying the writes of `revert`, `load` and `delete --prefix` to their reads. |
 | [typescript-client](typescript-client.md) | A client for browsers, one set of tests for all clients, and the budget for retries. |
+| [refusals-and-proxies](refusals-and-proxies.md) | When a library may believe a refusal. |
 | [plain-keys](plain-keys.md) | Any string as an idempotency key. |
 | [expiry](expiry.md) | Deleting expired rows without losing an extension. **Partly superseded** by [no-clock](no-clock.md). |
 | [positive-facts](positive-facts.md) | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
@@ -41,6 +43,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 |---|---|
 | [mirrors](mirrors.md) | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [promotion](promotion.md) | Making a mirror the home, with and without the old one. |
+| [identity-and-order](identity-and-order.md) | One check that a bucket is the right place, and not behind another. |
 | [tides-in-places](tides-in-places.md) | Early tides in mirrors, the proof of a tide in a quorum, and the order of its PUTs. |
 | [quorum-or-active-active](quorum-or-active-active.md) | Outliving a region by a quorum, and not by a database in each region. |
 | [quorum](quorum.md) | How three places fit beneath the logs, and when one counts as silent. |
@@ -49,6 +52,8 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-ages](quorum-ages.md) | An age that is right although one place forgets, and what the third 404 costs. |
 | [quorum-status](quorum-status.md) | Why a quorum is still experimental, and drains that look ahead. |
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
+| [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
+| [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
 | [moves](moves.md) | Replacing a bucket of a quorum, and making mirrors a quorum, with no pause of any log. |
 
 ### Latency and the store's client
