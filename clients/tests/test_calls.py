@@ -1,11 +1,12 @@
 """Every call, with nothing going wrong."""
 
+import subprocess
 import time
 from datetime import timedelta
 
 import pytest
 import trustme
-from cluster import Cluster
+from cluster import ROOT, Cluster
 from remote import WITH_FETCH
 
 from tidemark import (
@@ -145,3 +146,8 @@ def test_a_url_with_a_query_or_a_fragment_is_refused(connect: type[Client]) -> N
     for url in "http://127.0.0.1:7400/depot#1", "http://127.0.0.1:7400?pull=strong", "ftp://a":
         with pytest.raises(ValueError, match="not a URL"):
             connect(url)
+
+
+def test_a_javascript_scan_goes_on_after_a_failure(cluster: Cluster) -> None:
+    program = ROOT / "clients/typescript/test/scans.js"
+    subprocess.run(["node", program, *cluster.start(1, latency="none")], check=True)

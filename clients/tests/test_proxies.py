@@ -1,7 +1,9 @@
 """Behind a proxy that repeats a request, a write counts once, and refused means refused."""
 
 import http.client
+import socket
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,20 +13,23 @@ import pytest
 from cluster import Cluster
 from remote import WITH_FETCH
 
-from tidemark import Client, RowId, WriteRefused, WriteUnknown
+from tidemark import Client, KeyExpired, RowId, WriteRefused, WriteUnknown
 
 S1 = RowId("shipments", "S1")
 TOKEN = "writer-0123456789abcdef"
 
 
 @contextmanager
-def repeating_proxy(first: str, second: str) -> Iterator[str]:
+def repeating_proxy(first: str, second: str, is_ready: bool = True) -> Iterator[str]:
     """Sends its first write to both replicas, and shows the second answer. Others go to `first`."""
     repeats = [second]
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            self.pass_on([first], None)
+            if is_ready:
+                self.pass_on([first], None)
+            else:
+                self.send_error(503)
 
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers["Content-Length"]))
@@ -89,3 +94,20 @@ def test_of_the_final_errors_only_a_malformed_write_is_refused_through_a_proxy(
         with pytest.raises(WriteRefused, match="field name"):
             db.write([S1.incr("no spaces")])
     assert scans(saving, TOKEN) == 1
+
+
+@pytest.mark.parametrize(
+    "is_ready",
+    [True, pytest.param(False, marks=pytest.mark.xfail(raises=KeyExpired, strict=True))],
+)
+def test_a_wrong_clock_costs_no_write_behind_a_proxy(
+    cluster: Cluster, connect_python: type[Client], monkeypatch: pytest.MonkeyPatch, is_ready: bool
+) -> None:
+    """Known issue: while no replica is ready, none tells the time for the first key."""
+    (url,), now = cluster.start(1, latency="none"), time.time
+    with socket.socket() as down, repeating_proxy(url, url, is_ready) as proxy:
+        down.bind(("127.0.0.1", 0))
+        monkeypatch.setattr(time, "time", lambda: now() - 7200)
+        db = connect_python([f"http://127.0.0.1:{down.getsockname()[1]}", proxy])
+        db.write([S1.incr("scans")])
+    assert scans(url) == 1

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import pytest
-from remote import write_at_once
+from remote import WITH_FETCH, write_at_once
 
 from tidemark import Client, RowId, Saved, WriteRefused, WriteUnknown
 
@@ -18,12 +19,17 @@ SCAN = {"ops": [RowId("shipments", "S1").incr("scans")]}
 
 
 @contextmanager
-def replica(refusal: Callable[[], str | None], keys: list[str], **more: bool) -> Iterator[str]:
+def replica(
+    refusal: Callable[[], str | None],
+    keys: list[str],
+    clock: Callable[[], float] = time.time,
+    **more: bool,
+) -> Iterator[str]:
     """Notes each write's key, and refuses it with the code that `refusal` gives, if any."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            self.answer(200, {"home": 7, "clock": time.time()})
+            self.answer(200, {"home": 7, "clock": clock()})
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
@@ -110,3 +116,20 @@ def test_a_browser_keeps_its_key_since_a_refusal_may_answer_a_repeat(connect: ty
     with replica(lambda: "not_ready", keys) as url, pytest.raises(WriteUnknown) as unknown:
         connect([url, url], retry_for=0).write(SCAN["ops"])
     assert keys == [unknown.value.idempotency_key] * 2
+
+
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
+@pytest.mark.parametrize("first_is_down", [False, True])
+def test_the_first_key_has_a_replicas_time(connect: type[Client], first_is_down: bool) -> None:
+    """Behind a proxy, a key with the time of a wrong clock could not be replaced."""
+
+    def clock() -> float:
+        time.sleep(0 if first_is_down else 1.5)
+        return 4e9
+
+    keys: list[str] = []
+    with replica(lambda: None, keys, clock) as url, socket.socket() as down:
+        down.bind(("127.0.0.1", 0))
+        urls = [f"http://127.0.0.1:{down.getsockname()[1]}"] * first_is_down + [url]
+        connect(urls).write(SCAN["ops"])
+    assert [key[: len("tidemark:40000000")] for key in keys] == ["tidemark:40000000"]

@@ -9,7 +9,7 @@ import { Attempts, Keys } from "./keys.js";
 import type { ClientOptions } from "./options.js";
 import { type Health, inOrderOfUse, type Replica, Replicas } from "./replicas.js";
 import { checkToken, type Session } from "./session.js";
-import { sleep } from "./timers.js";
+import { sleep, waitFor } from "./timers.js";
 import type { Transport } from "./transport.js";
 import { CallWindow } from "./window.js";
 
@@ -17,8 +17,6 @@ const DEFAULT_TIMEOUT_MS = 5000;
 /** Longer than a replica takes to recover. */
 const DEFAULT_RETRY_FOR_MS = 15_000;
 const READY_CHECK_TIMEOUT_MS = 1000;
-/** Asking for the first key's home saves about this much time, so it may not take longer. */
-const HOME_CHECK_TIMEOUT_MS = 250;
 /** With less time, an attempt would probably time out, and so make a refused write unknown. */
 const MIN_RETRY_TIME_MS = 1000;
 /** Timers fire late, so a call's deadline is this much before the end of `retryForMs`. */
@@ -61,7 +59,7 @@ export class Fleet {
   readonly #windows = { reads: new CallWindow(), writes: new CallWindow() };
   // A write in Sydney takes a third of a second, and a warm read a millisecond.
   readonly #lanes = { reads: new Lane(256), slow: new Lane(1024), resends: new Lane(1024) };
-  #askingForHome: Promise<boolean> | undefined;
+  #clockSearch: Promise<void> | undefined;
   #isClosed = false;
 
   constructor(urls: readonly string[], options: ClientOptions, transport: Transport) {
@@ -154,17 +152,17 @@ export class Fleet {
     }
     this.#probeNearerReplica();
     order ??= this.replicas.order();
-    if (attempts && !attempts.mayBeStored && order[0]) {
-      // A write whose key has no home waits for the gatherer, which is slow when idle.
-      // A browser waits longer for the clock, since it can never replace a key with a wrong time.
-      const limitMs = mayRepeat ? READY_CHECK_TIMEOUT_MS : HOME_CHECK_TIMEOUT_MS;
-      await (this.#askingForHome ??= this.#isReady(order[0], limitMs, deadline));
-    }
     let isInDoubt = false;
     const restEnds = new Map<Replica, number>();
     for (let round = 0; ; round++) {
       let [failure, isMisdated] = [undefined as Failure | undefined, false];
       for (const replica of order) {
+        if (attempts && !attempts.mayBeStored && !this.#keys.hasClock) {
+          this.#clockSearch ??= this.#findClock(deadline).finally(() => {
+            this.#clockSearch = undefined;
+          });
+          await waitFor(this.#clockSearch, this.#spareMs(deadline), call.signal);
+        }
         const began = performance.now();
         const result = await this.#attempt(sending, replica, attempts, round);
         if (!(result instanceof Failure)) {
@@ -284,6 +282,20 @@ export class Fleet {
     void this.#isReady(replica, READY_CHECK_TIMEOUT_MS, Infinity).then((isReady) => {
       if (isReady) replica.setHealth("working");
     });
+  }
+
+  /**
+   * Asks the replicas in turn for the clock and their home, until one tells them. Behind a proxy a
+   * key can never be replaced, so this machine's clock dates one only as a last resort. The attempt
+   * keeps the time that it needs.
+   */
+  async #findClock(deadline: number): Promise<void> {
+    const end = performance.now() + this.#spareMs(deadline);
+    for (const replica of this.replicas.order()) {
+      if (this.#keys.hasClock || this.#isOver(deadline)) return;
+      const shortMs = this.replicas.all.length > 1 ? replica.shortTimeoutMs : Infinity;
+      await this.#isReady(replica, Math.min(this.#sender.timeoutMs / 2, shortMs), end);
+    }
   }
 
   /** Asks a replica whether it is ready. If so, it also tells its home and clock. */

@@ -28,8 +28,8 @@ export class ExactNumber extends Number {
     super(text);
   }
 
-  override toString(): string {
-    return this.text;
+  override toString(radix = 10): string {
+    return radix === 10 ? this.text : super.toString(radix);
   }
 }
 
@@ -122,6 +122,12 @@ function hasToJson(value: unknown): value is { toJSON(): unknown } {
 
 function membersOf(value: object): (readonly [string, unknown])[] {
   const kind = Object.prototype.toString.call(value);
+  if (kind === "[object Number]") {
+    throw new TypeError(
+      "this Number object may be an ExactNumber that `structuredClone` or `postMessage` has " +
+        "rounded: copy values with `parseJson(stringifyJson(value))`, or accept it with `Number(value)`",
+    );
+  }
   if (kind !== "[object Object]") throw new TypeError(`JSON cannot hold an ${kind}`);
   const members = Object.entries(value).filter(([, member]) => member !== undefined);
   return members.map(([name, member]) => [`${JSON.stringify(name)}:`, member]);

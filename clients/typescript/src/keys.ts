@@ -52,6 +52,11 @@ export class Keys {
   /** A replica's `clock` minus the monotonic one, in milliseconds. */
   #offsetMs: number | undefined;
 
+  /** Whether a replica has told the time. */
+  get hasClock(): boolean {
+    return this.#offsetMs !== undefined;
+  }
+
   make(home: Home | undefined): string {
     const nowMs = this.#offsetMs === undefined ? Date.now() : performance.now() + this.#offsetMs;
     const name = this.#nonce + (++this.#counter).toString(16);

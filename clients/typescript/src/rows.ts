@@ -9,6 +9,7 @@ const DEFAULT_PAGE_SIZE = 500;
 /**
  * Rows that are fetched a page at a time. Its properties concern the pages that have been fetched.
  * So once the iteration has ended they cover every row, and also the rows that are missing.
+ * After an error, iterating again goes on from the same place.
  */
 export interface Rows extends AsyncGenerator<Row, void> {
   /** The version of the latest page, which has the latest row. */
@@ -25,24 +26,45 @@ export function allRows(
   read: (paging: Paging, next?: string) => Promise<Answer<Page>>,
   compare: (a: Row | RowId, b: Row | RowId) => number,
 ): Rows {
-  async function* generate(): AsyncGenerator<Row, void> {
-    let page = await read({ limit, pull });
+  let unread: (Row | RowId)[] = [];
+  let cursor: string | undefined | null;
+
+  async function take(): Promise<Row | undefined> {
     for (;;) {
-      all.version = page.version;
-      all.stale ||= page.stale;
-      all.ageMs = Math.max(all.ageMs, page.ageMs);
-      const { rows, tooLarge, next } = page.value;
-      for (const row of tooLarge.length > 0 ? [...rows, ...tooLarge].sort(compare) : rows) {
-        if (row instanceof Row) yield row;
-        else if (onTooLarge) onTooLarge(row);
-        else throw new RowTooLarge(row);
-      }
-      if (next === null) return;
-      // The session carries whatever a strong first page saw to all the others.
-      page = await read({ limit, pull: pull === "strong" ? "recent" : pull }, next);
+      const row = unread.pop();
+      if (row instanceof Row) return row;
+      if (row && !onTooLarge) throw new RowTooLarge(row);
+      if (row) onTooLarge?.(row);
+      else if (cursor === null) return undefined;
+      else await fetchPage(cursor);
     }
   }
+
+  async function fetchPage(from: string | undefined): Promise<void> {
+    // The session carries whatever a strong first page saw to all the others.
+    const isLater = from !== undefined && pull === "strong";
+    const page = await read({ limit, pull: isLater ? "recent" : pull }, from);
+    all.version = page.version;
+    all.stale ||= page.stale;
+    all.ageMs = Math.max(all.ageMs, page.ageMs);
+    const { rows, tooLarge, next } = page.value;
+    unread = (tooLarge.length > 0 ? [...rows, ...tooLarge].sort(compare) : [...rows]).reverse();
+    cursor = next;
+  }
+
+  // A generator that has thrown seems to be complete. So this one yields its errors to `next`.
+  async function* generate(): AsyncGenerator<Row | { error: unknown }, void> {
+    for (let step; (step = await take().catch((error: unknown) => ({ error })));) yield step;
+  }
+  const steps = generate();
+  const nextStep = steps.next.bind(steps);
+  async function next(): Promise<IteratorResult<Row, void>> {
+    const { done, value } = await nextStep();
+    if (done) return { done, value };
+    if (value instanceof Row) return { done: false, value };
+    throw value.error;
+  }
   const before = { version: undefined as Version | undefined, stale: false, ageMs: 0 };
-  const all = Object.assign(generate(), before);
+  const all = Object.assign(steps as AsyncGenerator<Row, void>, before, { next });
   return all;
 }

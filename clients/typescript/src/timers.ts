@@ -25,3 +25,11 @@ export function after(delayMs: number, signals: Signal[], act: () => void): () =
 export function sleep(delayMs: number, ...signals: Signal[]): Promise<void> {
   return new Promise((resolve) => after(delayMs, signals, resolve));
 }
+
+/** Waits up to `ms` for `work`, which others may share. Throws at once if `signal` aborts. */
+export async function waitFor(work: Promise<void>, ms: number, signal: Signal): Promise<void> {
+  const done = new AbortController();
+  await Promise.race([work, sleep(ms, signal, done.signal)]);
+  done.abort();
+  signal?.throwIfAborted();
+}

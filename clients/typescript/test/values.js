@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import process from "node:process";
 
-import { Client, ExactNumber, RowId } from "tidemark-client";
+import { Client, ExactNumber, parseJson, RowId, stringifyJson } from "tidemark-client";
 
 const db = new Client(process.argv[2]);
 const id = new RowId("t", "k");
@@ -16,6 +16,13 @@ for (const value of [NaN, new Map(), new Date(NaN), [undefined]]) {
   await assert.rejects(db.write([id.set("v", value)]), TypeError);
 }
 assert.equal(new ExactNumber("0.10000000000000001") * 10, 1);
+const exact = new ExactNumber("255.00000000000000001");
+assert.equal(exact.toString(16), "ff");
+await assert.rejects(
+  db.write([id.set("v", globalThis.structuredClone([exact]))]),
+  /structuredClone/,
+);
+assert.deepEqual(parseJson(stringifyJson([exact])), [exact]);
 
 await db.write([id.set("toString", 1), id.incr("__proto__")]);
 const { registers, counters, sets } = (await db.get(id)).value;

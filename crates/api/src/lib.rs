@@ -14,6 +14,7 @@ mod error;
 mod op;
 mod pull;
 mod query;
+mod value;
 
 pub use condition::{IfExists, JsonCondition, JsonRow, parse_conditions};
 pub use connection::{CONNECTION_HEADER, connection_id};
@@ -21,3 +22,4 @@ pub use error::{ApiError, Code, FalseCondition, Outcome, how_to_read_large_row};
 pub use op::{JsonOp, OpKind, parse_batch, present};
 pub use pull::Pull;
 pub use query::Query;
+pub use value::to_json;

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidemark_crdt::{Invalid, Json, RowKey, Text, check_name, limits};
 
+use crate::to_json;
+
 const DEFAULT_LIMIT: usize = 100;
 
 /// Asks a secondary index for rows, in the order of its fields and then of their keys.
@@ -38,33 +40,37 @@ pub struct Query {
     /// Asks for the number of rows instead of a page. In Rust, the method that is called decides.
     #[serde(default)]
     pub count: bool,
+    /// Why a value that was given has no JSON form.
+    #[serde(skip)]
+    bad_value: Option<String>,
 }
 
 impl Query {
     /// Every row in the index `index` of `table`.
     pub fn new(table: &str, index: &str) -> Self {
         let (table, index) = (table.into(), index.into());
-        let (equals, from, to, prefix, after, limit, count) = Default::default();
-        Self { table, index, equals, from, to, prefix, after, limit, count }
+        let (equals, from, to, prefix, after, limit, count, bad_value) = Default::default();
+        Self { table, index, equals, from, to, prefix, after, limit, count, bad_value }
     }
 
     /// Fixes the next of the index's fields.
     #[must_use]
-    pub fn equals(mut self, value: impl Into<Value>) -> Self {
-        self.equals.push(json(value));
+    pub fn equals(mut self, value: impl Into<Value> + Serialize) -> Self {
+        let value = self.json(value);
+        self.equals.extend(value);
         self
     }
 
     /// Sets the lowest value of the first field that is not fixed.
     #[must_use]
-    pub fn from(self, value: impl Into<Value>) -> Self {
-        Self { from: Some(json(value)), ..self }
+    pub fn from(mut self, value: impl Into<Value> + Serialize) -> Self {
+        Self { from: self.json(value), ..self }
     }
 
     /// Sets the value that this field must be below.
     #[must_use]
-    pub fn to(self, value: impl Into<Value>) -> Self {
-        Self { to: Some(json(value)), ..self }
+    pub fn to(mut self, value: impl Into<Value> + Serialize) -> Self {
+        Self { to: self.json(value), ..self }
     }
 
     /// Leaves out the rows whose keys do not start with `prefix`.
@@ -92,6 +98,7 @@ impl Query {
 
     /// Checks all that does not depend on the index's fields.
     pub fn check(&self) -> Result<(), Invalid> {
+        self.check_values()?;
         RowKey::prefix(&self.table, &self.prefix)?;
         check_name("secondary index's", &self.index)?;
         if !(1..=limits::ROWS).contains(&self.page_size()) {
@@ -99,8 +106,13 @@ impl Query {
         }
         Ok(())
     }
-}
 
-fn json(value: impl Into<Value>) -> Json {
-    Json::of(&value.into()).expect("a `Value` is JSON")
+    /// Fails if a value was given that JSON cannot hold, such as NaN. Call it before serializing.
+    pub fn check_values(&self) -> Result<(), Invalid> {
+        self.bad_value.clone().map_or(Ok(()), |why| Err(Invalid::Malformed(why)))
+    }
+
+    fn json(&mut self, value: impl Into<Value> + Serialize) -> Option<Json> {
+        to_json(value).map_err(|why| self.bad_value = Some(why)).ok()
+    }
 }

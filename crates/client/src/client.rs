@@ -178,6 +178,7 @@ impl Client {
     /// older than an earlier one, but it may be newer. The stream says whether any was stale.
     ///
     /// A row of more than 64 MiB comes as [`Error::RowTooLarge`], after which the stream goes on.
+    /// Any other error is the last item, and the rows after it are missing.
     pub fn scan<'a>(&'a mut self, table: &'a str, scan: Scan) -> Rows<'a> {
         Rows::new(stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
             let Some(scan) = scan else { return Ok(None) };

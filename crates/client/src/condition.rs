@@ -1,10 +1,9 @@
 //! What a conditional write requires of a row.
 
 use serde::{Deserialize, Serialize};
-use tidemark_api::JsonCondition;
+use tidemark_api::{JsonCondition, to_json};
 use tidemark_crdt::Json;
 
-use crate::value::to_json;
 use crate::{Error, RowId};
 
 /// One test of one row, for [`Client::write_if`](crate::Client::write_if). [`RowId`] makes them.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use reqwest::Url;
 pub(crate) use tidemark_retry::{Access, ExpectedLatency};
 use tidemark_retry::{Condition, Limits, Retries, Rounds};
-use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
@@ -21,8 +21,6 @@ use crate::vectors::LastVector;
 use crate::{Code, Error, Options};
 
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
-/// Asking for the first key's home saves about this much time, so it may not take longer.
-const HOME_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
 /// Room for a token from each of 300 replicas, joined, and well below a replica's limit on headers.
 const MAX_TOKEN_LENGTH: usize = 16 * 1024;
 
@@ -36,7 +34,8 @@ pub(crate) struct Fleet {
     pub index_hosts: IndexHosts,
     pub batches: Batches,
     pub last_vector: LastVector,
-    has_asked_for_home: OnceCell<()>,
+    /// When the last search for the clock ended. It is locked during one.
+    clock_search: Mutex<Option<Instant>>,
     writers: Option<Box<Fleet>>,
     options: Options,
 }
@@ -62,7 +61,7 @@ impl Fleet {
             index_hosts: IndexHosts::default(),
             batches: Batches::default(),
             last_vector: LastVector::default(),
-            has_asked_for_home: OnceCell::new(),
+            clock_search: Mutex::default(),
             options,
         })
     }
@@ -101,7 +100,18 @@ impl Fleet {
     /// before the decision to retry, and may change it.
     pub async fn retry_with<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
+        rounds: Rounds<'a>,
+        attempt: impl Fn(Attempt<'a>) -> F,
+        on_failure: impl Fn(usize, &mut Failure),
+    ) -> Result<(T, usize), Error> {
+        self.retry_keyed(rounds, || false, attempt, on_failure).await
+    }
+
+    /// As [`Self::retry_with`]. `makes_key` says whether the next attempt gets a new key.
+    pub async fn retry_keyed<'a, T, F: Future<Output = Result<T, Failure>>>(
+        &'a self,
         mut rounds: Rounds<'a>,
+        makes_key: impl Fn() -> bool,
         attempt: impl Fn(Attempt<'a>) -> F,
         on_failure: impl Fn(usize, &mut Failure),
     ) -> Result<(T, usize), Error> {
@@ -115,6 +125,10 @@ impl Fleet {
         }
         loop {
             self.check_nearer_replica();
+            if makes_key() && !self.keys.has_clock() {
+                // Boxed, so that this rare step does not enlarge the future of every call.
+                Box::pin(self.find_clock()).await;
+            }
             let (replica, timeout) = rounds.next_attempt();
             let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
             let mut failure = match this.with_timeout(attempt(this)).await {
@@ -140,24 +154,32 @@ impl Fleet {
         }
     }
 
-    /// Asks the current replica for its home and clock, once. A write whose key has no home waits
-    /// for the gatherer, which is slow when the fleet has been idle.
-    pub async fn prepare_first_key(&self) {
-        let ask = async || {
-            let replica = self.current();
+    /// Asks the replicas in turn for the clock and their home, until one tells them. Behind a proxy
+    /// a key can never be replaced, so this machine's clock dates one only as a last resort.
+    async fn find_clock(&self) {
+        let began = Instant::now();
+        let mut ended = self.clock_search.lock().await;
+        if *ended > Some(began) {
+            // This call has waited for the search of another.
+            return;
+        }
+        let short =
+            if self.replicas.len() > 1 { Limits::default().min_timeout } else { Duration::MAX };
+        let limit = short.min(self.options.timeout / 2);
+        for replica in self.retries.health.order() {
+            if self.keys.has_clock() {
+                break;
+            }
             let url = format!("{}/readyz", self.replicas[replica]);
-            let request = self.connections.shared().get(url).timeout(READY_CHECK_TIMEOUT);
-            // A late request goes on in its task, since the write needs the connection that it
-            // opens.
-            let hints = tokio::spawn(async { request.send().await?.json().await });
-            if let Ok(Ok(Ok(hints))) = timeout(HOME_CHECK_TIMEOUT, hints).await {
+            let request = self.connections.shared().get(url).timeout(limit);
+            if let Ok(hints) = async { request.send().await?.json().await }.await {
                 self.keys.record_hints(replica, hints);
                 if self.options.single_write {
                     self.keys.forget_home(replica);
                 }
             }
-        };
-        self.has_asked_for_home.get_or_init(ask).await;
+        }
+        *ended = Some(Instant::now());
     }
 
     /// Records whether an answer of `replica` was `stale`.

@@ -70,6 +70,11 @@ impl Keys {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Whether a replica has told the time.
+    pub fn has_clock(&self) -> bool {
+        self.state().clock.is_some()
+    }
+
     /// A new key, whose first attempt will go to `replica`.
     pub fn make(&self, replica: usize) -> String {
         let key = self.make_without_home();

@@ -43,7 +43,6 @@ mod outdated;
 mod queries;
 mod rows;
 mod session;
-mod value;
 mod vectors;
 mod watch;
 mod write;

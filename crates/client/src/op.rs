@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tidemark_api::{JsonOp, OpKind};
+use tidemark_api::{JsonOp, OpKind, to_json};
 use tidemark_crdt::Json;
 
 use crate::Error;
-use crate::value::to_json;
 
 /// Names a row, and makes the operations that change it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -101,5 +100,20 @@ impl RowId {
         let (table, key) = (self.table.as_str().into(), self.key.as_str().into());
         let field = field.map(Into::into);
         JsonOp { op, table, key, field, value: None, by: None, member: None, after_s: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::RowId;
+
+    #[test]
+    fn a_float_that_would_become_null_is_refused() {
+        let row = RowId::new("t", "k");
+        assert!(row.set("v", f64::NAN).check().is_err());
+        assert!(row.set("v", vec![Some(1.5), Some(f32::INFINITY)]).check().is_err());
+        assert!(row.equals("v", f64::NEG_INFINITY).check().is_err());
+        assert!(row.set("v", vec![Some(1.5), None]).check().is_ok());
+        assert!(row.set("v", serde_json::json!({"a": [null, 1.5, "b"]})).check().is_ok());
     }
 }

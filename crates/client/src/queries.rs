@@ -53,6 +53,7 @@ impl Client {
         count: bool,
         pull: Pull,
     ) -> Result<Answer<T>, Error> {
+        query.check_values().map_err(|why| Error::Usage(why.to_string()))?;
         query.count = count;
         let index = format!("{}.{}", query.table, query.index);
         self.send_read_of(Needs::Index(&index), Method::POST, "/v1/query", pull, json_body(&query))

@@ -146,9 +146,6 @@ impl Client {
         let is_conditional = only_if.is_some();
         let body = json_body(&Write { ops, if_exists, only_if });
         let fleet = self.fleet.for_writes();
-        if attempts.key.is_none() {
-            fleet.prepare_first_key().await;
-        }
         let attempts = Mutex::new(attempts);
         let lock = || attempts.lock().unwrap_or_else(PoisonError::into_inner);
         let keys = &fleet.keys;
@@ -177,10 +174,8 @@ impl Client {
         };
         let is_slow = pull == Pull::Strong || is_conditional;
         let expected = if is_slow { ExpectedLatency::Slow } else { ExpectedLatency::Quick };
-        match fleet
-            .retry_with(fleet.begin(None, Access::Write, expected), attempt, on_failure)
-            .await
-        {
+        let rounds = fleet.begin(None, Access::Write, expected);
+        match fleet.retry_keyed(rounds, || !lock().may_be_stored, attempt, on_failure).await {
             Ok((Written { saved, session, replayed, .. }, replica)) => {
                 fleet.record_freshness(replica, false);
                 self.session.advance(sent, &session);

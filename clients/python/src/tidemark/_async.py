@@ -3,7 +3,7 @@
 import asyncio
 import copy
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any, Self, TypeVar, cast
 
 from . import _calls
@@ -237,6 +237,7 @@ class AsyncWatch:
         self._http = http
         self._cursor = cursor
         self._receiving: asyncio.Task[None] | None = None
+        self._is_intact = False
         self._process = current_process()
 
     @property
@@ -264,9 +265,13 @@ class AsyncWatch:
         if self._cursor.must_read_again():
             await _execute(self._http.get(), self._cursor.read_again())
             return
-        try:
-            self._cursor.feed(await self._stream.read())
-        except TransportError:
+        with suppress(TransportError):
+            if self._is_intact:
+                # An exception, as from a signal's handler, may drop bytes that have been read.
+                self._is_intact = False
+                self._cursor.feed(await self._stream.read())
+                self._is_intact = True
+        if not self._is_intact:
             self._stream.close()
             await self._connect()
 
@@ -280,7 +285,7 @@ class AsyncWatch:
 
     async def _connect(self) -> None:
         stream = await _execute(self._http.get(), self._cursor.connect())
-        self._stream = cast(Connection, stream)
+        self._stream, self._is_intact = cast(Connection, stream), True
 
 
 async def _execute(http: Transport, plan: Plan[T]) -> T:

@@ -3,9 +3,10 @@
 import asyncio
 import math
 import ssl
+import threading
 import time
 from contextlib import suppress
-from typing import cast
+from typing import NamedTuple, cast
 
 from ._admission import Lanes, make_lanes
 from ._http import (
@@ -129,6 +130,12 @@ class Connection(asyncio.Protocol):
             waiter.set_exception(TransportError(why))
 
 
+class _LoopState(NamedTuple):
+    pool: Pool[Connection]
+    lanes: Lanes
+    thread: threading.Thread
+
+
 class Transport:
     """The connections of one client in one process.
 
@@ -138,15 +145,15 @@ class Transport:
     def __init__(self, origins: list[Origin], tls: ssl.SSLContext | None) -> None:
         self._origins = origins
         self._tls = tls
-        self._by_loop: dict[asyncio.AbstractEventLoop, tuple[Pool[Connection], Lanes]] = {}
+        self._by_loop: dict[asyncio.AbstractEventLoop, _LoopState] = {}
         self._is_closed = False
 
     def lanes(self) -> Lanes:
-        return self._of_running_loop()[1]
+        return self._of_running_loop().lanes
 
     async def send(self, request: Request) -> Response:
         """Sends the request once. Raises `TransportError`."""
-        origin, pool = request.origin, self._of_running_loop()[0]
+        origin, pool = request.origin, self._of_running_loop().pool
         connection = pool.take(origin) or await self._connect(origin, request.connect_deadline)
         try:
             response = await connection.exchange(request)
@@ -159,23 +166,33 @@ class Transport:
     def close(self) -> None:
         """Has each event loop close its own connections."""
         self._is_closed = True
-        for loop, (pool, _) in self._by_loop.copy().items():
-            if loop is asyncio.get_running_loop():
-                pool.close()
-                continue
-            # The loop may have been closed.
-            with suppress(RuntimeError):
-                loop.call_soon_threadsafe(pool.close)
+        for loop in self._by_loop.copy():
+            self._forget(loop)
 
-    def _of_running_loop(self) -> tuple[Pool[Connection], Lanes]:
+    def _forget(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Closes the connections of `loop`. If it never runs again, they are collected with it."""
+        if (state := self._by_loop.pop(loop, None)) is None:
+            return
+        if loop is asyncio.get_running_loop():
+            state.pool.close()
+            return
+        # The loop may have been closed.
+        with suppress(RuntimeError):
+            loop.call_soon_threadsafe(state.pool.close)
+
+    def _of_running_loop(self) -> _LoopState:
         if self._is_closed:
             raise RuntimeError("the client is closed")
-        if (loop := asyncio.get_running_loop()) not in self._by_loop:
-            for earlier in self._by_loop.copy():
-                if earlier.is_closed():
-                    self._by_loop.pop(earlier, None)
-            self._by_loop[loop] = Pool(self._origins), make_lanes()
-        return self._by_loop[loop]
+        loop = asyncio.get_running_loop()
+        if (state := self._by_loop.get(loop)) is None:
+            thread = threading.current_thread()
+            # A program need not close a loop, so each living thread keeps only its latest.
+            for earlier, its in self._by_loop.copy().items():
+                is_left = its.thread is thread or not its.thread.is_alive()
+                if earlier.is_closed() or (is_left and not earlier.is_running()):
+                    self._forget(earlier)
+            state = self._by_loop[loop] = _LoopState(Pool(self._origins), make_lanes(), thread)
+        return state
 
     async def _connect(self, origin: Origin, deadline: float) -> Connection:
         loop, tls = asyncio.get_running_loop(), self._tls if origin.is_tls else None

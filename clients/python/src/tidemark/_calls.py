@@ -1,13 +1,12 @@
 """The HTTP API: each call's request, and how to read its answer."""
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
-from ._errors import RowTooLarge
 from ._http import Response
 from ._json import parse_json, stringify_json
 from ._model import (
@@ -109,17 +108,6 @@ class Pages:
     next_page: Callable[[str], Call[Answer[Page]]]
     arrange: Callable[[list[Row | RowId]], list[Row | RowId]]
     """Puts the rows that are too large at their places among the others."""
-
-    def take(self, page: Page, on_too_large: Callable[[RowId], object] | None) -> Iterator[Row]:
-        """The rows of `page`, which `call` has read."""
-        self.call = None if page.next is None else self.next_page(page.next)
-        for row in self.arrange([*page.rows, *page.too_large]):
-            if isinstance(row, Row):
-                yield row
-            elif on_too_large is None:
-                raise RowTooLarge(row)
-            else:
-                on_too_large(row)
 
 
 def write(

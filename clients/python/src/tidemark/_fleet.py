@@ -46,8 +46,7 @@ DEFAULT_RETRY_FOR = 15.0
 GRACE = 1.0
 CONNECT_TIMEOUT = 2.0
 READY_CHECK_TIMEOUT = 1.0
-# A call waits this long for a nearer replica that it avoids to say that it is ready again, and
-# for the home of the client's first key.
+# A call waits this long for a nearer replica that it avoids to say that it is ready again.
 PROBE_TIMEOUT = 0.25
 # A further attempt needs this much time. With less, it would probably time out, and so turn a
 # refused write into an unknown one.
@@ -125,7 +124,6 @@ class Fleet:
         self._read_window, self._write_window = Window(), Window()
         self._vector = NO_VECTOR
         self._index_hosts = IndexHosts()
-        self._has_asked_for_home = False
         self._timeout = timeout
         self._fail_fast = fail_fast
         self.retry_for = max(DEFAULT_RETRY_FOR, 3 * timeout) if retry_for is None else retry_for
@@ -194,13 +192,11 @@ class Fleet:
         order = self._health.order()
         if first is not None:
             order = [(first + step) % count for step in range(count)]
-        if attempts and not attempts.may_be_stored and not self._has_asked_for_home:
-            # A write whose key has no home waits for the gatherer, which is slow when idle.
-            yield from self._is_ready(order[0], PROBE_TIMEOUT, deadline)
-            self._has_asked_for_home = True
         rounds, made, is_in_doubt = 0, 0, False
         rest_ends: dict[int, float] = {}
         while True:
+            if attempts and not attempts.may_be_stored and not self._keys.has_clock:
+                yield from self._find_clock(deadline)
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
@@ -318,6 +314,19 @@ class Fleet:
         index = self._health.take_probe() if len(self.origins) > 1 else None
         if index is not None and (yield from self._is_ready(index, PROBE_TIMEOUT, deadline)):
             self._health.set(index, Condition.WORKING)
+
+    def _find_clock(self, deadline: float) -> Plan[None]:
+        """Asks the replicas in turn for the clock and their home, until one tells them.
+
+        Behind a proxy a key can never be replaced, so this machine's clock dates one only as a last
+        resort. The attempt keeps the time that it needs.
+        """
+        end = time.monotonic() + self._spare_time(deadline)
+        for index in self._health.order():
+            if self._keys.has_clock or time.monotonic() >= end:
+                return
+            short = self._health.short_timeout(index) if len(self.origins) > 1 else math.inf
+            yield from self._is_ready(index, min(self._timeout / 2, short), end)
 
     def _is_ready(self, index: int, timeout: float, deadline: float) -> Plan[bool]:
         """Asks a replica whether it is ready. If so, it also tells its home and clock."""

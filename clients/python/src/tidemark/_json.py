@@ -7,9 +7,10 @@ replica accepts all three.
 import json
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from decimal import Decimal, InvalidOperation
 from json.encoder import encode_basestring
-from typing import Any, Self
+from typing import Any, Self, SupportsFloat
 
 _NUMBER = re.compile(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]+)?")
 _SEPARATORS = re.compile(r"[ \t\r\n,:]*")
@@ -24,7 +25,14 @@ class ExactNumber(float):
 
     _text: str
 
-    def __new__(cls, text: str) -> Self:
+    def __new__(cls, value: str | SupportsFloat = 0.0) -> float:  # type: ignore[misc]
+        """Keeps the digits of a text, an `int` or a `Decimal`. Any other number gives a `float`.
+
+        Code such as `statistics.mean` converts its result to the type of its arguments.
+        """
+        if not isinstance(value, str | int | Decimal | ExactNumber):
+            return float(value)
+        text = str(Decimal(value) if isinstance(value, int) else value)
         if not _NUMBER.fullmatch(text):
             raise ValueError(f"{text!r} is not a number in JSON")
         number = super().__new__(cls, text)
@@ -43,7 +51,10 @@ class ExactNumber(float):
         return float(self) == other
 
     def __ne__(self, other: object) -> bool:
-        return not self == other
+        if isinstance(other, ExactNumber | Decimal):
+            return not self == other
+        # An array compares each of its items, and `not` would fail on that result.
+        return float(self) != other
 
     def __hash__(self) -> int:
         return hash(float(self))
@@ -72,6 +83,8 @@ _SCALARS = json.JSONDecoder(
     parse_int=lambda digits: int(Decimal(digits)),
     parse_constant=_reject_constant,
 )
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+_PLAIN_SCALARS = frozenset([str, int, float, bool, type(None)])
 
 
 def parse_json(data: str | bytes) -> Any:
@@ -118,6 +131,33 @@ def stringify_json(root: object) -> str:
     Raises `TypeError` or `ValueError` where JSON would hold something else, as for `nan`, or for a
     key that is no string.
     """
+    text = _stringify_plain(root) or _stringify_without_limits(root)
+    # Escapes count against a register's limit, so only half of a surrogate pair gets one.
+    return text if text.isascii() else text.encode(errors="backslashreplace").decode()
+
+
+def _stringify_plain(root: object) -> str | None:
+    """The text of Python's much faster encoder, unless that fails or may have changed a value."""
+    with suppress(TypeError, ValueError, RecursionError):
+        # This comes first, since it fails on a value that has itself.
+        text = _ENCODER.encode(root)
+        values: list[Any] = [root]
+        for value in values:
+            if (kind := type(value)) in _PLAIN_SCALARS:
+                continue
+            if kind is dict:
+                # Fails on a key that is no string.
+                "".join(value)
+                values += value.values()
+            elif kind is list or kind is tuple:
+                values += value
+            else:
+                return None
+        return text
+    return None
+
+
+def _stringify_without_limits(root: object) -> str:
     parts: list[str] = []
     # The open arrays and objects by their `id`, each with its other items and its last character.
     stack: dict[int, tuple[Iterator[tuple[str, object]], str]] = {0: (iter([("", root)]), "")}
@@ -138,8 +178,7 @@ def stringify_json(root: object) -> str:
         else:
             parts.append(end)
             stack.popitem()
-    # Escapes count against a register's limit, so only half of a surrogate pair gets one.
-    return "".join(parts).encode(errors="backslashreplace").decode()
+    return "".join(parts)
 
 
 def _labelled(value: dict[Any, Any] | list[Any] | tuple[Any, ...]) -> Iterator[tuple[str, object]]:

@@ -47,6 +47,11 @@ class Keys:
         # A replica's `clock` minus the monotonic one.
         self._offset: float | None = None
 
+    @property
+    def has_clock(self) -> bool:
+        """Whether a replica has told the time."""
+        return self._offset is not None
+
     def make(self, replica: int | None) -> str:
         """A new key, whose home is at `replica`, if there is one."""
         now = time.time() if self._offset is None else time.monotonic() + self._offset

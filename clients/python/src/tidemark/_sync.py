@@ -280,6 +280,7 @@ class Watch:
     def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
         self._cursor = cursor
+        self._is_intact = False
         self._connect()
 
     @property
@@ -301,21 +302,27 @@ class Watch:
         if self._cursor.must_read_again():
             _execute(self._http.get(), self._cursor.read_again())
             return
-        if self._process != current_process():
+        if self._process != current_process() or not self._is_intact:
+            self._close()
             self._connect()
         try:
+            self._stream.wait()
+            # An exception, as from a signal's handler, may drop bytes that have left the socket.
+            self._is_intact = False
             self._cursor.feed(self._stream.read())
+            self._is_intact = True
         except TransportError:
-            self._stream.close()
+            self._close()
             self._connect()
 
     def _close(self) -> None:
+        self._is_intact = False
         if self._process == current_process():
             self._stream.close()
 
     def _connect(self) -> None:
         self._stream = cast(Connection, _execute(self._http.get(), self._cursor.connect()))
-        self._process = current_process()
+        self._process, self._is_intact = current_process(), True
 
 
 def _execute(http: Transport, plan: Plan[T]) -> T:

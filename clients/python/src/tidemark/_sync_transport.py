@@ -1,6 +1,7 @@
 """Sending requests on blocking sockets, from any number of threads."""
 
 import ipaddress
+import selectors
 import socket
 import ssl
 import threading
@@ -46,6 +47,16 @@ class Connection:
         while not (response.is_complete or response.is_open_stream):
             self._receive(response.deadline)
         return response
+
+    def wait(self) -> None:
+        """Waits for more of an open stream, and takes none of it, so it may be interrupted."""
+        is_decrypted = isinstance(self._socket, ssl.SSLSocket) and self._socket.pending()
+        if self._response.chunks or self._response.is_complete or is_decrypted:
+            return
+        with selectors.DefaultSelector() as selector:
+            selector.register(self._socket, selectors.EVENT_READ)
+            if not selector.select(STREAM_TIMEOUT):
+                raise TransportError("the stream is silent")
 
     def read(self) -> bytes:
         """More of an open stream. Raises `TransportError` at its end."""

@@ -158,10 +158,12 @@ class WatchCursor:
         return event if isinstance(event, Change) and not is_covered(token, event.version) else None
 
     def _take_message(self) -> Event | None:
-        message = self._messages.popleft()
+        message = self._messages[0]
+        self._advance_session(message)
+        # No call follows, since a signal's handler may raise at any call, and would drop the event.
         if message.bookmark is not None:
             self.bookmark = message.bookmark
-        self._advance_session(message)
+        del self._messages[0]
         return message.event
 
     def _advance_session(self, message: Message) -> None:

@@ -1,7 +1,7 @@
 //! Values and options.
 
 use anyhow::Result;
-use tidemark_client::{Client, Error, Json, Options, Pull, WriteError};
+use tidemark_client::{Client, Error, Json, Options, Pull, Query, WriteError};
 
 use crate::{client, shipment, start};
 
@@ -19,6 +19,18 @@ async fn a_value_with_the_name_that_serde_reserves_is_an_error_and_no_panic() ->
     db.write([row.set_json("copy", read.registers["stored"].clone())]).await?;
     let read = db.get(&row, Pull::None).await?.value.unwrap();
     assert!(read.registers["copy"].as_str() == text && read.counters.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_query_with_a_float_that_would_become_null_is_not_sent() -> Result<()> {
+    let cluster = start(1).await?;
+    let (mut db, all) = (client(&cluster)?, || Query::new("shipments", "by_weight"));
+    for query in [all().equals(f64::NAN), all().from(f64::INFINITY), all().to(f32::NAN).limit(1)] {
+        let counted = db.count(&query, Pull::None).await;
+        assert!(matches!(counted, Err(Error::Usage(why)) if why.contains("JSON cannot hold")));
+        assert!(query.check().is_err());
+    }
     Ok(())
 }
 

@@ -8,8 +8,8 @@ use serde::ser::{self, Error as _};
 use serde_json::{Error, Value};
 use tidemark_crdt::Json;
 
-/// The JSON that reads back as `value`.
-pub(crate) fn to_json(value: impl Into<Value> + Serialize) -> Result<Json, String> {
+/// The JSON that reads back as `value`, or why there is none.
+pub fn to_json(value: impl Into<Value> + Serialize) -> Result<Json, String> {
     value.serialize(FiniteCheck).map_err(|why| why.to_string())?;
     Json::of(&value.into()).map_err(|why| why.to_string())
 }
@@ -94,19 +94,4 @@ compounds! {
     SerializeMap { serialize_key(), serialize_value() }
     SerializeStruct { serialize_field(&str) }
     SerializeStructVariant { serialize_field(&str) }
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::RowId;
-
-    #[test]
-    fn a_float_that_would_become_null_is_refused() {
-        let row = RowId::new("t", "k");
-        assert!(row.set("v", f64::NAN).check().is_err());
-        assert!(row.set("v", vec![Some(1.5), Some(f32::INFINITY)]).check().is_err());
-        assert!(row.equals("v", f64::NEG_INFINITY).check().is_err());
-        assert!(row.set("v", vec![Some(1.5), None]).check().is_ok());
-        assert!(row.set("v", serde_json::json!({"a": [null, 1.5, "b"]})).check().is_ok());
-    }
 }
