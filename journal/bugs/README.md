@@ -67,6 +67,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [earlier_client_revives_deleted_row](earlier_client_revives_deleted_row.md) | An earlier client brought back a row that was deleted during its strong write |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
+| [exact_number_breaks_statistics](exact_number_breaks_statistics.md) | An `ExactNumber` did not work wherever a float did |
 | [expire_sets_early_deadline](expire_sets_early_deadline.md) | `expire` set an early deadline although one clock was right |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
@@ -126,6 +127,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [interrupted_promotion_keeps_erased_rows_in_the_mirror](interrupted_promotion_keeps_erased_rows_in_the_mirror.md) | An interrupted promotion kept erased rows in the mirror |
 | [interrupted_repair_leaves_one_seal](interrupted_repair_leaves_one_seal.md) | A `repair` that ended between its two seals lost later saved writes |
 | [interrupted_repair_shows_refused_write](interrupted_repair_shows_refused_write.md) | A refused write appeared when `repair` was interrupted and run again |
+| [interrupted_watch_drops_events](interrupted_watch_drops_events.md) | An exception from a signal's handler made a Python watch skip events |
 | [key_counts_twice_after_limits_change](key_counts_twice_after_limits_change.md) | A keyed write counted twice if its token's limits changed between two attempts |
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
@@ -201,6 +203,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [promotion_moves_the_prefix_that_a_copy_replaced](promotion_moves_the_prefix_that_a_copy_replaced.md) | A promotion moved the prefix that a copy had replaced |
 | [promotion_races_a_move_to_a_quorum](promotion_races_a_move_to_a_quorum.md) | A promotion could freeze a home that had just become a quorum |
 | [promotion_stops_the_database_at_a_damaged_old_seal](promotion_stops_the_database_at_a_damaged_old_seal.md) | A promotion stopped the database at a damaged old seal |
+| [python_encodes_writes_slowly](python_encodes_writes_slowly.md) | Python encoded writes about six times slower than the release |
 | [query_misses_text_that_looks_like_a_number](query_misses_text_that_looks_like_a_number.md) | `tidemark query` missed text that looks like a number |
 | [query_never_retries_restarted_index](query_never_retries_restarted_index.md) | A call never asked a restarted replica again |
 | [read_only_disk_stops_replica](read_only_disk_stops_replica.md) | A replica did not start on a read-only disk |
@@ -260,8 +263,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [rust_client_panics_on_stored_value](rust_client_panics_on_stored_value.md) | The Rust client panicked on a value that it had read |
 | [rust_client_reads_other_floats](rust_client_reads_other_floats.md) | The Rust client read back another float than was saved |
 | [rust_client_retries_431](rust_client_retries_431.md) | The Rust client retried a request that was too long, and moved other sessions |
+| [rust_query_sends_nan_as_null](rust_query_sends_nan_as_null.md) | A Rust `Query` sent NaN and infinity as `null` |
 | [s3_rounds_date_up](s3_rounds_date_up.md) | With right clocks, the earlier write won on a store that rounds `Date` up |
 | [salvage_ignores_better_twin](salvage_ignores_better_twin.md) | `export --skip-corrupt` gave up rows that the twin still had |
+| [scan_ends_silently_after_a_failure](scan_ends_silently_after_a_failure.md) | A scan seemed complete when it was used again after a failure |
 | [scan_hides_that_it_is_stale](scan_hides_that_it_is_stale.md) | The libraries' `scan` and `query` gave stale rows with no mark or version |
 | [seal_in_copy_doubles_the_wait](seal_in_copy_doubles_the_wait.md) | A standby that died between its seal's two PUTs doubled the wait for a gatherer |
 | [sealed_replica_forgets_own_writes](sealed_replica_forgets_own_writes.md) | A replica stopped showing writes that it had saved and shown |
@@ -357,6 +362,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
 | [two_reverts_correct_a_counter_twice](two_reverts_correct_a_counter_twice.md) | Two reverts corrected each counter twice |
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
+| [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
@@ -391,4 +397,5 @@ script that first showed them on real processes. Such a script gives way to a re
 | [write_is_told_saved_after_repair_emptied_it](write_is_told_saved_after_repair_emptied_it.md) | A write was called saved after `repair` had emptied its segment |
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
+| [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
