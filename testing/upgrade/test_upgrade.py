@@ -1,7 +1,6 @@
 """Databases of every released format still work, as judged through the commands and the API."""
 
 import base64
-import itertools
 import json
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -108,7 +107,8 @@ def change_every_row(url: str, record: Json) -> Rows:
 def names_a_segment(token: str) -> bool:
     """Two ids of 8 bytes and the tide's varint come before the flag that says so."""
     rest = base64.urlsafe_b64decode(token + "==")[16:]
-    return bytes(itertools.dropwhile(lambda byte: byte > 127, rest))[1] == 1
+    last_of_varint = next(at for at, byte in enumerate(rest) if byte < 128)
+    return rest[last_of_varint + 1] == 1
 
 
 def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None:
