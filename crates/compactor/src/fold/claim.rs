@@ -36,11 +36,13 @@ impl FoldTask {
         let mut vacant_since = None;
         let nonce = Some(Nonce(self.bucket.env().random()));
         let mut claimed_generation = None;
+        // The generation and epoch of a swap that the silent compactor may have left unfinished.
+        let mut last_swap = None;
         loop {
             let asked = Instant::now();
             match self.bucket.manifest().await {
                 Ok(manifest) => {
-                    let Manifest { generation, header, .. } = &*manifest.value;
+                    let Manifest { generation, epoch, header, .. } = &*manifest.value;
                     self.status.record_manifest(&manifest.value);
                     self.tide_buffer.forget_up_to(header.tide);
                     unchanged.take_if(|(known, _)| known != generation);
@@ -52,21 +54,26 @@ impl FoldTask {
                     }
                     vacant_since =
                         manifest.value.is_vacant().then(|| vacant_since.unwrap_or(since));
-                    let is_quiet = asked - vacant_since.unwrap_or(since)
+                    let has_timed_out = asked - vacant_since.unwrap_or(since)
                         >= takeover_timeout(&manifest.value)
                             + extra_wait
                             + self.head_start_of_others();
+                    // A quorum's claim completes such a swap, which is then no sign of life.
+                    let is_quiet = has_timed_out || last_swap.take() == Some((*generation, *epoch));
                     if asked >= not_before
                         && is_quiet
                         && !is_turn_of_command(&self.main_places, &manifest.value, since).await
                     {
                         let has_lost = claimed_generation.is_some();
+                        last_swap = (has_timed_out && manifest.value.places.is_quorum())
+                            .then_some((generation + 1, *epoch));
                         let mut claim = |old: &Manifest| {
                             let next = next_epoch(old, &self.name, since.elapsed());
                             claimed_generation = Some(next.generation);
                             Manifest { claim: nonce, ..next }
                         };
-                        if let Some(quorum) = self.places.quorum()
+                        // These clients have polled the manifest, and so know of a place that is down.
+                        if let Some(quorum) = self.main_places.quorum()
                             && has_lost
                             && manifest.value.is_vacant()
                         {

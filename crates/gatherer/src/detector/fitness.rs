@@ -26,8 +26,9 @@ const READ_SILENCE: Duration = Duration::from_secs(2);
 /// After this long it stops, since it could not even learn that it has been replaced. That is
 /// longer than the timeout of a request, so that slow answers never end a term.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
-/// A gatherer moves once its home has been silent for this long.
-const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(1);
+/// A gatherer moves once its home has been silent for this long. By then a dead home is down (rule
+/// Q2c), so the takeover need not wait for it while the tides have stopped.
+const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(2);
 /// A tide that is not stored after this long is overdue.
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// A small tide is late after this long. A standby that passes its checks needs less for the two PUTs.

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Manifest, TideId};
+use tidemark_bucket::format::{Manifest, Tide, TideId};
 use tidemark_bucket::{Error, Result};
-use tidemark_places::{Kind, Place, Quorum};
+use tidemark_places::{Kind, Place, Quorum, Verdict};
 use tokio::time::Instant;
 
 use super::checks::Finding;
@@ -19,11 +19,8 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     let (held, manifest) = futures::try_join!(ask(&quorum, miss.slot), newest_manifest(&quorum))?;
     if manifest.header.tide >= head.tide {
         // Reading the tide is better than a resync, which discards the caches.
-        let is_there = manifest.header.descends_from(head)
-            && match probe_anywhere(&quorum, head).await {
-                Err(Error::Corrupt { .. }) => false,
-                tide => tide?.is_some(),
-            };
+        let is_there =
+            manifest.header.descends_from(head) && is_left(&quorum, &manifest, head).await?;
         let covered = manifest.header.tide + 1 - head.tide;
         return Ok(if is_there { Finding::Overtaken(covered) } else { Finding::Resync(manifest) });
     }
@@ -46,6 +43,18 @@ pub(super) async fn probe_ahead(quorum: Quorum, slot: TideId) -> Result<Finding>
     let manifest = newest_manifest(&quorum).await?;
     let is_absent = manifest.header.tide < slot.tide && is_last_term(&manifest, slot);
     Ok(if is_absent { Finding::Absent(slot, sent_at) } else { Finding::Inconclusive })
+}
+
+/// Whether the tide `id`, which `manifest` covers, has yet to be swept.
+async fn is_left(quorum: &Quorum, manifest: &Manifest, id: TideId) -> Result<bool> {
+    // Only a term that has ended needs its copies, and the snapshot ages while they are looked for.
+    if is_last_term(manifest, id) {
+        return Ok(matches!(quorum.probe_slot::<Tide>(id.key()).await?, Verdict::Entry(..)));
+    }
+    match probe_anywhere(quorum, id).await {
+        Err(Error::Corrupt { .. }) => Ok(false),
+        tide => Ok(tide?.is_some()),
+    }
 }
 
 async fn ask(quorum: &Quorum, slot: TideId) -> Result<Vec<Held>> {

@@ -83,9 +83,7 @@ fn commands_do_not_stall_beside_a_slow_or_destroyed_place() {
             sleep(secs(15)).await;
             crate::expect(world, secs(60), "London compacts", has_moved).await?;
             let times = commands("after").await?;
-            // The swap waits once for a place that may only be slow (rule Q2c).
-            let limit = secs(16) + crate::millis(2500);
-            assert!(times[0] < secs(22) && times[1] < limit, "{times:?} against {healthy:?}");
+            assert!(times[0] < secs(22) && times[1] < secs(16), "{times:?} against {healthy:?}");
             Ok(())
         });
     }

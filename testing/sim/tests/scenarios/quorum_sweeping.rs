@@ -23,9 +23,7 @@ fn snapshots_and_sweeps_go_on_with_any_place_down_and_that_place_is_healed_when_
             world.bucket(down).link().cut_off(Cut::BLACK_HOLE);
             sleep(secs(30)).await;
             let (newest, up) = (world.newest_tide().tide, Region::ALL.into_iter());
-            // The first swap waits this long for a place that may only be slow (rule Q2c).
-            let has_moved = || compacting(world).is_some_and(|it| it != down);
-            expect(world, crate::millis(2500), "another compactor works", has_moved).await?;
+            assert!(compacting(world).is_some_and(|it| it != down));
             sleep(secs(20)).await;
             assert!(world.manifest().header.tide > newest);
             let is_old = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.seq < 20);

@@ -209,10 +209,7 @@ fn a_standby_that_was_paused_before_its_seal_begins_no_second_history() {
         standby.pause_at(false, Request::is_seal).await;
         old.resume();
         sleep(secs(20)).await;
-        // That takes longer if the standby was also the one that compacts.
-        let is_swept = || world.manifest().header.tide > slot + 20;
-        expect(world, secs(20), "the snapshot passes the slot", is_swept).await?;
-        assert_eq!(world.tally().terms, terms);
+        assert!(world.tally().terms == terms && world.manifest().header.tide > slot + 20);
         standby.resume();
         sleep(secs(10)).await;
         drop(clients);

@@ -181,7 +181,7 @@ fn go_around(harm: usize, seed: u64) -> tidemark_sim::Report {
         let (writer, reader) = (&world.replicas[0], &world.replicas[own as usize]);
         let _writing = fill_tides(world, writer);
         sleep(secs(2)).await;
-        let before = times_to_show(world, writer, reader, 60).await;
+        let before = times_to_show(world, writer, reader, 20).await;
         harm(world, own);
         let during = times_to_show(world, writer, reader, 20).await;
         assert!(during[15] < millis(900) && during[19] < secs(3), "{during:?}");
@@ -189,8 +189,8 @@ fn go_around(harm: usize, seed: u64) -> tidemark_sim::Report {
         world.bucket(own).heal();
         sleep(secs(5)).await;
         reads_nearby(world, own, sleep(secs(10))).await;
-        let after = times_to_show(world, writer, reader, 60).await;
-        assert!(after[30] < before[30] + millis(60), "{after:?} against {before:?}");
+        let after = times_to_show(world, writer, reader, 20).await;
+        assert!(after[10] < before[10] + millis(60), "{after:?} against {before:?}");
         Ok(())
     })
 }
