@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::quorum_places::roll_back;
 use crate::quorum_rig::{ALL, NAMES, Rig};
 use crate::store::{Action, Intercepted};
+use crate::test_db::export_with;
 use crate::three_stores::write_rows;
 
 const ANY_DOWN: [Option<usize>; 4] = [None, Some(0), Some(1), Some(2)];
@@ -399,4 +401,26 @@ async fn beside_an_emptied_place_a_command_waits_for_the_third_until_repair_give
     let findings = repair(&rig.connect(), true, Arc::new(())).await.unwrap();
     assert_eq!(findings[0].remedy, Remedy::TrustPlace);
     assert_eq!(rig.exported().await.unwrap()[..4], WHOLE[..4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_buckets_that_wrong_variables_lead_to_make_no_majority() {
+    let rig = Rig::new().await;
+    let (manifest, wrong) = (rig.manifest().await, InMemory::new());
+    let astray = || {
+        let (own, wrong) = (rig.stores[0].clone(), wrong.clone());
+        let connect = move |place: &PlaceInfo| {
+            let store = if place.name == "a" { &own } else { &wrong };
+            Ok(Bucket::new(Arc::new(store.clone()), Env::system(0)))
+        };
+        Places::new(rig.direct(0), connect).in_quorum(&manifest, 0).unwrap()
+    };
+    let error = export_with(&astray(), &Default::default(), Arc::new(())).await.unwrap_err();
+    assert!(error.to_string().contains("Check the variables TIDEMARK_PLACE_"), "{error}");
+    let places = astray();
+    let quorum = places.quorum().unwrap();
+    assert!(quorum.publish(&manifest).await.is_err());
+    assert!(quorum.keep_continuity().await.is_err());
+    assert!(repair(&astray(), true, Arc::new(())).await.is_err());
+    assert_eq!(wrong.list(None).count().await, 0);
 }

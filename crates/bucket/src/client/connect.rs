@@ -132,7 +132,9 @@ impl Bucket {
     /// store that was not made from a URL has only one client, which is returned.
     pub fn reconnect(&self) -> Result<Self> {
         let Some((address, resources)) = &self.shared.origin else { return Ok(self.clone()) };
-        Self::connect_with(&address.variables(), address, resources.clone(), self.env().clone())
+        let env = self.env().clone();
+        let client = Self::connect_with(&address.variables(), address, resources.clone(), env)?;
+        Ok(Self { identity: self.identity.clone(), ..client })
     }
 
     /// A client of the same database with connections of its own. They run on the threads of its

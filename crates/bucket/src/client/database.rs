@@ -72,6 +72,7 @@ impl Bucket {
             shared: self.shared.clone(),
             patience: self.patience,
             register: None,
+            identity: self.identity.clone(),
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
         }
     }
@@ -165,15 +166,18 @@ impl Bucket {
         self.database.id.get().map_or_else(|| key.to_string(), |&id| key.stored_name(id))
     }
 
-    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt.
+    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt, or to a
+    /// bucket that may not be the [expected](Self::expecting) place.
     pub(super) async fn path(&self, key: ObjectKey) -> Result<Path> {
         self.check_may_send()?;
+        self.check_identity().await?;
         let id = if key.is_in_database() { self.database().await? } else { Self::PRIVATE };
         Ok(Path::parse(key.stored_name(id)).expect("keys are plain ASCII"))
     }
 
     pub(super) async fn folder_path(&self, folder: Prefix) -> Result<Path> {
         self.check_may_send()?;
+        self.check_identity().await?;
         Ok(folder.stored_name(self.database().await?).into())
     }
 

@@ -18,6 +18,7 @@
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `published` has the manifest of one place in a quorum, and `damage` says when that is damaged.
+//! - `identity` keeps a bucket out of a quorum until it has shown the database.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date`, `repeated_date` and `missed_time` follow the store's clock, and `clock` checks this machine's. `peers` has those of a quorum.
 //! - `pins` knows which further files the manifest names through its pins.
@@ -35,6 +36,7 @@ mod database;
 mod date;
 mod download;
 mod hedge;
+mod identity;
 mod known_places;
 mod list;
 mod manifest;
@@ -126,6 +128,8 @@ pub struct Bucket {
     patience: Patience,
     /// Present if this is a client of one place in a quorum, or of a home that may become one.
     register: Option<Arc<dyn Register>>,
+    /// See [`Bucket::expecting`].
+    identity: Option<Arc<identity::Identity>>,
 }
 
 struct Shared {
@@ -205,7 +209,7 @@ impl Bucket {
 
     fn from_shared(shared: Shared) -> Self {
         let (database, patience) = (Arc::default(), Patience::Usual);
-        Self { shared: Arc::new(shared), database, patience, register: None }
+        Self { shared: Arc::new(shared), database, patience, register: None, identity: None }
     }
 
     /// Makes this client retry a throttled request for minutes. A server fails quickly to shed

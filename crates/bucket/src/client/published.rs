@@ -33,7 +33,7 @@ pub trait Register: Send + Sync {
 
 /// The object under a place's manifest key. It has no manifest if it is damaged, or is left from the
 /// time when the place was a mirror.
-type Held = Versioned<Option<Arc<Manifest>>>;
+pub(super) type Held = Versioned<Option<Arc<Manifest>>>;
 
 /// What a client has last seen under its manifest key. It saves downloads, and a read before a swap.
 #[derive(Default)]
@@ -102,13 +102,17 @@ impl Bucket {
 
     async fn read_published(&self) -> Result<Option<Held>> {
         let last_seen = self.shared.published.0.lock().clone();
-        let held = self.fetch_published(last_seen).await?;
+        let held = self.unchecked().fetch_published(last_seen).await?;
+        match held {
+            Some(_) => self.trust_as_place(),
+            None => self.check_identity().await?,
+        }
         self.shared.published.0.lock().clone_from(&held);
         held.iter().flat_map(|held| &held.value).try_for_each(|it| self.learn_manifest(it))?;
         Ok(held)
     }
 
-    async fn fetch_published(&self, last_seen: Option<Held>) -> Result<Option<Held>> {
+    pub(super) async fn fetch_published(&self, last_seen: Option<Held>) -> Result<Option<Held>> {
         let if_none_match = last_seen.as_ref().and_then(|held| held.revision.0.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         let found = match self.fetch(ObjectKey::Manifest, options).await? {

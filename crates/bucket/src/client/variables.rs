@@ -39,9 +39,7 @@ enum Group {
 impl Variables {
     /// This process's variables for `place`, or the usual ones.
     pub fn of(place: Option<&str>) -> Self {
-        let all = std::env::vars_os()
-            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-        Self::among(&all.collect(), place)
+        Self::among(&of_process(), place)
     }
 
     pub fn among(all: &BTreeMap<String, String>, place: Option<&str>) -> Self {
@@ -109,6 +107,19 @@ impl Variables {
             .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
             .fold(builder, |builder, (key, value)| set(builder, key, value.clone()))
     }
+}
+
+/// Whether this process has a usual endpoint, which `place` does not override.
+pub(super) fn inherits_endpoint(place: &str) -> bool {
+    let all = of_process();
+    let own = below(&all, &PlaceInfo::variable_prefix(place));
+    CLOUDS.into_iter().any(|it| endpoint(&all, it).is_some() && endpoint(&own, it).is_none())
+}
+
+fn of_process() -> BTreeMap<String, String> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+        .collect()
 }
 
 /// The variables that begin with `prefix`, without it.

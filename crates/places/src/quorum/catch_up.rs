@@ -27,9 +27,29 @@ impl Quorum {
     /// Raises each place's counter, and first refills a place that has gone back. Fails unless all three
     /// answer, since the third may be the only one that shows or has what was lost.
     pub async fn keep_continuity(&self) -> Result<()> {
+        self.admit_emptied_place().await?;
         let reads = self.places().iter().map(|it| Marks::read(it.clone(), self.version));
         let all = try_join_all(reads).await?;
         join_all(all.iter().map(|it| self.advance(it, &all))).await.into_iter().collect()
+    }
+
+    /// Takes a bucket that shows nothing of the database for a place that has been emptied, so that it
+    /// can be refilled (rule Q29). Not if it is in the store of another place, or if two show nothing:
+    /// that is what wrong variables look like.
+    pub async fn admit_emptied_place(&self) -> Result<()> {
+        let asks =
+            self.places().iter().map(|it| timeout(LAST_CHANCE, it.bucket().shows_database()));
+        let shown = join_all(asks).await;
+        let empty = self.places().iter().filter(|it| matches!(shown[it.index()], Ok(Ok(false))));
+        let [place] = Vec::from_iter(empty)[..] else { return Ok(()) };
+        let (known, _) = place.bucket().known_manifest().ok_or(Error::NoDatabase)?;
+        let Some(list) = known.places.at(self.version) else { return Ok(()) };
+        let others = list.quorum.iter().filter(|it| it.name != place.name());
+        let strayed = try_join_all(others.map(|it| place.bucket().may_have_strayed_to(it))).await?;
+        if !strayed.contains(&true) {
+            place.bucket().trust_as_place();
+        }
+        Ok(())
     }
 
     /// Refills each place that has gone back, from all that answer.

@@ -1,6 +1,7 @@
 //! The clients of every place that a process has met in a list (rule Q16 in `docs/protocol.md`).
 //!
 //! A place that is in two lists has one client, and so keeps its connections and its silence.
+//! It counts only once its bucket has shown the database (rule Q29), as a home that was in use has.
 
 use std::sync::Arc;
 
@@ -39,7 +40,7 @@ impl Clients {
     ) -> Result<()> {
         PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
         for (index, info) in list.quorum.iter().enumerate() {
-            let place = Place::new(index, &info.name, connect(info)?);
+            let place = Place::new(index, &info.name, connect(info)?.expecting(info));
             self.places.lock().push((info.clone(), place));
         }
         Ok(())
@@ -67,7 +68,7 @@ impl Clients {
             self.home
                 .clone()
                 .filter(|home| was_home && home.has_known_home())
-                .map_or_else(|| (self.connect)(info), Ok)
+                .map_or_else(|| Ok((self.connect)(info)?.expecting(info)), Ok)
         };
         // A running process goes on with the other two.
         let client = connect().unwrap_or_else(|error| {

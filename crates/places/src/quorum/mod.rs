@@ -105,7 +105,9 @@ impl Quorum {
     ) -> Result<Self> {
         let clients = Clients::new(Arc::new(|_| Err(tidemark_bucket::Error::NoDatabase)), None);
         clients.connect_all(&manifest.places, &connect)?;
-        Self::open(&clients, manifest, own, &connect(&manifest.places.quorum[own])?)
+        let quorum = Self::open(&clients, manifest, own, &connect(&manifest.places.quorum[own])?)?;
+        quorum.places().iter().for_each(|it| it.bucket().trust_as_place());
+        Ok(quorum)
     }
 
     /// The version of the list of these places.
