@@ -83,9 +83,7 @@ pub async fn repair(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let store = store.into();
-    if let Some(quorum) = store.quorum() {
-        quorum.admit_emptied_place().await?;
-    }
+    store.admit_emptied_place().await?;
     let mut findings = Vec::new();
     if accept_loss {
         findings = places::give_up_silent_place(&store).await?;

@@ -92,6 +92,12 @@ impl Store {
         self.unreached.lock().clone()
     }
 
+    /// Lets a place of a quorum that has been emptied answer, so that what it lacks is found.
+    pub(crate) async fn admit_emptied_place(&self) -> Result<()> {
+        let Some(quorum) = self.quorum() else { return Ok(()) };
+        quorum.admit_emptied_place().await
+    }
+
     /// Makes a silent `place` only a hedge until another is silent, or every step would wait for it.
     fn leave_out(&self, place: &Place) {
         self.unreached.lock().insert(place.name().into());

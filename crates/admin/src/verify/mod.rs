@@ -91,7 +91,9 @@ pub struct OtherDatabase {
 /// Checks every object, and that the snapshot, the tides and the logs follow each other without gap
 /// or overlap.
 pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Result<Report> {
-    let (store, problem) = &check_manifest(store.into()).await?;
+    let store = store.into();
+    store.admit_emptied_place().await?;
+    let (store, problem) = &check_manifest(store).await?;
     if let Some(problem) = problem.clone() {
         return Ok(Report { problems: vec![problem], ..Report::default() });
     }

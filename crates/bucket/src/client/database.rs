@@ -18,7 +18,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Features, Manifest};
+use crate::format::{Features, Manifest, PlaceInfo};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -34,6 +34,8 @@ pub(super) struct Database {
     /// See [`Bucket::accept_format_3`].
     accepts_format_3: AtomicBool,
     pub known_places: super::known_places::KnownPlaces,
+    /// The places whose buckets have [shown the database](Bucket::shows_database).
+    pub identified: Mutex<Vec<PlaceInfo>>,
     pub trust: Mutex<Trust>,
     /// Held by the task that is looking for a copy which is newer than the manifest.
     pub copies_check: tokio::sync::Mutex<()>,

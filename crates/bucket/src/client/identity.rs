@@ -32,10 +32,13 @@ impl Bucket {
 
     /// Takes the bucket for its place from now on.
     pub fn trust_as_place(&self) {
-        self.identity.iter().for_each(|it| it.is_known.store(true, Relaxed));
+        if let Some(identity) = self.in_doubt() {
+            identity.is_known.store(true, Relaxed);
+            self.database.identified.lock().push(identity.place.clone());
+        }
     }
 
-    /// Whether the bucket has ever shown the database to this client, or does so now.
+    /// Whether the bucket has ever shown the database to this process, or does so now.
     pub fn shows_database(&self) -> BoxFuture<'_, Result<bool>> {
         Box::pin(async move {
             if self.in_doubt().is_none() {
@@ -95,6 +98,10 @@ impl Bucket {
     }
 
     fn in_doubt(&self) -> Option<&Identity> {
-        self.identity.as_deref().filter(|it| !it.is_known.load(Relaxed))
+        let identity = self.identity.as_deref().filter(|it| !it.is_known.load(Relaxed))?;
+        // All of a process's clients of one place have the same variables.
+        let is_known = self.database.identified.lock().contains(&identity.place);
+        identity.is_known.fetch_or(is_known, Relaxed);
+        (!is_known).then_some(identity)
     }
 }

@@ -37,8 +37,7 @@ impl Quorum {
     /// can be refilled (rule Q29). Not if it is in the store of another place, or if two show nothing:
     /// that is what wrong variables look like.
     pub async fn admit_emptied_place(&self) -> Result<()> {
-        let asks =
-            self.places().iter().map(|it| timeout(LAST_CHANCE, it.bucket().shows_database()));
+        let asks = self.places().iter().map(|it| timeout(DOWN_AFTER, it.bucket().shows_database()));
         let shown = join_all(asks).await;
         let empty = self.places().iter().filter(|it| matches!(shown[it.index()], Ok(Ok(false))));
         let [place] = Vec::from_iter(empty)[..] else { return Ok(()) };
