@@ -1,6 +1,6 @@
 """Three stores each have a bucket of one name. A compactor and `repair --accept-loss` lack London's
 endpoint, and put nothing under London's prefix in their own store. London is then really emptied,
-and a new compactor with every variable fills it, so that it counts (Q29 in docs/protocol/quorum.md)."""
+and a new compactor with every variable fills it, so that it counts (rule Q29)."""
 
 import time
 
