@@ -18,7 +18,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Features, Manifest};
+use crate::format::{Features, Manifest, PlaceInfo};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -34,6 +34,8 @@ pub(super) struct Database {
     /// See [`Bucket::accept_format_3`].
     accepts_format_3: AtomicBool,
     pub known_places: super::known_places::KnownPlaces,
+    /// The places whose buckets have [shown the database](Bucket::shows_database).
+    pub identified: Mutex<Vec<PlaceInfo>>,
     pub trust: Mutex<Trust>,
     /// Held by the task that is looking for a copy which is newer than the manifest.
     pub copies_check: tokio::sync::Mutex<()>,
@@ -72,6 +74,7 @@ impl Bucket {
             shared: self.shared.clone(),
             patience: self.patience,
             register: None,
+            identity: self.identity.clone(),
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
         }
     }
@@ -165,15 +168,18 @@ impl Bucket {
         self.database.id.get().map_or_else(|| key.to_string(), |&id| key.stored_name(id))
     }
 
-    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt.
+    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt, or to a
+    /// bucket that may not be the [expected](Self::expecting) place.
     pub(super) async fn path(&self, key: ObjectKey) -> Result<Path> {
         self.check_may_send()?;
+        self.check_identity().await?;
         let id = if key.is_in_database() { self.database().await? } else { Self::PRIVATE };
         Ok(Path::parse(key.stored_name(id)).expect("keys are plain ASCII"))
     }
 
     pub(super) async fn folder_path(&self, folder: Prefix) -> Result<Path> {
         self.check_may_send()?;
+        self.check_identity().await?;
         Ok(folder.stored_name(self.database().await?).into())
     }
 
