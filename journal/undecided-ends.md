@@ -18,9 +18,10 @@ It does not write beside a seal, where the log may have ended already. It then f
 
 ## One bucket
 
-A standby offers its seal for the copy's key first, and puts the winner in the slot (X3b). So an intact copy has won, and the race that [an earlier note](bugs/export_misses_lost_last_tide.md) describes needs a lost copy too:
-the seal wins the copy's key, its standby is paused, the copy is lost, and the old gatherer's tide takes the key and gets no further.
-Storing the slot closes that. If the export may only read, it relies on the copy. To fail would fail most exports after a crash amid conditional writes, to guard against one loss and two pauses at the same slot.
+A standby offers its seal for the copy's key first, and puts the winner in the slot (X3b). So an intact copy has won, but it is the only object with that tide's verdicts. Storing the slot makes a second one.
+
+An export that may only read at first relied on the copy, in the belief that it took one loss and two pauses to go wrong. [An independent test](bugs/read_only_export_trusts_a_copy.md) needed only a crash, and the loss of the copy before the next gatherer starts.
+So such an export fails, as in a quorum. That affects most read-only exports after a crash amid keyed or conditional writes, until a gatherer runs.
 
 ## The timers
 

@@ -8,6 +8,6 @@
 
 **Test.** In `crates/admin/tests/admin/ungathered/doubts.rs`, above all `an_exported_segment_of_one_place_counts_although_the_next_gatherer_misses_that_place` and `a_proposal_is_exported_only_once_no_seal_can_beat_its_tide`.
 
-**Cost.** An export may now write, after waiting 10 s. With credentials that only read, the export of a quorum whose processes were killed amid writes can fail.
+**Cost.** An export may now write, after waiting 10 s. With credentials that only read, the export of a database whose processes were killed amid writes can fail.
 
 **Found by** the project's own checks under load, and the simulator.

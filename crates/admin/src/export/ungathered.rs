@@ -167,8 +167,7 @@ impl Listing {
             for key in doubts.into_iter().filter(|_| tide_found_at.elapsed() > MAX_SILENCE) {
                 if let Err(error) = make_count(store, key).await {
                     let why = format!("this command could not store it a second time ({error})");
-                    // In one bucket, the copy has already won the slot for its tide (rule X3).
-                    ungathered.doubt = store.quorum().map(|_| Doubt { key, why });
+                    ungathered.doubt = Some(Doubt { key, why });
                     return Ok(ungathered);
                 }
                 made_to_count.insert(key);

@@ -46,10 +46,14 @@ async fn a_proposal_is_exported_only_once_no_seal_can_beat_its_tide() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_export_that_may_only_read_has_the_proposal_of_a_tide_that_has_won_its_copy() {
-    let (db, _, only_reads) = killed_between_copy_and_tide(true).await;
-    let (rows, _) = export_with(&only_reads, &Options::default(), Arc::new(())).await.unwrap();
-    assert!(rows == db.expected());
+async fn an_export_that_may_only_read_does_not_vouch_for_a_proposal_whose_tide_has_only_its_copy() {
+    let (db, slot, only_reads) = killed_between_copy_and_tide(true).await;
+    let refused = export_with(&only_reads, &Options::default(), Arc::new(())).await;
+    assert!(matches!(refused, Err(Error::Refused(why)) if why.contains("not decided")));
+
+    let options = Options { skip_corrupt: true, ..Options::default() };
+    let (rows, done) = export_with(&only_reads, &options, Arc::new(())).await.unwrap();
+    assert!(rows == db.expected() && done.in_doubt == Some(slot));
 }
 
 #[tokio::test(start_paused = true)]
