@@ -54,8 +54,9 @@ impl Action {
                 "they had a value that no write may have; name their other fields with --field",
             ),
             Self::Busy => Some(
-                "they keep changing; run this again once they are written less often, or name \
-                 their registers and sets with --field",
+                "they keep changing, and a write to any field of a row holds up the correction of \
+                 its counters; pause the writes to these rows, and run this again. Only their \
+                 registers and sets can be put back meanwhile",
             ),
             _ => None,
         }
