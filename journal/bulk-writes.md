@@ -31,4 +31,25 @@ A counter of 100 does not show whether a file's 5 is part of it, and a receipt l
 | **Refuse a counter that exists without a receipt** | A file of differences needs a flag. |
 
 `--add` takes a time, which dates the writes' keys. So a late repeat of the same command is rejected.
-To ask for a receipt, the command sends another write under the same key, whose conditions contradict each other. The answer `key_reused` means that the real one was made.
+
+## An increment that two runs may send
+
+At first only a key kept two runs apart, and `key_reused` was taken for a receipt. [That failed in several ways](bugs/load_trusts_its_keys.md).
+
+| Option | What goes wrong |
+|---|---|
+| Every run uses up the keys, also with `--keep-counters` | A corrected file has other keys. And a limited token's key belongs to its rows, of which a probe can name only 16. |
+| `unchanged_since` the read | Each run sends another request, so a later one cannot tell a saved write from a refused one. |
+| **A key, and the condition that the counters are at zero** | A write has only 16 rows, and a busy row needs `--add`. |
+
+The request follows from the file alone, so any run can send it again and get its first answer. Only that answer counts as a receipt.
+Where the counters exist at zero, asking could add to them. There a probe goes first, whose conditions contradict each other, and shows whether the key is used at all. It cannot go first always, since it does not find the receipt of a token with other limits.
+If a key is used up and the counters do not exist, they are created under `unchanged_since`, with no receipt.
+
+The answer names the write's tide. If that is later than the run's first strong read, the write is as good as the run's own, and nothing more is written. Otherwise the rows are compared with the file.
+
+No condition tells a counter at zero from none. So each write follows a read of its rows. One that is held up after that read still counts if a run with `--keep-counters` has loaded its rows meanwhile, and all their tested counters have gone back to zero.
+
+## A counter in a busy row
+
+`revert` cannot correct a counter while another field of its row is written often, since the gatherer guards whole rows. An increment without a guard would let two reverts correct it twice. So the row is named as `busy`.

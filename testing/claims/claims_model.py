@@ -58,7 +58,8 @@ def check_model(cluster, verdict):
     wrong = [it for it in rows | earlier if nonzero(rows.get(it)) != nonzero(earlier.get(it))]
     verdict.expect("two reverts put every row back once", not wrong, wrong)
 
-    load_twice(cluster, url, rows)
+    load_twice(cluster, url, rows, "loaded")
+    load_twice(cluster, url, rows, "f0", f"--add={int(time.time())}")
     cluster.execute("delete", url, "a", "--prefix=01/", "--yes", check=True)
     rows = {it: row for it, row in rows.items() if it[0] != "a" or not it[1].startswith("01/")}
     expect_export("a load counts once, and a prefix is deleted", rows)
@@ -95,13 +96,13 @@ def check_audit_log(cluster, sessions, verdict):
         verdict.expect("the audit log has no secret", session.secret not in text)
 
 
-def load_twice(cluster, url, rows):
+def load_twice(cluster, url, rows, field, *flags):
     """The first load is killed."""
     with (file := cluster.folder / "rows.jsonl").open("w") as out:
         for key in (f"{n % 3:02}/{n:07}" for n in range(30_000)):
-            print(json.dumps({"table": "a", "key": key, "counters": {"f0": 7}}), file=out)
-            apply(rows, {"op": "incr", "table": "a", "key": key, "field": "f0", "by": 7})
-    command = "load", url, f"--add={int(time.time())}", f"--temp={cluster.folder}", file
+            print(json.dumps({"table": "a", "key": key, "counters": {field: 7}}), file=out)
+            apply(rows, {"op": "incr", "table": "a", "key": key, "field": field, "by": 7})
+    command = "load", url, *flags, f"--temp={cluster.folder}", file
     with subprocess.Popen([cluster.program, *command], env=cluster.environment()) as first:
         time.sleep(random.uniform(0.3, 1.5))
         first.kill()

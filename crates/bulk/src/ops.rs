@@ -16,6 +16,7 @@ pub(crate) struct Ops {
     pub rows: Vec<(RowId, Vec<Change>)>,
     count: usize,
     size: usize,
+    counts: bool,
 }
 
 impl Ops {
@@ -38,24 +39,39 @@ impl Ops {
         let mut writes = Vec::new();
         for change in changes {
             if writes.last().is_none_or(Self::is_full) {
-                writes.push(Self { rows: vec![(row.clone(), Vec::new())], count: 0, size: 0 });
+                writes.push(Self { rows: vec![(row.clone(), Vec::new())], ..Self::default() });
             }
             let last = writes.last_mut().expect("there is one");
             last.count += 1;
+            last.counts |= addend(&change).is_some();
             last.size += OP_OVERHEAD + row.table.len() + row.key.len() + size_of_change(&change);
             last.rows[0].1.push(change);
         }
         writes
     }
 
+    pub fn ids(&self) -> Vec<RowId> {
+        self.rows.iter().map(|(row, _)| row.clone()).collect()
+    }
+
+    /// Whether the write changes the value of a counter, and so must not be made twice.
+    pub fn counts(&self) -> bool {
+        self.counts
+    }
+
+    /// A write that counts has no more rows than a conditional one may have.
     pub fn has_room_for(&self, other: &Self) -> bool {
-        self.count + other.count <= limits::OPS && self.size + other.size <= MAX_WRITE_SIZE
+        let max_rows = if self.counts || other.counts { limits::GUARDED_ROWS } else { limits::OPS };
+        self.rows.len() + other.rows.len() <= max_rows
+            && self.count + other.count <= limits::OPS
+            && self.size + other.size <= MAX_WRITE_SIZE
     }
 
     pub fn append(&mut self, other: Self) {
         self.rows.extend(other.rows);
         self.count += other.count;
         self.size += other.size;
+        self.counts |= other.counts;
     }
 }
 
@@ -86,6 +102,14 @@ fn size_of_change(change: &Change) -> usize {
 
 pub(crate) fn is_increment(change: &Change) -> bool {
     matches!(change, Change::Incr { .. })
+}
+
+/// The counter whose value `change` changes, and by how much.
+pub(crate) fn addend(change: &Change) -> Option<(&str, i64)> {
+    match change {
+        Change::Incr { field, by } if *by != 0 => Some((field, *by)),
+        _ => None,
+    }
 }
 
 /// Checks `changes` by the rules of a replica.

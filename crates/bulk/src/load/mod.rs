@@ -5,24 +5,30 @@
 //! 2. [`survey`] reads the live rows, and refuses a load that might count twice or have a row deleted.
 //! 3. [`load`] writes.
 //!
-//! Only an increment must not be repeated. A write that has one is keyed by the digest and its number.
-//! Its receipt shows that it was made, but not that the rows still have it, and the receipt expires. So
-//! a counter that exists without a receipt is refused, and a write that has a receipt is compared with
-//! the live rows (`missing`).
+//! Only an increment must not be repeated. Without `--add` it is sent only with a condition, which fails
+//! once any run has made it (`first`, `missing`). A counter that exists refuses the load, unless a
+//! receipt shows that this file's write was saved. If that was before this run began, the rows may have
+//! changed since, and are compared with the file.
 
 mod file;
+mod first;
 mod missing;
 mod survey;
 
-use tidemark_client::{Client, Code, WriteError, WriteOptions};
+use std::time::SystemTime;
+
+use tidemark_client::{Client, Code, RowId, WriteError, WriteOptions};
+use tidemark_crdt::TideNo;
 use tokio::task::JoinSet;
 
 use self::file::batches;
 pub use self::file::{Checked, check};
+use self::first::{First, probe, write_first};
 use self::missing::write_missing;
 pub use self::survey::{Surveyed, survey};
 use crate::Error;
-use crate::ops::{Ops, encode, is_increment};
+use crate::conditional::WRITE_CONCURRENCY;
+use crate::ops::{Ops, encode};
 
 /// Every replica has this much memory for writes that are in no tide yet.
 const MIN_WRITE_BUFFER: u64 = 32 << 20;
@@ -72,7 +78,7 @@ pub async fn default_window(client: &Client) -> u64 {
 /// A write with a plain key waits for a tide, so many must be in flight. They take at most `window`
 /// bytes of the replica's memory. A replica that has no room refuses other clients' writes too.
 pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Result<Loaded, Error> {
-    let Surveyed { client, file: Checked { rows, digest, mut counts, .. }, existing, made } =
+    let Surveyed { client, began, file: Checked { rows, digest, mut counts, .. }, existing, made } =
         surveyed;
     let rows = rows.into_rows().map_err(Error::Temp)?.inspect(|_| on_row());
     let mut writes = batches(rows).zip(0u64..);
@@ -80,20 +86,16 @@ pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Resul
     loop {
         while memory < window.max(1)
             && size < MAX_BODIES_SIZE
+            && in_flight.len() < WRITE_CONCURRENCY
             && let Some((ops, number)) = writes.next()
         {
             let (ops, client) = (ops?, client.clone());
-            let key = match existing {
-                _ if made.contains(&number) => None,
-                Existing::Keep => None,
-                Existing::Refuse => Some(plain_key(digest, number)),
-                Existing::Add(born) => {
-                    Some(format!("tidemark:{born}.{}", plain_key(digest, number)))
-                }
-            };
+            let (key, is_made) = (plain_key(digest, number), made.contains(&number));
             let taken = (ops.memory(), ops.size());
             (memory, size) = (memory + taken.0, size + taken.1);
-            in_flight.spawn(async move { (taken, write(client, ops, key).await) });
+            in_flight.spawn(async move {
+                (taken, write(client, ops, key, existing, is_made, began).await)
+            });
         }
         let Some(joined) = in_flight.join_next().await else { return Ok(counts) };
         let (taken, written) = joined.expect("a write does not panic");
@@ -110,29 +112,81 @@ fn plain_key(digest: u128, number: u64) -> String {
     format!("load/{digest:032x}/{number}")
 }
 
-/// Makes a write, whose increments count once under `key`. Without a key, or if that has been used, only
-/// what is missing is written. The result then says how many counters differ from the file's.
-async fn write(mut client: Client, ops: Ops, key: Option<String>) -> Result<Option<u64>, Error> {
-    if !ops.rows.iter().flat_map(|(_, changes)| changes).any(is_increment) {
+/// Makes a write, unless a tide up to `began` has it, or it `is_made` by the survey. Then only what is
+/// missing is written, and the result says how many counters differ from the file's.
+async fn write(
+    mut client: Client,
+    ops: Ops,
+    key: String,
+    existing: Existing,
+    is_made: bool,
+    began: TideNo,
+) -> Result<Option<u64>, Error> {
+    if !ops.counts() {
         return Ok(client.write(encode(&ops.rows)).await.map(|_| None)?);
     }
-    if key.is_some() {
-        let how = WriteOptions { key, ..WriteOptions::default() };
-        match client.write_with(encode(&ops.rows), how).await {
-            Ok(saved) if !saved.replayed => return Ok(None),
-            Ok(_) => {}
-            // The survey of a load that was refused has used the key.
-            Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => {}
-            Err(WriteError::KeyExpired(_)) => {
-                return Err(Error::InDoubt(
-                    "the time of --add is older than the database's `remember`, so nothing shows \
-                     which counters an earlier run has added to. Compare them with the file, and \
-                     load the rows that are missing with a new time"
-                        .into(),
-                ));
-            }
-            Err(error) => return Err(error.into()),
+    let saved_in = match existing {
+        Existing::Keep => None,
+        Existing::Add(born) => {
+            add(&mut client, &ops, format!("tidemark:{born}.{key}"), is_made).await?
         }
+        Existing::Refuse if is_made => None,
+        Existing::Refuse => match write_first(&mut client, &ops, &key).await? {
+            First::Saved(tide) => Some(tide),
+            First::Refused => return write_missing(client, ops.rows, false).await.map(|_| None),
+            First::Contended => {
+                let RowId { table, key } = &ops.rows[0].0;
+                return Err(Error::InDoubt(format!(
+                    "the row {key:?} of {table}, or one of the next in the file, changes too often \
+                     to be given a counter safely. Finish the load with --add {}",
+                    now_s()
+                )));
+            }
+        },
+    };
+    // Whichever attempt or run has saved it since this one began, what followed it must stay.
+    if saved_in.is_some_and(|tide| tide > began) {
+        return Ok(None);
     }
-    write_missing(client, ops.rows).await.map(Some)
+    write_missing(client, ops.rows, true).await.map(Some)
+}
+
+/// Makes a write once under the dated `key`, and returns its tide. There is none if a run without
+/// `--add` has made it.
+async fn add(
+    client: &mut Client,
+    ops: &Ops,
+    key: String,
+    is_made: bool,
+) -> Result<Option<TideNo>, Error> {
+    if is_made {
+        // That run's receipt expires first, so this key is used up in its place.
+        return probe(client, &ops.ids(), Some(key)).await.map(|_| None);
+    }
+    let how = WriteOptions { key: Some(key), ..WriteOptions::default() };
+    match client.write_with(encode(&ops.rows), how).await {
+        Ok(saved) => Ok(Some(saved.seq)),
+        Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => Ok(None),
+        Err(WriteError::KeyExpired(_)) => Err(Error::InDoubt(
+            "the time of --add is older than the database's `remember`, so nothing shows which \
+             counters an earlier run has added to. Compare them with the file, and load the rows \
+             that are missing with a new time"
+                .into(),
+        )),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The refusal of a counter that exists without a receipt.
+fn unexplained(RowId { table, key }: &RowId, field: &str) -> Error {
+    Error::InDoubt(format!(
+        "the counter `{field}` of the row {key:?} of {table} exists, and nothing shows whether this \
+         file has been added to it. If another load has written it, finish with --keep-counters. \
+         To add the file to the counters that exist, give --add {}",
+        now_s()
+    ))
+}
+
+fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

@@ -4,21 +4,25 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_client::{Client, Code, Pull, RowId, WriteError, WriteOptions};
-use tidemark_crdt::{Change, DEADLINE_FIELD, Json};
+use tidemark_client::{Client, Pull};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, TideNo};
 use tidemark_formats::Spool;
 
 use super::file::batches;
-use super::{Checked, Existing, plain_key};
+use super::first::{First, ask, existing_counter, probe};
+use super::{Checked, Existing, plain_key, unexplained};
 use crate::ops::{Ops, is_due};
 use crate::{Error, live};
 
-const READ_CONCURRENCY: usize = 32;
+/// Most of these are of 16 rows, and may wait for a tide.
+const READ_CONCURRENCY: usize = 128;
 
 /// Rows that may be written.
 pub struct Surveyed {
     /// A session that has seen every write which was saved before, so no such delete wins over the load.
     pub(super) client: Client,
+    /// The last tide that had been saved by then.
+    pub(super) began: TideNo,
     pub(super) file: Checked,
     pub(super) existing: Existing,
     /// The numbers of the writes that are known to have been made.
@@ -35,9 +39,12 @@ pub async fn survey(
     temp: &Path,
 ) -> Result<Surveyed, Error> {
     // A token's limit is a prefix, which all keys have if the first and the last do.
-    let probes = stream::iter(&file.bounds).map(|row| probe(client.clone(), row, None));
+    let probes = stream::iter(&file.bounds).map(|row| {
+        let mut client = client.clone();
+        async move { probe(&mut client, std::slice::from_ref(row), None).await }
+    });
     probes.buffer_unordered(READ_CONCURRENCY).try_for_each(async |_| Ok(())).await?;
-    client.fields(&file.bounds[0], None, 1, Pull::Strong).await?;
+    let began = client.fields(&file.bounds[0], None, 1, Pull::Strong).await?.version.tide;
 
     let (mut copy, mut made) = (Spool::new(temp).map_err(Error::Temp)?, BTreeSet::new());
     let rows = file.rows.into_rows().map_err(Error::Temp)?;
@@ -51,8 +58,8 @@ pub async fn survey(
         file.counts.overdue += overdue;
         std::future::ready(Ok::<_, Error>(()))
     };
-    surveys.buffered(READ_CONCURRENCY).try_for_each(record).await?;
-    Ok(Surveyed { client, file: Checked { rows: copy, ..file }, existing, made })
+    surveys.buffer_unordered(READ_CONCURRENCY).try_for_each(record).await?;
+    Ok(Surveyed { client, began, file: Checked { rows: copy, ..file }, existing, made })
 }
 
 /// Whether the write has been made under `key`, and how many of its rows are overdue.
@@ -63,17 +70,13 @@ async fn survey_write(
     existing: Existing,
     now_ms: u64,
 ) -> Result<(bool, u64), Error> {
-    let counts = |it: &Change| existing != Existing::Keep && counter(it).is_some();
-    let mut rows = ops.rows;
-    rows.retain(|(_, changes)| {
-        changes.iter().any(|it| counts(it) || passed_deadline(it, now_ms).is_some())
-    });
-    if rows.is_empty() {
+    let counts = existing != Existing::Keep && ops.counts();
+    let mut changes = ops.rows.iter().flat_map(|(_, changes)| changes);
+    if !counts && !changes.any(|it| passed_deadline(it, now_ms).is_some()) {
         return Ok((false, 0));
     }
-    let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.clone()));
-    let (mut counted, mut overdue) = (None, 0);
-    for ((id, changes), row) in rows.iter().zip(live::read(&mut client, &ids).await?.0) {
+    let ((found, _), mut overdue) = (live::read(&mut client, &ops.ids()).await?, 0);
+    for ((id, changes), row) in ops.rows.iter().zip(&found) {
         let deadline = changes.iter().find_map(|change| passed_deadline(change, now_ms));
         overdue += u64::from(deadline.is_some());
         let Some(row) = row else { continue };
@@ -84,30 +87,22 @@ async fn survey_write(
                 id.key, id.table
             )));
         }
-        let mut fields = changes.iter().filter(|it| counts(it)).filter_map(counter);
-        counted = counted.or(fields.find(|it| row.counters.contains_key(*it)).map(|it| (id, it)));
     }
-    let Some((row, field)) = counted else { return Ok((false, overdue)) };
-    let is_made = probe(client, row, Some(key)).await?;
+    if !counts {
+        return Ok((false, overdue));
+    }
+    let Some((row, field)) = existing_counter(&ops.rows, &found) else {
+        if existing != Existing::Refuse {
+            // `--add` writes under another key, so nothing may be saved under this one any more.
+            probe(&mut client, &ops.ids(), Some(key)).await?;
+        }
+        return Ok((false, overdue));
+    };
+    let is_made = matches!(ask(&mut client, &ops, &key, &found).await?, First::Saved(_));
     if !is_made && existing == Existing::Refuse {
-        return Err(Error::InDoubt(format!(
-            "the counter `{field}` of the row {:?} of {} exists, and nothing shows whether this \
-             file has been added to it. If the file was loaded before, wholly or in part, finish \
-             that with --keep-counters. To add it to the counters that exist, give --add {}",
-            row.key,
-            row.table,
-            now_ms / 1000
-        )));
+        return Err(unexplained(row, field));
     }
     Ok((is_made, overdue))
-}
-
-/// The counter whose value `change` changes.
-fn counter(change: &Change) -> Option<&str> {
-    match change {
-        Change::Incr { field, by } if *by != 0 => Some(field),
-        _ => None,
-    }
 }
 
 fn passed_deadline(change: &Change, now_ms: u64) -> Option<&Json> {
@@ -116,25 +111,5 @@ fn passed_deadline(change: &Change, now_ms: u64) -> Option<&Json> {
             Some(value)
         }
         _ => None,
-    }
-}
-
-/// Sends a write to `row` whose conditions contradict each other. Returns whether another write has
-/// used `key`. If none has, none that is still on its way can.
-async fn probe(mut client: Client, row: &RowId, key: Option<String>) -> Result<bool, Error> {
-    let only_if = Some(vec![row.exists(), row.is_missing()]);
-    let how = WriteOptions { key, only_if, pull: Pull::None, ..WriteOptions::default() };
-    let failure = match client.write_with([row.unset("none")], how).await {
-        Ok(_) => return Err(Error::InDoubt("the replica does not test conditions".into())),
-        Err(failure) => failure,
-    };
-    let (WriteError::Refused(why) | WriteError::Unknown { cause: why, .. }) = &failure else {
-        return Err(failure.into());
-    };
-    match why.code() {
-        Some(Code::KeyReused) => Ok(true),
-        // A replica tests the token and looks for a receipt before it tests conditions.
-        Some(Code::ConditionFailed | Code::Contended) => Ok(false),
-        _ => Err(why.clone().into()),
     }
 }

@@ -1,0 +1,132 @@
+//! `load` counts each counter once, whatever other runs and writers do meanwhile.
+
+use super::*;
+
+const ROWS: usize = 2000;
+
+fn fives(count: usize) -> String {
+    file(alike(count, json!({"counters": {"n": 5}})))
+}
+
+fn advised_add(said: &str) -> String {
+    format!("--add {}", said.trim_end().rsplit_once("--add ").unwrap().1)
+}
+
+impl Database {
+    /// How many rows have `n` at this value.
+    fn count(&self, n: u32) -> usize {
+        self.export().matches(&format!(r#""n":{n}}}"#)).count()
+    }
+
+    fn spawn(&self, line: &str) -> Child {
+        self.operator.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    /// Starts `load` on [`ROWS`] rows, and stops it after its first few writes.
+    async fn stopped_load(&mut self, load: &str) -> Child {
+        std::fs::write(self.operator.cluster.dir().join("stopped"), fives(ROWS)).unwrap();
+        let child = self.spawn(&load.replace("input", "stopped --window 1KiB --retry-for 5m"));
+        while self.get("000000").await.is_null() {}
+        kill_process(Pid::from_child(&child), Signal::STOP).unwrap();
+        assert!(self.count(5) < ROWS - 32);
+        child
+    }
+}
+
+/// What a stopped load says as it fails.
+fn resume(load: Child) -> String {
+    kill_process(Pid::from_child(&load), Signal::CONT).unwrap();
+    let output = load.wait_with_output().unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_load_is_finished_by_the_same_command_with_any_token() {
+    for (first, second) in [(ADMIN, ADMIN), (LIMITED, LIMITED), (ADMIN, LIMITED), (LIMITED, ADMIN)]
+    {
+        let mut db = Database::start("--history 0", other()).await;
+        let mut killed = db.stopped_load(&db.load().replace(ADMIN, first)).await;
+        killed.kill().unwrap();
+        killed.wait().unwrap();
+        db.write([row("000000").incr("n", 1), row("000001").incr("n", -5)]).await;
+        db.operator.succeeds(&db.load().replace(ADMIN, second), &fives(ROWS));
+        assert_eq!([0, 5, 6].map(|n| db.count(n)), [1, ROWS - 2, 1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_load_leaves_nothing_that_passes_for_its_write() {
+    let rows = alike(40, json!({"counters": {"n": 100}})).skip(1);
+    let mut db = Database::start("--history 0", rows).await;
+    let add = advised_add(&db.operator.fails(&db.load(), &fives(40)));
+    db.write([row("000000").incr("n", 100)]).await;
+    db.operator.fails(&db.load(), &fives(40));
+    db.operator.succeeds(&format!("{} {add}", db.load()), &fives(40));
+    assert_eq!(db.count(105), 40);
+
+    db.write(keys(40).map(|key| row(&key).delete())).await;
+    db.operator.succeeds(&db.load(), &fives(40));
+    assert_eq!(db.count(5), 40);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn asking_for_a_receipt_adds_nothing_to_a_counter_at_zero() {
+    let mut db = Database::start("--history 0", other()).await;
+    let load = db.load().replace(ADMIN, LIMITED);
+    db.operator.succeeds(&load, &fives(20));
+    db.write(keys(20).map(|key| row(&key).incr("n", -5))).await;
+    db.operator.succeeds(&load, &fives(20));
+    db.operator.fails(&load, &fives(19));
+    assert_eq!(db.count(0), 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_load_adds_nothing_to_what_another_file_has_loaded() {
+    let mut db = Database::start("--history 0", other()).await;
+    let paused = db.stopped_load(&db.load()).await;
+    db.operator.succeeds(&format!("{} --keep-counters", db.load()), &fives(ROWS + 1));
+    db.write(keys(ROWS).skip(ROWS / 2).map(|key| row(&key).incr("n", -5))).await;
+    assert!(resume(paused).contains("--keep-counters"));
+    assert_eq!([0, 5].map(|n| db.count(n)), [ROWS / 2, ROWS / 2 + 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_that_meets_a_new_counter_is_finished_with_add() {
+    let mut db = Database::start("--history 0", other()).await;
+    let paused = db.stopped_load(&db.load()).await;
+    let key = format!("{:06}", db.count(5).next_multiple_of(16) + 20);
+    db.write([row(&key).incr("n", 1)]).await;
+    let add = advised_add(&resume(paused));
+    db.operator.fails(&db.load(), &fives(ROWS));
+    for _ in 0..2 {
+        db.operator.succeeds(&format!("{} {add}", db.load()), &fives(ROWS));
+        assert_eq!([5, 6].map(|n| db.count(n)), [ROWS - 1, 1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_loads_at_once_count_once_whatever_their_tokens() {
+    let db = Database::start("--history 0", other()).await;
+    std::fs::write(db.operator.cluster.dir().join("input"), fives(ROWS)).unwrap();
+    for load in [ADMIN, LIMITED].map(|token| db.spawn(&db.load().replace(ADMIN, token))) {
+        let output = load.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    assert_eq!(db.count(5), ROWS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_adds_to_the_counter_of_a_row_that_never_rests() {
+    let mut db = Database::start("--history 0", alike(20, json!({"counters": {"n": 1}}))).await;
+    let mut client = db.client.clone();
+    let writer = tokio::spawn(async move {
+        loop {
+            client.write([row("000003").incr("hits", 1)]).await.unwrap();
+        }
+    });
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    db.operator.succeeds(&format!("{} --add {now}", db.load()), &fives(20));
+    assert_eq!(db.get("000003").await["n"], 6);
+    assert!(!writer.is_finished());
+}
