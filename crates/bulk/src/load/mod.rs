@@ -2,7 +2,7 @@
 //!
 //! 1. [`check`] tests every row, so that a bad line writes nothing. It takes a digest, and keeps a
 //!    private copy, so the other passes see exactly what was checked.
-//! 2. [`survey`] reads the live rows, and refuses a load that might count twice or have a row deleted.
+//! 2. [`survey()`] reads the live rows, and refuses a load that might count twice or have a row deleted.
 //! 3. [`load`] writes.
 //!
 //! Only an increment must not be repeated. Without `--add` it is sent only with a condition, which fails
