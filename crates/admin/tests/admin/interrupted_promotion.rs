@@ -89,7 +89,39 @@ async fn it_reports_no_success_after_a_forced_promotion_of_the_same_mirror() {
     };
     let error = tokio::join!(stores.promote(1, false), rival).0.unwrap_err();
     assert!(error.to_string().contains("holds another database"), "{error}");
-    assert_eq!(stores.promote(0, false).await.unwrap(), Promoted::Undone(place(1)));
+    assert!(stores.promote(0, false).await.unwrap_err().to_string().contains("--accept-loss"));
+    assert_eq!(stores.promote(0, true).await.unwrap(), Promoted::UndoneInDoubt(place(1)));
+    assert_serves(stores, 0, &saved).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_not_undone_unasked_after_a_forced_promotion_of_another_mirror() {
+    let stores = &stopped_states().await.0[0];
+    let cut_off = Stores([InMemory::new(), InMemory::new(), stores.0[2].clone()]);
+    cut_off.promote(2, true).await.unwrap();
+    assert!(stores.promote(0, false).await.unwrap_err().to_string().contains("another database"));
+    assert!(matches!(root(stores, 0).await, Root::Mirror(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_never_undone_once_it_was_finished_without_a_commit() {
+    let stores = &stopped_states().await.0[0];
+    let frozen = stores.0[0].fork();
+    stores.promote(1, false).await.unwrap();
+    roll_back(&stores.0[0], &frozen).await;
+    for accept_loss in [false, true] {
+        let error = stores.promote(0, accept_loss).await.unwrap_err();
+        assert!(error.to_string().contains("has been finished"), "{error}");
+    }
+    assert!(matches!(root(stores, 0).await, Root::Mirror(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_undone_in_doubt_if_the_mirror_shows_nothing() {
+    let (states, saved) = stopped_states().await;
+    let stores = &states[0];
+    roll_back(&stores.0[1], &InMemory::new()).await;
+    assert_eq!(stores.promote(0, false).await.unwrap(), Promoted::UndoneInDoubt(place(1)));
     assert_serves(stores, 0, &saved).await;
 }
 

@@ -92,7 +92,7 @@ impl SetArgs {
                 bar::with_progress(async |bar| set(&all, wanted, &*bar).await).await?
             }
         };
-        report(&changed);
+        report(&changed, objections.iter().any(|it| matches!(it, Objection::Unlisted { .. })));
         Ok(())
     }
 }
@@ -113,7 +113,7 @@ impl QuorumArgs {
     async fn run(self) -> Result<()> {
         ensure!(self.experimental, "a quorum is experimental; add --experimental to make one");
         let all = self.bucket.places_for_command(Env::system(1)).await?;
-        report(&bar::with_progress(async |bar| make_quorum(&all, &*bar).await).await?);
+        report(&bar::with_progress(async |bar| make_quorum(&all, &*bar).await).await?, false);
         Ok(())
     }
 }
@@ -173,7 +173,7 @@ fn report_quorum(before: &PlaceList, after: &PlaceList) {
     say!("  --bucket {list}");
 }
 
-fn report(Changed { before, after }: &Changed) {
+fn report(Changed { before, after }: &Changed, is_copy: bool) {
     if after.is_quorum() {
         return report_quorum(before, after);
     }
@@ -186,7 +186,11 @@ fn report(Changed { before, after }: &Changed) {
     let is_kept =
         |old: &PlaceInfo| after.mirrors.contains(old) || added().any(|it| it.url == old.url);
     for old in before.mirrors.iter().filter(|old| !is_kept(old)) {
-        say!("The mirror {old} was removed. You can delete its `manifest` and `snapshots/`.");
+        if is_copy {
+            say!("The mirror {old} stays with the original. Leave it as it is.");
+        } else {
+            say!("The mirror {old} was removed. You can delete its `manifest` and `snapshots/`.");
+        }
     }
     if !after.mirrors.is_empty() {
         say!("Mirrors make reads local. If the home is lost, they lack its last writes.");

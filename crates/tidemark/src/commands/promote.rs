@@ -81,6 +81,12 @@ fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
             say!("The home is {place} again, and nothing is lost. Restart every process.");
             say!("{abandoned} is no longer a mirror. Empty it before you add it again.");
         }
+        Promoted::UndoneInDoubt(abandoned) => {
+            say!("The home is {place} again, with what it had when it stopped.");
+            say!("If a mirror was promoted meanwhile, only that has the writes saved since.");
+            say!("In that case stop its processes, and export it before you empty it.");
+            say!("{abandoned} is no longer a mirror. Restart every process.");
+        }
         Promoted::WouldLose(salvage) => {
             bail!(
                 "{}. Nothing has been given up; add --accept-loss to go on without them",

@@ -80,6 +80,17 @@ async fn copy(
     Err(Error::lost(file.key()))
 }
 
+/// Copies the reports of `repair`. They explain the tides that it gave up and the mirrors still have.
+pub(super) async fn copy_loss_reports(home: &Bucket, to: &Bucket) -> Result<()> {
+    let keys = home.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
+    let copy = async |key| match home.get(key).await? {
+        Some(report) => to.put(key, report).await,
+        None => Ok(()),
+    };
+    let copies = keys.filter(|key| matches!(key, ObjectKey::LossReport(_))).map(copy);
+    stream::iter(Vec::from_iter(copies)).buffer_unordered(CONCURRENCY).try_collect().await
+}
+
 /// Stores `bytes` in the slot `key`, and in its copy if it has one.
 pub(super) async fn put_slot(to: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
     let ObjectKey::Tide(term, tide) = key else { return to.put(key, bytes).await };

@@ -4,11 +4,13 @@
 //! manifest and so has saved nothing, and one swap undoes the move. Another swap *commits* it, before
 //! the new home gets its manifest. Only one of the two can succeed.
 
+use futures::future::join_all;
 use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Versioned};
-use tidemark_places::Root;
+use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
+use tokio::time::timeout;
 
-use super::{MAX_ATTEMPTS, TOO_SLOW, Target};
+use super::{MAX_ATTEMPTS, Promoted, TOO_SLOW, Target};
 use crate::places::examine::unfit;
 use crate::{Error, Result};
 
@@ -74,6 +76,40 @@ pub(super) async fn commit(old: &PlaceInfo, home: &Bucket, next: &Manifest) -> R
         }
     }
     Err(TOO_SLOW)
+}
+
+/// What it comes to if the move to `abandoned`, with the frozen `next`, is undone. A forced promotion
+/// and an earlier release's both leave the final manifest frozen, so only the mirrors show them.
+pub(super) async fn check_undo(
+    places: &Places,
+    abandoned: PlaceInfo,
+    next: &Manifest,
+    accept_loss: bool,
+) -> Result<Promoted> {
+    let read = async |place: &PlaceInfo| {
+        let bucket = places.connect(place).ok()?;
+        timeout(ANSWER_TIMEOUT, Root::read_or_final(&bucket)).await.ok()?.ok()
+    };
+    let mirrors = Vec::from_iter([&abandoned].into_iter().chain(&next.places.mirrors));
+    let roots = join_all(Vec::from_iter(mirrors.iter().map(|it| read(it)))).await;
+    let mut is_proven = matches!(roots[0], Some(Root::Mirror(_)));
+    for (place, root) in mirrors.into_iter().zip(&roots) {
+        let Some(root) = root.as_ref().filter(|it| it.database().is_some()) else { continue };
+        let is_ours = root.database() == Some(next.database);
+        if is_ours && root.places().is_some_and(|it| it.version >= next.places.version) {
+            let why = "it shows that the move has been finished, so that cannot be undone";
+            return Err(unfit(place, why));
+        }
+        if !is_ours || matches!(root, Root::Home(_)) {
+            if !accept_loss {
+                let why = "it holds another database, as after a forced promotion. Go on there, \
+                           or add --accept-loss to go on without the writes that it has saved";
+                return Err(unfit(place, why));
+            }
+            is_proven = false;
+        }
+    }
+    Ok(if is_proven { Promoted::Undone(abandoned) } else { Promoted::UndoneInDoubt(abandoned) })
 }
 
 /// Makes `target`, whose final manifest `last` holds the frozen `next`, the home again. The place to

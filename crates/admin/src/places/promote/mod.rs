@@ -24,7 +24,7 @@ use tidemark_places::{ANSWER_TIMEOUT, Baseline, Objection, Places, Root};
 use tokio::time::timeout;
 
 pub(super) use self::files::{named_files, sizes_in};
-use self::final_manifest::{check_is_mirror, frozen};
+use self::final_manifest::{check_is_mirror, check_undo, frozen};
 use self::forced::{Survivor, find_survivors};
 pub use self::given::Given;
 use super::examine::unfit;
@@ -46,6 +46,8 @@ pub enum Promoted {
     MovedAgain(PlaceInfo),
     /// The move to this place was undone, and it is no longer a mirror.
     Undone(PlaceInfo),
+    /// As [`Self::Undone`], but a mirror may have been promoted meanwhile, and have saved writes.
+    UndoneInDoubt(PlaceInfo),
     /// The old home cannot be used, and nothing was changed. The mirrors have this much.
     WouldLose(Salvage),
     /// The place has a new database, with this much of the old one.
@@ -116,9 +118,8 @@ pub async fn promote(
         }
         Root::Mirror(last) if last.value.is_former_home() && last.value.name == place.name => {
             if let Some((next, abandoned)) = frozen(&last.value).zip(list.home.clone()) {
-                return final_manifest::undo(&target, last, next)
-                    .await
-                    .map(|()| Promoted::Undone(abandoned));
+                let undone = check_undo(places, abandoned, next, accept_loss).await?;
+                return final_manifest::undo(&target, last, next).await.map(|()| undone);
             }
             list.mirrors.push(place.clone());
         }

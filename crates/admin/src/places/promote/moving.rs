@@ -4,7 +4,8 @@
 //! 2. Swap the old home's manifest for a *final* one, which names the new home. From then on no
 //!    manifest is published there, no term begins, and each process that reads it exits.
 //! 3. Seal the last term and every live log, so that a paused process can add nothing.
-//! 4. Copy the tides, the segments that no tide has, the seals, and the remaining files.
+//! 4. Copy the tides, the segments that no tide has, the seals, the reports of losses, and the
+//!    remaining files.
 //! 5. Commit the final manifest, and swap the mirror's manifest for the one that it holds.
 //!
 //! The first gatherer at the new home finds what it would after a crash of every process.
@@ -20,7 +21,7 @@ use tidemark_bucket::format::{
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Revision};
 use tidemark_places::Root;
 
-use super::files::{copy_missing, named_files};
+use super::files::{copy_loss_reports, copy_missing, named_files};
 use super::final_manifest::{check_is_mirror, commit, freeze, frozen};
 use super::slots::{copy_kept_tides, copy_slot, seal_log, seal_tides};
 use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target};
@@ -105,6 +106,7 @@ impl Promotion<'_> {
                     .try_collect::<()>(),
                 copy_missing(files.clone(), &manifest, &sources, to, progress),
                 copy_kept_tides(home, to, &manifest),
+                copy_loss_reports(home, to),
             )?;
             commit(old, home, &manifest).await?;
             if target.publish(&manifest, &revision).await? {
@@ -120,7 +122,7 @@ impl Promotion<'_> {
         match root {
             _ if root.database().is_some_and(|id| id != self.database) => refuse(
                 "it holds another database, as after a forced promotion. The old home has stopped; \
-                 promote that to go on there",
+                 promote that with --accept-loss to go on there",
             ),
             Root::Home(it) if it.places.version >= manifest.places.version => Ok(true),
             Root::Home(_) => refuse("it holds a copy of the old home"),
