@@ -229,3 +229,18 @@ Reads that fell back to the home were not counted, and may add to it. The visibl
 Tides still come from the home to each of 200 far replicas, so most of the bytes remain.
 
 `places set` filled both mirrors in 34 s, timed to the second from the benchmark's output. It ran before any compactor or replica, so the command did the copying. Adding mirrors under load was not measured at this size.
+
+## Twins, the check of places, and the other fixes up to `34cb3399`
+
+Three alternating runs of `9cd28e54` and `34cb3399`, without LTO, on one machine with 32 cores:
+`tidemark-lab bench --replicas 60 --rows 2000000 --rate 6000 --reads 12000 --warm-up 8s --seconds 20 --hold hot --latency cloud`, and the same with `--quorum`.
+That is a fifth of the peak, with no faults. No request failed, and no answer was wrong. The host was busy during three of the six pairs.
+
+| | One bucket, before | After | A quorum, before | After |
+|---|---|---|---|---|
+| Visible p99, in ms | 643, 659, 680 | 651, 664, 655 | 569, 569, 565 | 561, 573, 561 |
+| Saved p50 in US-East, in ms | 242, 242, 244 | 242, 245, 241 | 201, 203, 203 | 210, 214, 211 |
+| PUTs a second | 732, 732, 730 | 732, 730, 732 | 1,404, 1,400, 1,398 | 2,807, 2,802, 2,805 |
+| Dollars for a million writes | 1.08, 1.08, 1.08 | 1.07, 1.08, 1.08 | 1.72, 1.69, 1.72 | 2.90, 2.88, 2.85 |
+
+One bucket is unchanged. A quorum costs 68% more, and saves about 9 ms later. The full peak and the failover were not measured.

@@ -29,7 +29,7 @@ The periodic look at a quiet log first waited for a slow place too. That delayed
 
 ## Cost
 
-- Twice the PUTs and uploaded bytes for segments, tides and votes. The twins are swept from a listing of the copies. This was not measured in a large fleet.
+- Twice the PUTs and uploaded bytes for segments, tides and votes. The twins are swept from a listing of the copies. With 60 replicas that makes a write [68% dearer](cost-of-fixes.md#twins-the-check-of-places-and-the-other-fixes-up-to-34cb3399).
 - Six GETs and six PUTs every 2 s for the counters.
 - While a place hangs, the first decision waits until 2.5 s after its last answer. Each process then reads the counters about once a second, and a replica's probes of all places read the twins too.
 - While a place is slow, strong reads and takeovers wait for it.

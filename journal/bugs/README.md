@@ -77,6 +77,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
 | [failed_imports_block_the_database](failed_imports_block_the_database.md) | After eight failed imports, no import and no process could start |
 | [failed_reads_slow_writes](failed_reads_slow_writes.md) | A read token slowed writes to seconds, with requests that failed |
+| [failover_waits_with_the_tides_stopped](failover_waits_with_the_tides_stopped.md) | A quorum's failover waited for a dead place after the tides had stopped |
 | [far_drain_probes_in_two_rounds](far_drain_probes_in_two_rounds.md) | With a far gatherer and no LIST, strong reads timed out |
 | [far_gatherer_makes_healthy_answers_stale](far_gatherer_makes_healthy_answers_stale.md) | With a far gatherer, a healthy replica marked a fifth of its answers `stale` |
 | [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
@@ -137,6 +138,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |
 | [late_tide_sets_slow_replica_back](late_tide_sets_slow_replica_back.md) | After an outage, a late tide set a slow replica's timestamps back |
 | [load_after_a_delete_writes_nothing](load_after_a_delete_writes_nothing.md) | `load` said "Loaded" and wrote nothing |
+| [load_trusts_its_keys](load_trusts_its_keys.md) | `load` dropped increments, doubled them, or undid later writes |
 | [load_writes_part_of_a_refused_file](load_writes_part_of_a_refused_file.md) | `load` wrote part of a file that it then refused |
 | [lone_fast_timer_stamps_ahead](lone_fast_timer_stamps_ahead.md) | A replica whose wall clock stood still stamped over a second ahead |
 | [long_cut_without_compactor_converges_late](long_cut_without_compactor_converges_late.md) | With no compactor, a replica needed a twelfth of its absence to catch up |
@@ -207,6 +209,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [query_misses_text_that_looks_like_a_number](query_misses_text_that_looks_like_a_number.md) | `tidemark query` missed text that looks like a number |
 | [query_never_retries_restarted_index](query_never_retries_restarted_index.md) | A call never asked a restarted replica again |
 | [read_only_disk_stops_replica](read_only_disk_stops_replica.md) | A replica did not start on a read-only disk |
+| [read_only_export_trusts_a_copy](read_only_export_trusts_a_copy.md) | A read-only export had a write that never counted |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
 | [reads_fetch_from_every_tide](reads_fetch_from_every_tide.md) | With little memory and no compactor, a read fetched from every tide |
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
@@ -399,3 +402,4 @@ script that first showed them on real processes. Such a script gives way to a re
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
+| [wrong_endpoint_counts_one_store_twice](wrong_endpoint_counts_one_store_twice.md) | A process without a place's endpoint counted its own store twice |
