@@ -111,8 +111,12 @@ impl Request {
         let [_, twin] = id.key().with_twin();
         let (answer, twin) =
             futures::try_join!(self.send(place.clone(), id), place.bucket().head(twin))?;
-        let is_in_doubt = answer.held == Held::Nothing && twin.is_some();
-        Ok(Answer { held: if is_in_doubt { Held::Unknown } else { answer.held }, ..answer })
+        let held = match (answer.held, Held::of_size(twin)) {
+            (Held::Nothing, Held::Tide(_)) => Held::InTwin,
+            (Held::Nothing, Held::Seal) => Held::Unknown,
+            (held, _) => held,
+        };
+        Ok(Answer { held, ..answer })
     }
 }
 

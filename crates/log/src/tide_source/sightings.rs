@@ -27,6 +27,8 @@ pub(crate) enum Held {
     Seal,
     /// An object of this size, which is the tide unless it is damaged.
     Tide(u64),
+    /// Nothing, but the slot's twin seems to have the tide. That is no part of a proof.
+    InTwin,
     /// Something that shows neither a tide nor its absence.
     Damage,
 }
@@ -62,6 +64,8 @@ impl Sightings {
             sighting.first_sealed = sighting.first_sealed.or((held == Held::Seal).then_some(now));
             if let Held::Tide(size) = held {
                 sighting.sizes[place] = Some(size);
+            }
+            if matches!(held, Held::Tide(_) | Held::InTwin) {
                 sighting.first_held.get_or_insert(now);
             }
         }
