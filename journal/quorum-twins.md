@@ -39,6 +39,8 @@ The periodic look at a quiet log first waited for a slow place too. That delayed
 - A rollback that nothing shows, while the other holder is down. Two places then hold exactly what they would if nothing had been written.
 - A reader takes the slots of two places for a tide's proof, and does not look at their twins. If the gatherer dies between a slot and its twin, the third place has neither, that slot is lost, and its other holder is down
   at the takeover, an applied tide is cut off. The readers that applied it exit. To look would double every reader's requests.
+- For the same reason, [one lost seal lets a reader follow a paused gatherer](bugs/paused_gatherer_passes_its_seals_twin.md), although the seal's twin is intact.
+- A reader looks for a tide's twin only while a place is silent. If both holders lose the slot and all three places answer, the database stops at that tide.
 - A request that is under way while a place is emptied and filled again. The model's switch `owner_outlives_loss` shows it. L7 covers a replica. A paused gatherer's tide can still land in an emptied place
   and in one that missed its seal, until the sweeper has copied that seal to either.
 - A check of the counters is trusted for a second. With a check after each answer, swaps and takeovers beside a dead place missed their deadlines in the simulator.
