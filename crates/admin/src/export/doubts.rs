@@ -111,17 +111,24 @@ async fn store_in_second_place(
     quorum: &Quorum,
     key: ObjectKey,
 ) -> Result<bool, BucketError> {
-    let held = async || {
+    let held = async |key| {
         let objects = store.read_each(quorum, key).await?.into_iter().filter_map(|(_, it)| it);
         Ok::<_, BucketError>(Vec::from_iter(objects.filter(|it| it.holding != Holding::Damage)))
     };
-    let mut objects = held().await?;
+    let mut objects = held(key).await?;
+    // One twin may be all that is left, and it stands for its slot.
+    if objects.is_empty() {
+        objects = held(key.with_twin()[1]).await?;
+        if objects.len() > 1 {
+            return Ok(false);
+        }
+    }
     // Beside a seal, the log may have ended without the entry (rule Q4).
     if let [only] = &objects[..]
         && only.holding == Holding::Entry
     {
         store.create(key, only.stored.value.clone()).await?;
-        objects = held().await?;
+        objects = held(key).await?;
     }
     Ok(objects.iter().filter(|it| it.holding == Holding::Entry).count() >= Quorum::MAJORITY)
 }

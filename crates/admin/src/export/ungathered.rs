@@ -121,9 +121,10 @@ fn dated_at_ms(write: &Write) -> Option<u64> {
 
 impl Listing {
     pub async fn take(store: &Store) -> Result<Self> {
-        let marks = read_marks(store, store.list(Prefix::Copies).await?).await?;
+        let copies = store.list(Prefix::Copies).await?;
+        let marks = read_marks(store, copies.clone()).await?;
         let mut logs: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        for object in store.list(Prefix::Logs).await? {
+        for object in store.with_twinned_segments(store.list(Prefix::Logs).await?, &copies) {
             if let ObjectKey::Segment(Position { log, seq }) = object.key {
                 logs.entry(log).or_default().insert(seq);
             }

@@ -122,8 +122,8 @@ pub(super) async fn copy_seals(
     let reached = reach(places, &old.quorum).await;
     require_majority(&reached)?;
     let held = try_join_all(Vec::from_iter(reached.iter().map(|it| seals_in(&it.bucket)))).await?;
-    let all =
-        BTreeSet::from_iter(held.iter().flatten().copied().filter(|&it| manifest.has_ended(it)));
+    let slots = held.iter().flatten().map(|it| it.original());
+    let all = BTreeSet::from_iter(slots.filter(|&it| manifest.has_ended(it)));
     for (Reached { place, bucket, .. }, held) in reached.iter().zip(&held) {
         if manifest.places.quorum.contains(place) {
             // A place gets the manifest that covers a slot before it loses what that holds (rule Q13).
@@ -136,13 +136,15 @@ pub(super) async fn copy_seals(
     Ok(())
 }
 
+/// The slots, and the twins of slots, in which `bucket` has a seal.
 async fn seals_in(bucket: &Bucket) -> Result<BTreeSet<ObjectKey>> {
     let mut seals = BTreeSet::new();
-    for folder in [Prefix::Logs, Prefix::Tides] {
+    for folder in [Prefix::Logs, Prefix::Tides, Prefix::Copies] {
         let mut listing = bucket.listing(folder);
         while let Some(page) = listing.next_page().await? {
             seals.extend(page.iter().filter(|it| is_exactly_seal(it.size)).map(|it| it.key));
         }
     }
+    seals.retain(|it| matches!(it.original(), ObjectKey::Segment(_) | ObjectKey::Tide(..)));
     Ok(seals)
 }
