@@ -18,8 +18,9 @@ pub(super) struct MissedTime {
     reference: Option<(u64, Clocks)>,
     /// What the last answer showed to be missed. One answer alone may have a wrong date.
     suspected_ms: u64,
-    /// Whether the last date was before the reference. Two in a row show a clock that was set back.
-    was_early: bool,
+    /// The last answer, if its date was before the reference. After two in a row, the later date
+    /// replaces the reference, since the clock may have been set back and one date may be wrong.
+    early: Option<(u64, Clocks)>,
     confirmed: Duration,
 }
 
@@ -31,13 +32,14 @@ impl MissedTime {
         // One date may be rounded down and the other up.
         let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
         let by_both_ms = missed_ms.min(std::mem::replace(&mut self.suspected_ms, missed_ms));
-        let was_early = std::mem::replace(&mut self.was_early, date_ms < known_ms);
+        let answer = (date_ms, sent);
+        let early = std::mem::replace(&mut self.early, (date_ms < known_ms).then_some(answer));
         if by_both_ms > 0 {
             let jump_ms = by_both_ms + 2 * DATE_ROUNDING_MS;
             self.confirmed += Duration::from_millis(jump_ms);
             (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
-        } else if missed_ms == 0 && (was_early || date_ms >= known_ms) {
-            self.reference = Some((date_ms, sent));
+        } else if missed_ms == 0 && (early.is_some() || date_ms >= known_ms) {
+            self.reference = early.into_iter().chain([answer]).max_by_key(|it| it.0);
         }
     }
 
@@ -71,6 +73,7 @@ mod tests {
         assert_eq!(missed_s(&[(100, 100), (102, 100), (102, 100)]), 0);
         assert_eq!(missed_s(&[(100, 100), (900, 100), (100, 100), (900, 100), (100, 100)]), 0);
         assert_eq!(missed_s(&[(100, 100), (5, 100), (100, 100), (100, 100)]), 0);
+        assert_eq!(missed_s(&[(100, 100), (99, 100), (5, 100), (100, 100), (100, 100)]), 0);
         assert_eq!(missed_s(&[(100, 100), (120, 120), (120, 120)]), 0);
     }
 }
