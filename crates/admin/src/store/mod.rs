@@ -95,7 +95,10 @@ impl Store {
     /// Lets a place of a quorum that has been emptied answer, so that what it lacks is found.
     pub(crate) async fn admit_emptied_place(&self) -> Result<()> {
         let Some(quorum) = self.quorum() else { return Ok(()) };
-        quorum.admit_emptied_place().await
+        if let [silent] = quorum.admit_emptied_place().await?[..] {
+            self.leave_out(silent);
+        }
+        Ok(())
     }
 
     /// Makes a silent `place` only a hedge until another is silent, or every step would wait for it.

@@ -35,20 +35,21 @@ impl Quorum {
 
     /// Takes a bucket that shows nothing of the database for a place that has been emptied, so that it
     /// can be refilled (rule Q29). Not if it is in the store of another place, or if two show nothing:
-    /// that is what wrong variables look like.
-    pub async fn admit_emptied_place(&self) -> Result<()> {
+    /// that is what wrong variables look like. Returns the places that did not answer in time.
+    pub async fn admit_emptied_place(&self) -> Result<Vec<&Place>> {
         let asks = self.places().iter().map(|it| timeout(DOWN_AFTER, it.bucket().shows_database()));
         let shown = join_all(asks).await;
+        let silent = Vec::from_iter(self.places().iter().filter(|it| shown[it.index()].is_err()));
         let empty = self.places().iter().filter(|it| matches!(shown[it.index()], Ok(Ok(false))));
-        let [place] = Vec::from_iter(empty)[..] else { return Ok(()) };
+        let [place] = Vec::from_iter(empty)[..] else { return Ok(silent) };
         let (known, _) = place.bucket().known_manifest().ok_or(Error::NoDatabase)?;
-        let Some(list) = known.places.at(self.version) else { return Ok(()) };
+        let Some(list) = known.places.at(self.version) else { return Ok(silent) };
         let others = list.quorum.iter().filter(|it| it.name != place.name());
         let strayed = try_join_all(others.map(|it| place.bucket().may_have_strayed_to(it))).await?;
         if !strayed.contains(&true) {
             place.bucket().trust_as_place();
         }
-        Ok(())
+        Ok(silent)
     }
 
     /// Refills each place that has gone back, from all that answer.
