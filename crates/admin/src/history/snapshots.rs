@@ -66,6 +66,8 @@ pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
     let time_ms = now_ms(bucket);
     let name = name.map_or_else(|| format_time(time_ms).replace(':', ""), Into::into);
     check_new(&manifest, &name)?;
+    // The compactor sees a request only at its next listing, so that wait runs beside the read.
+    request_turn(places).await?;
     let (mut saved, mut sent) = (Saved::read(store).await?, Vec::new());
     for _ in 0..MAX_ATTEMPTS {
         manifest = bucket.manifest().await?.value;
