@@ -102,6 +102,17 @@ async fn a_watch_ends_when_its_replica_is_cut_off_and_not_when_it_is_idle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_watch_that_begins_during_a_cut_ends_as_early() {
+    let pair = Pair::start(Config::default()).await;
+    pair.far_link.config_mut(|config| *config = delays(60 * MINUTE));
+    let cut = Instant::now();
+    sleep(Duration::from_millis(1200)).await;
+    let mut stream = watch(&pair.far, None).await.unwrap();
+    count_until_end(&mut stream).await;
+    assert!(cut.elapsed() < Duration::from_secs(6), "{:?}", cut.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_that_has_been_quiet_resumes_from_the_text_of_its_last_bookmark() {
     let pair = Pair::start(Config::default()).await;
     let mut stream = watch(&pair.far, None).await.unwrap();

@@ -191,6 +191,14 @@ fn must_end(state: &State) -> bool {
     state.is_closing() || !has_pulled_within(state, MAX_PULL_AGE)
 }
 
+/// Returns once the last pull is too old for a watch. Nothing else wakes one on a cut-off replica.
+async fn wait_until_pulls_stop(shared: &crate::shared::Shared) {
+    let time_left = || MAX_PULL_AGE.checked_sub(shared.lock().pull_age(Instant::now())?);
+    while let Some(left) = time_left() {
+        tokio::time::sleep(left + Duration::from_millis(1)).await;
+    }
+}
+
 impl Watch {
     /// Limits a new watch to the keys of `shard`. Resume it with the same one.
     #[must_use]
@@ -232,7 +240,9 @@ impl Watch {
                 }
             } else {
                 // Whatever a step waits for, it must not delay the heartbeat.
-                timeout_at(self.next_heartbeat, self.step()).await.ok();
+                let (shared, heartbeat) = (self.replica.shared.clone(), self.next_heartbeat);
+                let (step, stopped) = (pin!(self.step()), pin!(wait_until_pulls_stop(&shared)));
+                timeout_at(heartbeat, select(step, stopped)).await.ok();
             }
             if !self.events.is_empty() {
                 self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
