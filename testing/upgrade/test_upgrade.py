@@ -111,7 +111,7 @@ def names_a_segment(token: str) -> bool:
     return rest[last_of_varint + 1] == 1
 
 
-def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None:
+def check_upgraded(fleet: Fleet, record: Json) -> None:
     fleet.run("verify")
     assert_whole(fleet.export(), record)
 
@@ -141,9 +141,11 @@ def check_upgraded(fleet: Fleet, record: Json, can_upgrade: bool = True) -> None
     send_all_again(urls[2:], record)
     assert_equal(scan(urls[2], tables(record)), expected)
 
+    # The old program's dead replicas hold a new feature back until their logs are retired.
+    if "past" in record:
+        wait_until(lambda: len(json.loads(fleet.run("status", "--json"))["logs"]) <= len(urls))
     fleet.end(urls + compactors, SIGKILL)
-    if can_upgrade:
-        fleet.run("upgrade")
+    fleet.run("upgrade")
     fleet.run("verify")
     assert_equal(fleet.export(), expected)
 
@@ -162,7 +164,7 @@ def test_a_database_of_format_4_keeps_its_rows_tokens_keys_and_past(old: Loader,
     assert len(record["past"]) == 2
     for at, rows in record["past"].items():
         assert_equal(fleet.export(f"--at={at}"), rows)
-    check_upgraded(fleet, record, can_upgrade=name != "quorum")
+    check_upgraded(fleet, record)
 
 
 def test_an_upgrade_that_is_killed_again_and_again_loses_nothing(old: Loader) -> None:

@@ -84,6 +84,8 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
         if !old.value.is_vacant() {
             processes.push((Job::Compactor, compactor.clone(), *compactor_understands));
         }
+        // A process that lacks a feature which is already on cannot run.
+        processes.retain(|(.., understands)| understands.contains(*features));
         let outdated = processes.iter().filter(|(.., understands)| !understands.contains(known));
         upgrade.outdated = outdated
             .map(|(job, name, has)| Outdated {
