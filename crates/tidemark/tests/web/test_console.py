@@ -85,12 +85,19 @@ def test_it_says_whether_a_quorum_can_lose_a_bucket(page, tmp_path):
 
 
 def test_a_replica_asks_only_the_mirror_that_it_uses(page, tmp_path):
+    """Only its start checks every place."""
     with running_dev(tmp_path) as members:
+
+        def requests_to_sydney():
+            stats = json.loads(send("GET", members["store-sydney"].url + "/_store/stats"))
+            return stats["clients"]["replica-1"]["requests"]
+
+        at_start = requests_to_sydney()
+        assert at_start["put"] == at_start["delete"] == 0
         page.goto(members["replica-1"].url)
         expect(page.locator(".bucket")).to_contain_text(["answers", "answers", "does not use"])
         expect(page.locator("#size-note")).to_contain_text("in 2 buckets of 3")
-        stats = json.loads(send("GET", members["store-sydney"].url + "/_store/stats"))
-        assert "replica-1" not in stats["clients"]
+        assert requests_to_sydney() == at_start
 
 
 def test_it_warns_of_a_mirror_that_is_lost(page, tmp_path):
