@@ -1334,3 +1334,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | Four scenarios of the quorum | They were given 2.5 s more, a larger sample, or a longer wait. | Weaker. [The system was fixed](bugs/failover_waits_with_the_tides_stopped.md), and all four have their earlier form. `a_reader_goes_around…` passes by its schedule: its figure ranges from -81 to 41 ms, against a limit of 60. |
 | `an_export_that_may_only_read_has_the_proposal…` | It demanded a guess. It now demands a refusal, and the same rows with `--skip-corrupt`. | As strict. |
 | The console's `lags.rs` | A dead log's silence counts from its death, in whole seconds. | The lags are as strict, and the silences coarser. |
+| `it_reports_no_success_after_a_forced_promotion_of_the_same_mirror` | It demanded [the undo that lost writes](bugs/undo_of_a_promotion_loses_writes.md). It now demands a refusal, and then the promotion with `--accept-loss`. | As strict. |

@@ -43,6 +43,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [console_stops_following_rows](console_stops_following_rows.md) | The console showed old rows for ever, and said that it was live |
 | [consumer_rejects_every_message_after_a_restore](consumer_rejects_every_message_after_a_restore.md) | The example consumer rejected every message after a restore |
 | [copied_client_drops_saved_writes](copied_client_drops_saved_writes.md) | Copies of a Python client made the same keys |
+| [copy_is_told_to_delete_the_originals_mirrors](copy_is_told_to_delete_the_originals_mirrors.md) | `places set` on a copy offered the original's mirrors for deletion |
 | [copy_of_a_quorum_opens_the_original](copy_of_a_quorum_opens_the_original.md) | A quorum's copy opened the original |
 | [correct_replica_counts_itself_behind](correct_replica_counts_itself_behind.md) | The only correct replica took itself for behind, and rows were deleted early |
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
@@ -72,6 +73,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
+| [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
 | [export_trusts_error_as_listing](export_trusts_error_as_listing.md) | An export succeeded with half of the rows |
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
@@ -195,12 +197,14 @@ script that first showed them on real processes. Such a script gives way to a re
 | [overtaken_wrong_date](overtaken_wrong_date.md) | A wrong date that was overtaken counted one second twice |
 | [owner_saves_past_a_lost_seal](owner_saves_past_a_lost_seal.md) | A paused owner saved a write behind lost seals |
 | [past_throttling_doubles_the_wait](past_throttling_doubles_the_wait.md) | After throttling had ended, half a seal still doubled the wait for a gatherer |
+| [paused_gatherer_passes_its_seals_twin](paused_gatherer_passes_its_seals_twin.md) | A reader follows a paused gatherer past one lost seal (open) |
 | [paused_replica_counts_plain_key_twice](paused_replica_counts_plain_key_twice.md) | An attempt with a plain key counted again after its replica had been paused |
 | [paused_replica_saves_into_an_emptied_former_home](paused_replica_saves_into_an_emptied_former_home.md) | A paused replica saved into an emptied former home |
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [place_that_takes_no_writes_counts_as_spare](place_that_takes_no_writes_counts_as_spare.md) | A place that refused writes counted as spare |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
+| [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
 | [promotion_moves_the_prefix_that_a_copy_replaced](promotion_moves_the_prefix_that_a_copy_replaced.md) | A promotion moved the prefix that a copy had replaced |
 | [promotion_races_a_move_to_a_quorum](promotion_races_a_move_to_a_quorum.md) | A promotion could freeze a home that had just become a quorum |
@@ -356,6 +360,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [throttled_start_replays_too_many_tides](throttled_start_replays_too_many_tides.md) | Replicas that started together on a throttled store needed over 20 s |
 | [throttled_start_waits_for_a_tide](throttled_start_waits_for_a_tide.md) | A replica on a throttled store knew of a newer snapshot, and went on replaying |
 | [throttled_sweeper_falls_behind](throttled_sweeper_falls_behind.md) | While the store throttled, the bucket grew without bound |
+| [tide_that_only_a_twin_has](tide_that_only_a_twin_has.md) | A tide that only a twin had stopped a quorum |
 | [tide_without_copy_loses_keyed_write](tide_without_copy_loses_keyed_write.md) | A keyed write was answered from a tide that had no copy |
 | [time_includes_a_later_expiry](time_includes_a_later_expiry.md) | `--at` a time lacked rows that expired up to a second later |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
@@ -366,6 +371,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [two_reverts_correct_a_counter_twice](two_reverts_correct_a_counter_twice.md) | Two reverts corrected each counter twice |
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
+| [undo_of_a_promotion_loses_writes](undo_of_a_promotion_loses_writes.md) | Undoing a promotion lost writes, and said that nothing was lost |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |

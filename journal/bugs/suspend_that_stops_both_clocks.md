@@ -15,3 +15,8 @@ And after any suspend, it would answer "saved" without looking whether `repair` 
 On a store with no latency, the first answer can also bring a delete before the second has confirmed the suspend. An independent test of the fix showed that, in `suspend_of_both_clocks_still_revives_rows`.
 
 **Found by** a review of the project's own records.
+
+## A false suspend
+
+The first rule for a clock that was set back took any two early dates in a row, and believed the second. An overtaken answer, followed by one date that was years early, then made the right dates look like a suspend, and the replica refused writes.
+`single_dates_that_are_years_early_lower_no_timestamp` showed it. Now the later of the two dates counts.
