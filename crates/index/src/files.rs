@@ -25,6 +25,10 @@ use crate::page_cache::PageCache;
 pub(crate) const CHECKPOINT: ObjectKey = ObjectKey::IndexFile(Nonce(0));
 /// A block is finished when its entries take this much memory.
 const BLOCK_MEMORY: usize = 48 << 10;
+/// A block of long entries has this many, since the directory repeats one entry of each block.
+const MIN_BLOCK_ENTRIES: usize = 8;
+/// A merge holds a directory of each run, so a file is finished when its own takes this much memory.
+const MAX_DIRECTORY_MEMORY: usize = 1 << 20;
 
 /// The result of anything that uses the disk. The error says why an index must be discarded.
 pub(crate) type Result<T> = std::result::Result<T, String>;
@@ -47,6 +51,13 @@ pub(crate) struct Directory {
     offsets: Vec<u64>,
     /// The last entry of each block, with the total weight of that block.
     pub blocks: Entries,
+}
+
+impl Directory {
+    /// The end of the blocks from `first` on that begin within `bytes` of it.
+    pub fn end_within(&self, first: usize, bytes: u64) -> usize {
+        self.offsets.partition_point(|&offset| offset < self.offsets[first] + bytes)
+    }
 }
 
 /// A block that has been read, and not yet decoded.
@@ -210,14 +221,17 @@ impl<'a> FileWriter<'a> {
         }
         self.entries += 1;
         self.block.push(entry, weight);
-        if self.block.memory() >= BLOCK_MEMORY.min(self.files.file_size / 2) {
+        if self.block.memory()
+            >= BLOCK_MEMORY.max(MIN_BLOCK_ENTRIES * entry.len()).min(self.files.file_size / 2)
+        {
             self.finish_block();
         }
     }
 
     /// The directory counts by its memory, since long entries may compress to almost nothing.
     pub fn is_full(&self) -> bool {
-        self.out.len() + self.directory.blocks.memory() >= self.files.file_size
+        let directory = self.directory.blocks.memory();
+        self.out.len() + directory >= self.files.file_size || directory >= MAX_DIRECTORY_MEMORY
     }
 
     fn finish_block(&mut self) {

@@ -13,6 +13,7 @@ use tidemark_crdt::{Text, TideNo};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::changes::Changes;
 use crate::definition::IndexDefinition;
 use crate::entries::Entries;
 use crate::files::{Files, Result};
@@ -26,6 +27,8 @@ use crate::tree::{Tree, write_run};
 /// Tides never wait for a checkpoint. An index is discarded instead, once its unsaved changes take
 /// all of the indexes' memory, and at least this much.
 const MIN_UNSAVED_MEMORY: usize = 32 << 20;
+/// A tide's changes to an index are not spilled while they take less than this.
+const MIN_BATCH_MEMORY: usize = 1 << 20;
 
 /// The resources of a replica's indexes.
 #[derive(Clone, Copy, Debug)]
@@ -138,6 +141,11 @@ impl Indexes {
         self.options.memory / 4
     }
 
+    /// The memory that one tide's changes to one index may take.
+    pub(crate) fn max_batch_memory(&self) -> usize {
+        (self.options.memory / 8 / self.definitions.len()).max(MIN_BATCH_MEMORY)
+    }
+
     /// Sets the bytes that the files of all indexes may have.
     pub fn set_room(&self, bytes: u64) {
         self.files.set_room(bytes);
@@ -186,12 +194,13 @@ impl Indexes {
         (state.live().map(|(target, slot)| (target, slot.claimed())).collect(), last_needed)
     }
 
-    /// Moves on to the next `tide`, given its [consolidated](Entries::consolidate) `changes`.
-    pub fn apply(&self, tide: TideId, changes: Vec<(Target, Entries)>) {
+    /// Moves on to the next `tide`, given its [consolidated](Changes::consolidate) `changes`.
+    pub fn apply(&self, tide: TideId, changes: Vec<(Target, Changes)>) {
         let mut state = self.state.lock();
         state.tide = Some(tide);
-        for (target, batch) in changes {
+        for (target, Changes { batch, spilled, .. }) in changes {
             if let Some(slot) = state.slot(&target) {
+                slot.contents.tree.spilled.extend(spilled);
                 match slot.contents.tree.memory() < self.options.memory.max(MIN_UNSAVED_MEMORY) {
                     true => slot.contents.tree.add_batch(batch),
                     false => self.discard_slot(slot, "its changes could not be written in time"),

@@ -16,8 +16,9 @@
 //! |---|---|
 //! | `order`, `entries`, `definition`, `selection`, `recent_rows` | From rows to entries, and from a query to a range of them |
 //! | `page_cache`, `files`, `run`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
-//! | `slot`, `checkpoint`, `indexes`, `upkeep` | The life of a replica's indexes: building, saving and discarding |
+//! | `slot`, `checkpoint`, `indexes`, `changes`, `upkeep` | The life of a replica's indexes: building, saving and discarding |
 
+mod changes;
 mod checkpoint;
 mod compaction;
 mod definition;
@@ -37,6 +38,7 @@ mod tests;
 mod tree;
 mod upkeep;
 
+pub use self::changes::Changes;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};

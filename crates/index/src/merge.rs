@@ -12,8 +12,9 @@ use crate::entries::{Entries, EntryRange};
 use crate::files::{Directory, FileWriter, Files, Result, StoredBlock};
 use crate::run::{Run, Slice};
 
-/// A cursor's requests double in size, up to this many blocks.
+/// A cursor's requests double in size, up to this many blocks and about this many bytes.
 const MAX_READAHEAD: usize = 16;
+const MAX_READAHEAD_BYTES: u64 = 512 << 10;
 /// Each read that has to wait takes a thread, which has its own heap.
 const CONCURRENT_OPENS: usize = 4;
 /// A skip may decode a block, and so counts as this many entries.
@@ -178,6 +179,7 @@ impl LaterBlocks {
                 continue;
             }
             self.last_request = (2 * self.last_request).clamp(1, MAX_READAHEAD);
+            let end = end.min(directory.end_within(*next, MAX_READAHEAD_BYTES));
             let numbers = *next..end.min(*next + self.last_request);
             *next = numbers.end;
             self.read = files.blocks(file, directory, numbers).await?.into();

@@ -41,7 +41,7 @@ impl Search<'_> {
             })
             .await?;
         } else {
-            for run in self.tree.runs.values() {
+            for run in self.tree.all_runs() {
                 for slice in run.within(range) {
                     count += slice.weight(self.files).await?;
                 }

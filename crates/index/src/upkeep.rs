@@ -12,7 +12,7 @@ use crate::compaction::Compaction;
 use crate::definition::IndexDefinition;
 use crate::indexes::{Indexes, State, Target};
 use crate::slot::{IndexState, IndexStatus, Slot};
-use crate::tree::write_run;
+use crate::tree::{Tree, write_run};
 
 /// Small compactions go on while two indexes have large ones.
 const CONCURRENT_COMPACTIONS: usize = 3;
@@ -47,8 +47,10 @@ impl Indexes {
         let _compactions = join_all((0..CONCURRENT_COMPACTIONS).map(compact));
         loop {
             let is_due = |state: &mut State| {
-                let is_due =
-                    |it: &Slot| it.is_built() || it.contents.tree.batches.len() > MAX_BATCHES;
+                let is_due = |it: &Slot| {
+                    let Tree { batches, spilled, .. } = &it.contents.tree;
+                    it.is_built() || batches.len() > MAX_BATCHES || !spilled.is_empty()
+                };
                 let is_half_full = batch_memory(state) > self.options.memory / 8;
                 (is_half_full || state.slots.iter().any(is_due)).then_some(())
             };
@@ -82,14 +84,15 @@ impl Indexes {
             let mut state = self.state.lock();
             // A scan that ends later may have read a later tide, so completeness is judged now.
             let freeze = |(target, slot): (Target, &mut Slot)| {
-                (target, slot.contents.tree.batches.clone(), slot.is_complete(), slot.is_built())
+                let Tree { batches, spilled, .. } = &slot.contents.tree;
+                (target, batches.clone(), spilled.len(), slot.is_complete(), slot.is_built())
             };
             (state.tide?, state.live().map(freeze).collect::<Vec<_>>())
         };
         let database = self.options.database;
         let mut checkpoint = Checkpoint { database, tide, indexes: Vec::new() };
         let mut saved = Vec::new();
-        for (target, batches, is_complete, is_built) in frozen {
+        for (target, batches, spilled, is_complete, is_built) in frozen {
             let run = write_run(&self.files, &batches).await;
             let Ok(run) = run.inspect_err(|problem| self.discard(&target, problem)) else {
                 continue;
@@ -98,6 +101,7 @@ impl Indexes {
                 let tree = &mut slot.contents.tree;
                 tree.batches.drain(..batches.len());
                 tree.add_run(run);
+                tree.adopt_spilled(spilled);
                 tree.runs.values().cloned().collect::<Vec<_>>()
             });
             if let Some(runs) = runs.filter(|_| is_complete) {

@@ -25,11 +25,11 @@ pub(super) async fn run_builds(shared: Arc<Shared>, indexes: Arc<Indexes>) {
     loop {
         indexes.claimable().await;
         let Some(claim) = Claim::next(&shared, &indexes).await else { continue };
-        let outcome = claim.scan(shared.bucket.env(), &indexes).await;
+        let outcome = claim.scan(shared.bucket.env(), &indexes).await.map_err(unreadable);
         for target in &claim.targets {
             match &outcome {
                 Ok(()) => indexes.finish_scan(target, claim.share_of_table()),
-                Err(error) => indexes.discard(target, &unreadable(error)),
+                Err(problem) => indexes.discard(target, problem),
             }
         }
     }

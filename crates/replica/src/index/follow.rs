@@ -12,14 +12,14 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
 use tidemark_bucket::format::{Tide, TideId};
 use tidemark_bucket::sst::{Delta, InMemorySst, Joined, KeyRange, Source, Value};
 use tidemark_bucket::{Env, Error, Result};
 use tidemark_crdt::{Row, RowKey, Text, TideNo};
-use tidemark_index::{Entries, Indexes, RowsState, Target};
-use tokio::sync::MutexGuard;
+use tidemark_index::{Changes, Entries, Indexes, RowsState, Target};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use super::projection::{project, projected_rows};
@@ -27,8 +27,10 @@ use crate::cache::{View, within};
 use crate::shared::Shared;
 use crate::state::State;
 
-/// The rows that one task looks up.
-const ROWS_PER_TASK: usize = 64;
+/// The rows that one task looks up. Each may take 128 KiB.
+const ROWS_PER_TASK: usize = 16;
+/// A task hands its entries over when they take this much.
+const MAX_TASK_MEMORY: usize = 256 << 10;
 /// The tasks that run or wait at once.
 const MAX_TASKS: usize = 16;
 /// A tide waits this long for its changes, plus [`TIMEOUT_PER_ROW`] for each of its rows and
@@ -42,7 +44,7 @@ const TOO_SLOW: &str = "the disk was too slow to keep it current";
 pub(crate) struct IndexChanges<'a> {
     indexes: &'a Indexes,
     tide: TideId,
-    changes: Vec<(Target, Entries)>,
+    changes: Vec<(Target, Changes)>,
     _turn: MutexGuard<'a, ()>,
 }
 
@@ -62,15 +64,14 @@ impl<'a> IndexChanges<'a> {
                 fields: indexes.fields_of(followers[0].0.definition.table()),
                 followers: followers.to_vec(),
                 before: before.clone(),
+                changes: Mutex::new(followers.iter().map(|_| Changes::default()).collect()),
                 new_bytes: AtomicUsize::new(0),
             });
             let targets = followers.iter().map(|(target, _)| target.clone());
             let limit = TIMEOUT + TIMEOUT_PER_ROW * rows.sst().meta.data_rows();
             match table.changes_within(limit, rows, env).await {
                 Some(Ok(batches)) => changes.extend(targets.zip(batches)),
-                Some(Err(error)) => {
-                    targets.for_each(|it| indexes.discard(&it, &unreadable(&error)))
-                }
+                Some(Err(problem)) => targets.for_each(|it| indexes.discard(&it, &problem)),
                 None => targets.for_each(|it| indexes.discard(&it, TOO_SLOW)),
             }
         }
@@ -85,7 +86,7 @@ impl<'a> IndexChanges<'a> {
 }
 
 /// The problem of an index for which rows could not be read.
-pub(super) fn unreadable(error: &Error) -> String {
+pub(super) fn unreadable(error: Error) -> String {
     format!("rows could not be read ({error})")
 }
 
@@ -115,6 +116,8 @@ fn begin(indexes: &Indexes, state: &State, tide: &Tide) -> Option<(Vec<Follower>
 }
 
 type Follower = (Target, KeyRange);
+/// A value, or the problem for which the indexes are discarded.
+type Outcome<T> = std::result::Result<T, String>;
 
 /// The state on top of which a tide comes.
 struct Before {
@@ -130,6 +133,8 @@ struct Table {
     fields: Vec<Text>,
     followers: Vec<Follower>,
     before: Arc<Before>,
+    /// The changes so far, for each follower.
+    changes: Mutex<Vec<Changes>>,
     /// The size of the entries that have been made, and have not lengthened the timeout yet.
     new_bytes: AtomicUsize,
 }
@@ -142,7 +147,7 @@ impl Table {
         mut limit: Duration,
         rows: Arc<InMemorySst>,
         env: &Env,
-    ) -> Option<Result<Vec<Entries>>> {
+    ) -> Option<Outcome<Vec<Changes>>> {
         let mut task = env.spawn_urgent(self.clone().changes(rows, env.clone()));
         while !limit.is_zero() {
             if let Some(changes) = within(limit, &mut task).await {
@@ -154,32 +159,28 @@ impl Table {
     }
 
     /// The changes that a tide with `rows` makes, for each follower.
-    async fn changes(self: Arc<Self>, rows: Arc<InMemorySst>, env: Env) -> Result<Vec<Entries>> {
+    async fn changes(self: Arc<Self>, rows: Arc<InMemorySst>, env: Env) -> Outcome<Vec<Changes>> {
         let all_keys = self.followers.iter().map(|(_, keys)| keys);
         let keys = all_keys.max_by_key(|keys| &keys.until).expect("the table has an index");
         let index = rows.index_in_memory();
         let end = keys.until.as_ref().map_or(index.blocks(), |until| index.find(until) + 1);
 
-        let mut batches = vec![Entries::default(); self.followers.len()];
-        let mut collect = |parts: Vec<Entries>| {
-            batches.iter_mut().zip(&parts).for_each(|(batch, part)| batch.append(part));
-        };
         let mut tasks = FuturesOrdered::new();
         for block in index.find(&keys.from)..end {
-            let mut deltas = self.deltas_in(&rows, block, keys)?.into_iter();
+            let deltas = self.deltas_in(&rows, block, keys).map_err(unreadable)?;
+            let mut deltas = deltas.into_iter();
             while deltas.len() > 0 {
                 if tasks.len() == MAX_TASKS {
-                    collect(tasks.next().await.expect("there are tasks")?);
+                    tasks.try_next().await?;
                 }
                 let part = deltas.by_ref().take(ROWS_PER_TASK).collect();
-                tasks.push_back(env.spawn_urgent(self.clone().changes_by(part)));
+                tasks.push_back(env.spawn_urgent(self.clone().add_changes_by(part)));
             }
         }
-        while let Some(parts) = tasks.next().await {
-            collect(parts?);
-        }
-        batches.iter_mut().for_each(Entries::consolidate);
-        Ok(batches)
+        tasks.try_collect::<()>().await?;
+        let mut changes = std::mem::take(&mut *self.changes.lock().await);
+        changes.iter_mut().for_each(Changes::consolidate);
+        Ok(changes)
     }
 
     /// The deltas within `keys` in one block of a tide, if they may change an indexed register.
@@ -206,26 +207,37 @@ impl Table {
         Ok(deltas)
     }
 
-    /// The changes that `deltas` make, for each follower.
-    async fn changes_by(self: Arc<Self>, deltas: Vec<(RowKey, Delta)>) -> Result<Vec<Entries>> {
+    /// Adds the changes that `deltas` make.
+    async fn add_changes_by(self: Arc<Self>, deltas: Vec<(RowKey, Delta)>) -> Outcome<()> {
         let (Before { view, tide, tidemark }, recent) = (&*self.before, self.indexes.recent_rows());
         let keys: Vec<_> = deltas.iter().map(|(key, _)| key).collect();
-        let old_rows = projected_rows(recent, (view, *tide), &keys, &self.fields).await?;
+        let old_rows = projected_rows(recent, (view, *tide), &keys, &self.fields).await;
         let mut batches = vec![Entries::default(); self.followers.len()];
-        for ((key, delta), (old, _)) in deltas.into_iter().zip(old_rows) {
+        for ((key, delta), old) in deltas.into_iter().zip(old_rows.map_err(unreadable)?) {
+            let (old, _) = old.await.map_err(unreadable)?;
             let mut joined = Joined::new(old.clone(), 0);
             joined.push(delta);
-            let mut new = project(joined, &self.fields).await?;
+            let mut new = project(joined, &self.fields).await.map_err(unreadable)?;
             for ((target, claimed), batch) in self.followers.iter().zip(&mut batches) {
                 if claimed.contains(key.as_bytes()) {
-                    let before = batch.memory();
                     target.definition.add_change(&key, &old, &new, batch);
-                    self.new_bytes.fetch_add(batch.memory().saturating_sub(before), Relaxed);
                 }
             }
             new.drop_stable_metadata(*tidemark, true);
             recent.insert(&key, tide + 1, &new);
+            if batches.iter().map(Entries::memory).sum::<usize>() > MAX_TASK_MEMORY {
+                self.collect(&mut batches).await?;
+            }
         }
-        Ok(batches)
+        self.collect(&mut batches).await
+    }
+
+    /// Moves a task's `batches` into the changes.
+    async fn collect(&self, batches: &mut [Entries]) -> Outcome<()> {
+        for (changes, batch) in self.changes.lock().await.iter_mut().zip(batches) {
+            self.new_bytes.fetch_add(batch.memory(), Relaxed);
+            changes.add(&std::mem::take(batch), &self.indexes).await?;
+        }
+        Ok(())
     }
 }

@@ -26,23 +26,24 @@ pub(super) async fn project(joined: Joined, fields: &[Text]) -> Result<Row> {
 }
 
 /// The rows `keys` at the end of `tide`, projected on `fields`, each with whether it was `recent`.
-/// The others are read from `view`.
-pub(crate) async fn projected_rows(
+/// The others are read from `view`, a large one only when its future is awaited.
+pub(crate) async fn projected_rows<'a>(
     recent: &RecentRows,
     (view, tide): (&View, TideNo),
     keys: &[&RowKey],
-    fields: &[Text],
-) -> Result<Vec<(Row, bool)>> {
+    fields: &'a [Text],
+) -> Result<impl Iterator<Item = impl Future<Output = Result<(Row, bool)>> + use<'a>> + use<'a>> {
     let cached: Vec<_> = keys.iter().map(|key| recent.get(key, tide)).collect();
     let missing = keys.iter().zip(&cached).filter(|(_, row)| row.is_none());
     let missing: Vec<_> = missing.map(|(key, _)| *key).collect();
     let mut fetched = view.all_joined(&missing).await?.into_iter();
-    let mut rows = Vec::with_capacity(keys.len());
-    for row in cached {
-        rows.push(match row {
-            Some(row) => (row, true),
-            None => (project(fetched.next().expect("it was missing"), fields).await?, false),
-        });
-    }
-    Ok(rows)
+    Ok(cached.into_iter().map(move |row| {
+        let found = row.ok_or_else(|| fetched.next().expect("it was missing"));
+        async move {
+            match found {
+                Ok(row) => Ok((row, true)),
+                Err(joined) => Ok((project(joined, fields).await?, false)),
+            }
+        }
+    }))
 }

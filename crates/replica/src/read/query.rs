@@ -12,12 +12,16 @@ use tokio::time::{Instant, timeout_at};
 use super::page::{Collector, Page};
 use super::pinned::{PinnedRows, ROWS_PER_LOOKUP};
 use super::{answer, batch_estimate, read_when_fresh};
-use crate::admission::memory::Priority;
+use crate::admission::memory::{Priority, charge_or_stop};
 use crate::index::projected_rows;
 use crate::rows::read_view;
 use crate::shared::Shared;
-use crate::state::OwnOp;
+use crate::state::{OwnOp, State};
 use crate::{Error, ReadResult, Replica, RequestOptions};
+
+/// If the own writes change more bytes of entries than this, and than a build may sort, a query waits
+/// until tides have brought some of them into the index.
+const MAX_OWN_CHANGES: usize = 32 << 20;
 
 impl Replica {
     /// One page of the rows that `query` asks for, at one version.
@@ -118,12 +122,17 @@ impl<'a> Call<'a> {
         };
         let own = read_view(self.shared, &rows.view, self.deadline, self.own_changes(&rows));
         let Some(own) = own.await? else { return Ok(None) };
+        let Some(own) = own else {
+            let has_moved = |state: &mut State| (state.header().tide > rows.tide).then_some(());
+            self.shared.wait_until(self.deadline, has_moved).await.ok_or(Error::Overloaded)?;
+            return Ok(None);
+        };
         reader.add(own);
         Ok(Some((reader, rows, answer)))
     }
 
-    /// What the own writes among `rows` change in the index.
-    async fn own_changes(&self, rows: &PinnedRows) -> tidemark_bucket::Result<Entries> {
+    /// What the own writes among `rows` change in the index, unless that is too much.
+    async fn own_changes(&self, rows: &PinnedRows) -> tidemark_bucket::Result<Option<Entries>> {
         let recent = self.indexes.recent_rows();
         let fields = self.indexes.fields_of(self.definition.table());
         let mut own = rows.own.iter().peekable();
@@ -134,20 +143,26 @@ impl<'a> Call<'a> {
             layers.retain(|(_, layer)| !layer.is_empty());
             let keys: Vec<_> = layers.iter().map(|(key, _)| *key).collect();
             let old_rows = projected_rows(recent, (&rows.view, rows.tide), &keys, &fields).await?;
-            for ((key, layer), (old, was_recent)) in layers.into_iter().zip(old_rows) {
+            for ((key, layer), old) in layers.into_iter().zip(old_rows) {
+                let (old, was_recent) = old.await?;
                 if !was_recent {
                     recent.insert(key, rows.tide, &old);
                 }
                 let mut new = old.clone();
                 new.join(layer, 0);
+                let before = changes.memory();
                 self.definition.add_change(key, &old, &new, &mut changes);
+                if changes.memory() > MAX_OWN_CHANGES.max(self.indexes.sort_memory()) {
+                    return Ok(None);
+                }
+                charge_or_stop(changes.memory() - before).await;
             }
             // A replica that is behind has many such rows, and its tides must not wait for them.
             if own.peek().is_some() {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(changes)
+        Ok(Some(changes))
     }
 
     async fn in_time<T>(

@@ -157,6 +157,32 @@ fn an_index_survives_a_kill_at_any_moment_without_a_build() {
 }
 
 #[test]
+fn changes_that_are_spilled_to_the_disk_count_once_across_kills() {
+    let indexes = vec!["shipments.by_depot=depot,status,notes".parse().unwrap()];
+    let mut plan = Plan { indexes, ..Plan::default() };
+    plan.replicas[2].memory = 32 << 20;
+    plan.settings.snapshot_every = secs(1);
+    run_scenario(plan, async |world| {
+        let ([us_east, _, sydney], client) = (regions(world), &mut world.client());
+        index_ready(world).await?;
+        let notes = names(0..60).map(|name| assign(&name, "notes", "n".repeat(20_000))).collect();
+        client.write(us_east, notes).await.unwrap();
+        for round in 0..6 {
+            let status = format!("round {round}");
+            client.write(us_east, book(0..60, &status)).await.unwrap();
+            assert_eq!(found(world, client, &status, Pull::Recent).await, Ok(60));
+            sleep(world.rng().millis(0..=1_000)).await;
+            sydney.kill();
+            sydney.start();
+            all_ready(world).await?;
+            assert_eq!(found(world, client, &status, Pull::Recent).await, Ok(60));
+            assert_eq!(index(world).unwrap().builds, 0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn an_index_that_has_missed_tides_is_built_again_while_its_rows_change() {
     run_scenario(indexed(short_timers()), async |world| {
         let ([us_east, _, sydney], client) = (regions(world), &mut world.client());
