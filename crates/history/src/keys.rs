@@ -29,6 +29,13 @@ pub struct KeyList {
     size: usize,
 }
 
+/// Some blocks of a pack's list, which are still in the bucket.
+pub struct StoredList {
+    sst: Sst,
+    index: Arc<Index>,
+    blocks: Range<usize>,
+}
+
 /// The keys of a merge of lists, in order.
 #[derive(Default)]
 pub struct ChangedKeys {
@@ -97,11 +104,42 @@ impl KeyList {
         Self::finish(writer)
     }
 
-    /// The part of the list in `pack` that has `keys`. This takes two round trips.
-    pub async fn of_pack(places: &Places, pack: &Pack, keys: &KeyRange) -> Result<Self> {
+    /// The list's memory, in bytes.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+}
+
+impl StoredList {
+    /// Finds the part of the list in `pack` that has `keys`.
+    pub async fn find(places: &Places, pack: &Pack, keys: &KeyRange) -> Result<Self> {
         let sst = pack.file.sst();
         let index = RemoteSst { bucket: places.clone(), sst: sst.clone() }.index().await?;
         let blocks = index.blocks_of(&keys.intersect(&KeyRange::without_receipts()));
+        Ok(Self { sst, index, blocks })
+    }
+
+    /// The bytes that [`Self::fetch`] reads, and its result keeps.
+    pub fn size(&self) -> usize {
+        self.size_before(self.blocks.end)
+    }
+
+    fn size_before(&self, block: usize) -> usize {
+        let range = self.sst.blocks_range(&self.index, self.blocks.start..block);
+        (range.end - range.start) as usize
+    }
+
+    /// Keeps about `size` bytes. If there were more, returns the key before which the part now ends.
+    pub fn truncate(&mut self, size: usize) -> Option<Vec<u8>> {
+        let last = self.blocks.clone().skip(1).find(|&block| self.size_before(block) >= size)?;
+        // A reader of a range also opens the block in which that range ends.
+        self.blocks.end = last + 1;
+        Some(self.index.separator(last))
+    }
+
+    /// Downloads the part.
+    pub async fn fetch(self, places: &Places) -> Result<KeyList> {
+        let Self { sst, index, blocks } = self;
         let range = sst.blocks_range(&index, blocks.clone());
         let start = range.start;
         // Damage must show now, when another copy can still be asked.
@@ -110,36 +148,39 @@ impl KeyList {
             blocks.clone().try_for_each(|at| part.decode(at..at + 1).map(drop)).map(|()| part)
         };
         let part = places.fetch_range(&sst, range, check).await?;
-        Ok(Self { size: part.bytes.len(), source: Arc::new(part) })
-    }
-
-    /// The list's memory, in bytes.
-    pub fn size(&self) -> usize {
-        self.size
+        Ok(KeyList { size: part.bytes.len(), source: Arc::new(part) })
     }
 }
 
 impl ChangedKeys {
     /// Those `keys` that changed after the tide `after`, according to `lists`, which must come oldest
     /// first.
+    ///
+    /// It stops once `has_room` refuses the bytes so far, and then also returns the next key.
     pub async fn merge(
         env: &Env,
         lists: Vec<KeyList>,
         keys: &KeyRange,
         after: TideNo,
-    ) -> Result<Self> {
+        mut has_room: impl FnMut(usize) -> bool,
+    ) -> Result<(Self, Option<Vec<u8>>)> {
         let keys = keys.intersect(&KeyRange::without_receipts());
         let layers = Vec::from_iter(lists.into_iter().map(|list| Layer::of_sst(list.source)));
         let (mut merge, mut writer) =
             (Merge::open(env, layers, &keys, ONE_BY_ONE).await?, writer());
+        let (mut size, mut next) = (0, None);
         while let Some(versions) = merge.next().await? {
+            if writer.size() > std::mem::replace(&mut size, writer.size()) && !has_room(size) {
+                next = Some(versions.key().to_vec());
+                break;
+            }
             // To name a key that has not changed is harmless, and to miss one is not.
             let last = || postcard::from_bytes(versions.newest()).unwrap_or(TideNo::MAX);
             if last() > after {
                 writer.push_opaque(versions.key(), &[]);
             }
         }
-        Ok(Self { sst: finish(writer)?, next_block: 0 })
+        Ok((Self { sst: finish(writer)?, next_block: 0 }, next))
     }
 
     /// Takes the next few hundred keys out.

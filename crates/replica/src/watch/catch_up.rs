@@ -9,10 +9,12 @@ use tidemark_bucket::{Error, Task};
 use tidemark_crdt::{RowKey, Span, TideNo};
 
 use super::Shard;
-use super::old_keys::{OldKeys, Round};
-use crate::Reservation;
-use crate::admission::memory::Priority;
+use super::old_keys::{OldKeys, Round, Wanted};
 use crate::shared::Shared;
+
+/// The bytes of lists that a round reads. It reads less after it has had no room for their keys.
+const MAX_ROUND_SIZE: usize = 2 << 20;
+const MIN_ROUND_SIZE: usize = 32 << 10;
 
 /// Why no keys were listed.
 pub(super) enum NotListed {
@@ -22,20 +24,17 @@ pub(super) enum NotListed {
     TryAgain,
 }
 
-/// A round, and the reservation that covers its keys.
-type Reserved = (Round, Reservation);
-
 pub(super) struct CatchUp {
     shared: Arc<Shared>,
     old_keys: Arc<OldKeys>,
-    keys: KeyRange,
-    shard: Shard,
-    /// The tides that are in no round yet.
-    left: Span,
-    current: Option<Reserved>,
+    first_key: Vec<u8>,
+    /// What is in no round yet.
+    left: Wanted,
+    /// The round that is being delivered, and the tide that it completes.
+    current: Option<(Round, Option<TideNo>)>,
     /// The keys that have been taken out of `current`.
     decoded: VecDeque<RowKey>,
-    next: Option<Task<Result<Reserved, NotListed>>>,
+    next: Option<Task<Result<Round, NotListed>>>,
 }
 
 impl CatchUp {
@@ -43,11 +42,13 @@ impl CatchUp {
     pub fn new(shared: &Arc<Shared>, span: Span, keys: KeyRange, shard: Shard) -> Self {
         let (old_keys, shared) = (OldKeys::share(&shared.old_keys), shared.clone());
         let (current, decoded, next) = Default::default();
-        Self { shared, old_keys, keys, shard, left: span, current, decoded, next }
+        let first_key = keys.from.clone();
+        let left = Wanted { span, last_useful: TideNo::MAX, keys, shard, size: MAX_ROUND_SIZE };
+        Self { shared, old_keys, first_key, left, current, decoded, next }
     }
 
     pub fn is_over(&self) -> bool {
-        self.current.is_none() && self.left.after >= self.left.upto
+        self.current.is_none() && self.left.span.after >= self.left.span.upto
     }
 
     /// Whether the next round is on its way, and has not failed.
@@ -63,8 +64,10 @@ impl CatchUp {
         if self.current.is_none() {
             let fetched = self.fetch().await;
             self.next = None;
-            self.left.after = self.current.insert(fetched?).0.upto;
-            if self.left.after < self.left.upto {
+            let round = fetched?;
+            let completes = self.advance(&round);
+            self.current = Some((round, completes));
+            if self.left.span.after < self.left.span.upto {
                 self.fetch();
             }
         }
@@ -74,22 +77,34 @@ impl CatchUp {
         }
         let keys = self.decoded.drain(..max_keys.min(self.decoded.len())).collect();
         let is_complete = self.decoded.is_empty() && round.keys.is_empty();
-        Ok((keys, self.current.take_if(|_| is_complete).map(|(round, _)| round.upto)))
+        Ok((keys, self.current.take_if(|_| is_complete).and_then(|(_, completes)| completes)))
+    }
+
+    /// Sets the next round to begin where `round` ends. Returns the tide that `round` completes, if any.
+    fn advance(&mut self, round: &Round) -> Option<TideNo> {
+        let left = &mut self.left;
+        let size = if round.lacked_memory { left.size / 4 } else { left.size * 2 };
+        left.size = size.clamp(MIN_ROUND_SIZE, MAX_ROUND_SIZE);
+        // The rounds that share the keys among them may have covered different tides.
+        left.last_useful = left.last_useful.min(round.upto);
+        left.keys.from.clone_from(round.until.as_ref().unwrap_or(&self.first_key));
+        round.until.is_none().then(|| {
+            left.span.after = std::mem::replace(&mut left.last_useful, TideNo::MAX);
+            left.span.after
+        })
     }
 
     /// The task for the next round, which is started if need be.
-    fn fetch(&mut self) -> &mut Task<Result<Reserved, NotListed>> {
+    fn fetch(&mut self) -> &mut Task<Result<Round, NotListed>> {
         self.next.get_or_insert_with(|| {
-            let (shared, keys) = (self.shared.clone(), self.keys.clone());
-            let mut memory = shared.answers.empty(Priority::Backlog);
-            let round = self.old_keys.clone().round(shared, self.left, keys, self.shard);
+            let round = self.old_keys.clone().round(self.shared.clone(), self.left.clone());
             self.shared.bucket.env().spawn_background(async move {
                 match round.await {
-                    Ok(Some(round)) if memory.resize(round.keys.size()) => Ok((round, memory)),
+                    Ok(Some(round)) => Ok(round),
                     Ok(None) | Err(Error::Gone(_) | Error::Corrupt { .. }) => {
                         Err(NotListed::TidesLost)
                     }
-                    Ok(Some(_)) | Err(_) => Err(NotListed::TryAgain),
+                    Err(_) => Err(NotListed::TryAgain),
                 }
             })
         })

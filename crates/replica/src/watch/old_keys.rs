@@ -2,7 +2,8 @@
 //!
 //! They come from the history's packs, or else from the tides that `keep` has left in the bucket. One
 //! *round* fetches the key lists of many tides at once, and merges them on the background threads. It
-//! never waits for a client, so a few rounds at a time serve all watches, in bounded memory.
+//! never waits for a client, so a few rounds at a time serve all watches, in bounded memory. It ends early, at
+//! some key, if one list is too large or if other watches hold most of the memory for keys.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,19 +17,19 @@ use tidemark_bucket::format::{Manifest, Pack, TideId};
 use tidemark_bucket::sst::KeyRange;
 use tidemark_bucket::{Error, Priority, Result};
 use tidemark_crdt::{Span, TideNo};
-use tidemark_history::keys::{ChangedKeys, KeyList};
+use tidemark_history::keys::{ChangedKeys, KeyList, StoredList};
 use tidemark_history::{pack, unswept};
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 use super::Shard;
+use crate::Reservation;
+use crate::admission::memory;
 use crate::shared::Shared;
 
 const MAX_ROUNDS: usize = 8;
-/// A round ends at about this many bytes of lists. A client that resumes repeats at most one round.
-const MAX_ROUND_SIZE: usize = 2 << 20;
 const MAX_PACKS_PER_ROUND: usize = 32;
 const MAX_TIDES_PER_ROUND: u64 = 256;
-/// About what a key takes in a pack's list.
+/// About what a short key takes in a pack's list.
 const LISTED_KEY_SIZE: usize = 5;
 /// The GETs in flight for all watches together.
 const MAX_FETCHES: usize = 32;
@@ -53,11 +54,36 @@ struct Cache {
     lists: LinkedHashMap<TideNo, Arc<OnceCell<Option<KeyList>>>>,
 }
 
+/// What a watch asks of a round.
+#[derive(Clone)]
+pub(super) struct Wanted {
+    /// A round may go beyond these tides.
+    pub span: Span,
+    /// No later tide is of any use.
+    pub last_useful: TideNo,
+    pub keys: KeyRange,
+    pub shard: Shard,
+    /// About how many bytes of lists to read.
+    pub size: usize,
+}
+
+/// The input of a round. `upto` and `until` are as in [`Round`].
+struct Lists {
+    lists: Vec<KeyList>,
+    upto: TideNo,
+    until: Option<Vec<u8>>,
+}
+
 /// The result of a round.
 pub(super) struct Round {
     pub keys: ChangedKeys,
     /// Every change up to this tide is among the keys.
     pub upto: TideNo,
+    /// If present, that holds only below this key.
+    pub until: Option<Vec<u8>>,
+    /// Whether there was no room for all the keys that the round had read.
+    pub lacked_memory: bool,
+    _memory: Reservation,
 }
 
 impl OldKeys {
@@ -71,73 +97,92 @@ impl OldKeys {
         shared
     }
 
-    /// The `keys` of `shard` that changed in the first tides of `span`, which the replica has applied.
-    /// A round may also go beyond the span. `None` means that the first tide is not kept.
+    /// The first of the `wanted` keys that changed in the first tides of its span, which the replica
+    /// has applied. `None` means that the first tide is not kept.
     pub(super) async fn round(
         self: Arc<Self>,
         shared: Arc<Shared>,
-        span: Span,
-        keys: KeyRange,
-        shard: Shard,
+        wanted: Wanted,
     ) -> Result<Option<Round>> {
         let turn = self.rounds.acquire().await;
         let known = shared.lock().manifest().clone();
-        let lists = match self.lists(&shared, &known, span, &keys).await {
+        let lists = match self.lists(&shared, &known, &wanted).await {
             // A newer manifest may have the tide in a pack, or the pack in a pin.
             Ok(None) | Err(Error::Gone(_) | Error::Corrupt { .. }) => {
-                self.lists(&shared, &*shared.refresh_manifest().await?, span, &keys).await
+                self.lists(&shared, &*shared.refresh_manifest().await?, &wanted).await
             }
             found => found,
         };
-        let Some((mut lists, upto)) = lists? else { return Ok(None) };
+        let Some(Lists { mut lists, upto, until }) = lists? else { return Ok(None) };
+        let Wanted { span, keys, shard, .. } = wanted;
+        let keys = keys.intersect(&KeyRange { from: Vec::new(), until: until.clone() });
         if shard != Shard::ALL {
             for list in std::mem::take(&mut lists) {
                 lists.extend(list.filter(&keys, |key| shard.contains(key)).await?);
             }
         }
-        let keys = ChangedKeys::merge(shared.bucket.env(), lists, &keys, span.after).await?;
+        // A slow client keeps its round for long. So a round leaves as much room as it takes.
+        let mut memory = shared.answers.empty(memory::Priority::Backlog);
+        let has_room = |size| memory.resize(2 * size);
+        let (keys, next) =
+            ChangedKeys::merge(shared.bucket.env(), lists, &keys, span.after, has_room).await?;
+        let lacked_memory = !memory.resize(keys.size()) || next.is_some();
         drop(turn);
         // An event's version must include its change.
         shared.wait(|state| (state.header().tide >= upto).then_some(())).await;
-        Ok(Some(Round { keys, upto }))
+        Ok(Some(Round { keys, upto, until: next.or(until), lacked_memory, _memory: memory }))
     }
 
-    /// The lists for one round, and the last tide that they cover.
     async fn lists(
         &self,
         shared: &Shared,
         manifest: &Manifest,
-        span: Span,
-        keys: &KeyRange,
-    ) -> Result<Option<(Vec<KeyList>, TideNo)>> {
-        let Some(listed) = pack::after(&shared.places, manifest, span.after).await? else {
-            return self.lists_of_tides(shared, span).await;
+        wanted: &Wanted,
+    ) -> Result<Option<Lists>> {
+        let Some(listed) = pack::after(&shared.places, manifest, wanted.span.after).await? else {
+            return self.lists_of_tides(shared, wanted).await;
         };
-        let (packs, later) = listed.packs.split_at(packs_in_round(&listed.packs));
-        let fetch = async |pack| {
+        let find = async |pack| {
             let _turn = self.fetch_turn(shared, 1).await;
-            KeyList::of_pack(&shared.places, pack, keys).await
+            StoredList::find(&shared.places, pack, &wanted.keys).await
         };
-        let lists = try_join_all(Vec::from_iter(packs.iter().map(fetch))).await?;
-        Ok(Some((lists, later.first().map_or(listed.upto, |next| next.span.after))))
+        let packs = &listed.packs[..most_packs_in_round(&listed.packs, wanted)];
+        let mut stored = try_join_all(Vec::from_iter(packs.iter().map(find))).await?;
+        let mut size = 0;
+        let fits = |list: &&StoredList| {
+            size += list.size();
+            size <= wanted.size
+        };
+        stored.truncate(stored.iter().take_while(fits).count().max(1));
+        let until = stored.first_mut().and_then(|first| first.truncate(wanted.size));
+        let later = &listed.packs[stored.len()..];
+
+        let fetch = async |list: StoredList| {
+            let _turn = self.fetch_turn(shared, 1).await;
+            list.fetch(&shared.places).await
+        };
+        let lists = try_join_all(Vec::from_iter(stored.into_iter().map(fetch))).await?;
+        let upto = later.first().map_or(listed.upto, |next| next.span.after);
+        Ok(Some(Lists { lists, upto, until }))
     }
 
-    async fn lists_of_tides(
-        &self,
-        shared: &Shared,
-        span: Span,
-    ) -> Result<Option<(Vec<KeyList>, TideNo)>> {
+    async fn lists_of_tides(&self, shared: &Shared, wanted: &Wanted) -> Result<Option<Lists>> {
+        let span = wanted.span;
         let newest = shared.lock().header().clone();
         let Some(header) = unswept::header_for(&shared.places, newest, span.after + 1).await?
         else {
             return Ok(None);
         };
-        let last = span.upto.min(header.tide).min(span.after + MAX_TIDES_PER_ROUND);
+        let last = span
+            .upto
+            .min(wanted.last_useful)
+            .min(header.tide)
+            .min(span.after + MAX_TIDES_PER_ROUND);
         let id = |tide| TideId { term: header.term_of(tide).expect("the lineage has it"), tide };
         let reads = stream::iter(span.after + 1..=last).map(|tide| self.list_of(shared, id(tide)));
         let mut reads = pin!(reads.buffered(MAX_FETCHES));
         let (mut lists, mut size, mut upto) = (Vec::new(), 0, span.after);
-        while size < MAX_ROUND_SIZE
+        while size < wanted.size
             && let Some(read) = reads.next().await
         {
             match read {
@@ -151,7 +196,7 @@ impl OldKeys {
                 Err(_) => break,
             }
         }
-        Ok((upto > span.after).then_some((lists, upto)))
+        Ok((upto > span.after).then_some(Lists { lists, upto, until: None }))
     }
 
     async fn list_of(&self, shared: &Shared, id: TideId) -> Result<Option<KeyList>> {
@@ -176,11 +221,11 @@ impl OldKeys {
     }
 }
 
-/// How many of `packs` the next round takes.
-fn packs_in_round(packs: &[Pack]) -> usize {
+/// How many of `packs` the next round takes if their keys are short. Only a pack's index has the size.
+fn most_packs_in_round(packs: &[Pack], wanted: &Wanted) -> usize {
     let mut size = 0;
     let has_room = |pack: &&Pack| {
-        let is_full = size >= MAX_ROUND_SIZE;
+        let is_full = size >= wanted.size || pack.span.after >= wanted.last_useful;
         size += pack.file.meta.rows as usize * LISTED_KEY_SIZE;
         !is_full
     };

@@ -335,6 +335,42 @@ fn a_watch_resumes_from_the_tides_that_keep_has_left() {
     run_scenario(Plan { settings, ..short_timers() }, resumes_after_downtime);
 }
 
+/// The keys are several times what the watches' memory holds, so each round ends at some key.
+#[test]
+fn watches_miss_no_key_when_their_rounds_do_not_fit_in_memory() {
+    for (history, keep) in [(secs(HOUR), short_timers().settings.keep), (secs(0), secs(HOUR))] {
+        let settings = Settings { keep, snapshot_every: secs(2), ..short_timers().settings };
+        let mut plan = Plan { settings, ..short_timers() };
+        plan.compaction.file_size = 1 << 20;
+        run_scenario(plan, async |world| {
+            world.set_history(history).await.unwrap();
+            all_ready(world).await?;
+            let mut watchers = Vec::from_iter((0..4).map(|_| world.watcher(crate::key("S"))));
+            sleep(secs(10)).await;
+            watchers.iter_mut().for_each(|watcher| watcher.leave());
+            for rows in [900, 20, 300, 1, 600, 150] {
+                let part = |_| format!("{:x}", world.rng().millis(0..=1 << 40).as_millis());
+                let name = |_| format!("S{}", String::from_iter((0..40).map(part)));
+                let ops = (0..rows).map(name).flat_map(|name| set(&name, "booked")).collect();
+                world.client().write(&world.replicas[0], ops).await.unwrap();
+                sleep(secs(3)).await;
+            }
+            sleep(secs(20)).await;
+            world.replicas.iter().for_each(Node::wipe_disk);
+            world.replicas.iter().for_each(Node::restart);
+            all_ready(world).await?;
+            watchers.iter_mut().for_each(|watcher| watcher.come_back(world));
+            for watcher in &watchers {
+                world
+                    .within(secs(60), tidemark_sim::Promise::Watch, || watcher.is_current())
+                    .await?;
+                assert_eq!(watcher.resets(), 0);
+            }
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_watch_resumes_from_the_history_of_a_quorum() {
     run_scenario(Plan { quorum: true, ..short_timers() }, async |world| {
