@@ -4,28 +4,44 @@
 //! A row that is too large to be held whole is judged without the lock, on the one element that the
 //! test names. That verdict stands if no tide has changed the row meanwhile.
 //!
+//! Large values that differ as text are compared without the lock too. That verdict stands while the
+//! register has the same text.
+//!
 //! A test of the tides since an earlier read needs no row. It is false if one of them has left memory.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use tidemark_crdt::{Condition, Past, Row, RowKey, Test};
-use tokio::time::Instant;
+use tidemark_crdt::{Condition, Json, Past, Row, RowKey, Test, TideNo};
+use tokio::time::{Instant, timeout_at};
 
 use super::fetch::{Fetched, with_rows_from};
 use super::{Verdict, read_view};
 use crate::Error;
+use crate::admission::cpu::Background;
 use crate::cache::View;
 use crate::shared::Shared;
 use crate::state::State;
+
+/// Values of up to this many bytes together are compared at once.
+const MAX_QUICK_COMPARISON: usize = 1 << 10;
 
 /// What one condition finds.
 #[derive(Clone, Copy)]
 struct Finding {
     holds: bool,
     is_row_missing: bool,
+}
+
+/// What must be done without the lock, before a condition can be judged.
+enum Pending {
+    /// Reading large rows, as of a tide.
+    Read(View, TideNo),
+    /// Comparing a register with a value.
+    Compare(Arc<Row>),
 }
 
 /// Calls `finish` under the lock, with the verdict on `conditions` as of the last tide applied.
@@ -40,6 +56,8 @@ pub(crate) async fn check_conditions<T>(
     let (mut finish, mut rows) = (finish, vec![None; keys.len()]);
     // A condition on a large row, with what it found and the tide as of which that is.
     let mut of_large = vec![None; conditions.len()];
+    // A comparison of large values, with its result and the row that it was made on.
+    let mut compared: Vec<Option<(Finding, Arc<Row>)>> = vec![None; conditions.len()];
     let mut _pin = None;
     loop {
         let check = |state: &mut State, rows: Vec<Fetched>| {
@@ -47,12 +65,23 @@ pub(crate) async fn check_conditions<T>(
                 let fetched = || &rows[keys.partition_point(|key| key < row)];
                 let finding = match of_large[index] {
                     _ if !needs_row(test) => find_in_tides(test, row, state),
-                    _ if fetched().is_whole() => find(test, &fetched().row),
+                    _ if fetched().is_whole() => {
+                        match (slow_value(test, &fetched().row), &compared[index]) {
+                            (None, _) => find(test, &fetched().row),
+                            (value, Some((finding, then))) if value == slow_value(test, then) => {
+                                *finding
+                            }
+                            _ => {
+                                let pending = Pending::Compare(fetched().row.clone());
+                                return ControlFlow::Continue((finish, rows, index, pending));
+                            }
+                        }
+                    }
                     Some((finding, tide)) if !state.layers().may_have_changed(row, tide) => finding,
                     _ => {
                         _pin = Some(state.pin_new_tides());
-                        let (view, tide) = (state.layers().view(), state.header().tide);
-                        return ControlFlow::Continue((finish, rows, index, view, tide));
+                        let pending = Pending::Read(state.layers().view(), state.header().tide);
+                        return ControlFlow::Continue((finish, rows, index, pending));
                     }
                 };
                 if !finding.holds {
@@ -63,28 +92,38 @@ pub(crate) async fn check_conditions<T>(
             }
             ControlFlow::Break(finish(state, Verdict::default()))
         };
-        let (held, next, view, tide);
-        (finish, held, next, view, tide) =
+        let (held, next, pending);
+        (finish, held, next, pending) =
             match with_rows_from(shared, rows, &keys, deadline, check).await? {
                 ControlFlow::Break(finished) => return Ok(finished),
                 ControlFlow::Continue(unfinished) => unfinished,
             };
         if Instant::now() >= deadline {
             // Only a change of its row makes a finding useless.
-            let has_changed = of_large.iter().any(Option::is_some);
+            let has_changed = of_large.iter().any(Option::is_some) || compared[next].is_some();
             return Err(if has_changed { Error::Contended } else { Error::Timeout });
         }
+        rows = held.iter().cloned().map(Some).collect();
+        let (view, tide) = match pending {
+            Pending::Read(view, tide) => (view, tide),
+            Pending::Compare(row) => {
+                let finding =
+                    timeout_at(deadline, find_in_turn(shared, &conditions[next].test, &row));
+                compared[next] = Some((finding.await.map_err(|_| Error::Timeout)?, row));
+                continue;
+            }
+        };
         let is_large = |&index: &usize| {
             let Condition { row, test } = &conditions[index];
             needs_row(test) && !held[keys.partition_point(|key| key < row)].is_whole()
         };
         let large = Vec::from_iter((next..conditions.len()).filter(is_large));
-        let reads = Vec::from_iter(large.iter().map(|&at| find_in_large(&view, &conditions[at])));
+        let reads =
+            Vec::from_iter(large.iter().map(|&at| find_in_large(shared, &view, &conditions[at])));
         let findings = read_view(shared, &view, deadline, try_join_all(reads)).boxed().await?;
         for (index, finding) in large.into_iter().zip(findings.unwrap_or_default()) {
             of_large[index] = Some((finding, tide));
         }
-        rows = held.into_iter().map(Some).collect();
     }
 }
 
@@ -122,7 +161,27 @@ fn find(test: &Test, row: &Row) -> Finding {
     Finding { holds, is_row_missing: !row.exists() }
 }
 
-async fn find_in_large(view: &View, condition: &Condition) -> tidemark_bucket::Result<Finding> {
+/// The value in `row` that `test` would take long to compare, if any.
+fn slow_value<'a>(test: &Test, row: &'a Row) -> Option<&'a Json> {
+    let Test::Equals { field, value } = test else { return None };
+    let is_large =
+        |found: &Json| found.as_str().len() + value.as_str().len() > MAX_QUICK_COMPARISON;
+    row.register(field).filter(|found| is_large(found) && *found != value)
+}
+
+/// As [`find`], but a slow comparison gives way to small requests.
+async fn find_in_turn(shared: &Shared, test: &Test, row: &Row) -> Finding {
+    if slow_value(test, row).is_some() {
+        shared.cpu.background_turn(Background::Comparison).await;
+    }
+    find(test, row)
+}
+
+async fn find_in_large(
+    shared: &Shared,
+    view: &View,
+    condition: &Condition,
+) -> tidemark_bucket::Result<Finding> {
     let joined = view.all_joined(&[&condition.row]).await?.remove(0);
     let first = joined.clone().first_visible().await?;
     let is_row_missing = first.is_none();
@@ -131,5 +190,5 @@ async fn find_in_large(view: &View, condition: &Condition) -> tidemark_bucket::R
         None => None,
     };
     let part = chunk.map(|chunk| chunk.row).unwrap_or_default();
-    Ok(Finding { is_row_missing, ..find(&condition.test, &part) })
+    Ok(Finding { is_row_missing, ..find_in_turn(shared, &condition.test, &part).await })
 }

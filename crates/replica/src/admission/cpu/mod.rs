@@ -53,6 +53,8 @@ pub(crate) enum Background {
     Anonymous,
     /// The load of an index or a filter that no read waits for.
     Prefetch,
+    /// A condition's comparison of two large values.
+    Comparison,
 }
 
 impl RequestKind {

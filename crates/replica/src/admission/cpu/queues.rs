@@ -45,7 +45,7 @@ pub(super) struct Queues {
     clock: Duration,
     slice: Slice,
     requests: [FairQueue; KINDS],
-    background: [FairQueue; 3],
+    background: [FairQueue; 4],
     pressure_until: Option<Instant>,
     /// All queues shed load together. While one is refusing, a wait in another is no mere burst.
     sheds_until: Option<Instant>,
