@@ -1335,3 +1335,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `an_export_that_may_only_read_has_the_proposal…` | It demanded a guess. It now demands a refusal, and the same rows with `--skip-corrupt`. | As strict. |
 | The console's `lags.rs` | A dead log's silence counts from its death, in whole seconds. | The lags are as strict, and the silences coarser. |
 | `it_reports_no_success_after_a_forced_promotion_of_the_same_mirror` | It demanded [the undo that lost writes](bugs/undo_of_a_promotion_loses_writes.md). It now demands a refusal, and then the promotion with `--accept-loss`. | As strict. |
+| `testing/upgrade` | It waits for the old logs to be retired before `upgrade`, and upgrades the quorum too. | Stricter. |
+| `test_a_replica_asks_only_the_mirror_that_it_uses` | A start now checks every place, so requests count from then on. | Slightly weaker: it allows any number of reads at the start. As strict afterwards. |

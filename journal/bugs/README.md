@@ -35,6 +35,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [compactor_with_late_snapshot_puts_stays](compactor_with_late_snapshot_puts_stays.md) | A compactor whose files were stored late kept its epoch |
 | [compactor_without_manifest_displaces_gatherer](compactor_without_manifest_displaces_gatherer.md) | A compactor that could not store the manifest kept others from gathering |
 | [conditional_write_is_falsely_reported_overruled](conditional_write_is_falsely_reported_overruled.md) | Conditional writes that raced a delete were reported as overruled |
+| [conditions_on_large_values_stall_replica](conditions_on_large_values_stall_replica.md) | Conditions on large values stalled a replica |
 | [configure_back_returns_early](configure_back_returns_early.md) | `configure` could return before the gatherer had settled on the value |
 | [configure_back_trusts_a_timer](configure_back_trusts_a_timer.md) | `configure --remember` took 8 s for proof that the gatherer had read the manifest |
 | [console_cuts_rows_without_a_mark](console_cuts_rows_without_a_mark.md) | The console cut rows without a mark |
@@ -255,6 +256,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
 | [resumed_watch_leaves_session_behind](resumed_watch_leaves_session_behind.md) | A read after a resumed watch could be older than the bookmark |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
+| [resumed_watch_on_long_keys_passes_memory](resumed_watch_on_long_keys_passes_memory.md) | Resumed watches of long keys took a replica far past its memory |
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
@@ -300,6 +302,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_fold_refuses_writes](slow_fold_refuses_writes.md) | A replica refused writes while it waited for its own disk |
 | [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_holder_loses_saved_write](slow_holder_loses_saved_write.md) | A quorum lost a saved write to one lost object and a slow place |
+| [slow_listener_stops_resumed_watches](slow_listener_stops_resumed_watches.md) | One slow listener stopped the other resumed watches |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
 | [slow_reads_delay_writes](slow_reads_delay_writes.md) | While every read took 2.5 s, the connection pool collapsed |
 | [slow_reads_end_gathering](slow_reads_end_gathering.md) | While the bucket took 2.5 s for each read, nobody gathered |
@@ -311,6 +314,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [small_scans_exhaust_memory](small_scans_exhaust_memory.md) | Small scans over many tides exhausted the memory |
 | [small_scans_get_429_over_many_tides](small_scans_get_429_over_many_tides.md) | Small scans over many tides got 429 |
 | [small_skew_misorders_other_replicas](small_skew_misorders_other_replicas.md) | One machine was 0.9 s ahead, and two correct replicas ordered their writes by chance |
+| [small_writes_blow_up_index_memory](small_writes_blow_up_index_memory.md) | Small writes took an indexed replica far past its memory |
 | [snapshot_during_takeover_lacks_saved_writes](snapshot_during_takeover_lacks_saved_writes.md) | A snapshot that was made during a takeover lacked saved writes |
 | [stale_answer_despite_healthy_replica](stale_answer_despite_healthy_replica.md) | A client gave a stale answer although another of its replicas was healthy |
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
@@ -375,6 +379,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
+| [upgrade_waits_for_processes_of_format_3](upgrade_waits_for_processes_of_format_3.md) | `upgrade` from format 3 failed because of replicas that could no longer run |
 | [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |
 | [usual_credentials_go_to_another_store](usual_credentials_go_to_another_store.md) | Another store was sent the home's session token |
 | [value_just_read_does_not_equal_itself](value_just_read_does_not_equal_itself.md) | The libraries changed values on their way in and out |
@@ -398,6 +403,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [watch_is_ahead_of_its_session](watch_is_ahead_of_its_session.md) | A watch showed a change that the same client's next read lacked |
 | [watch_is_reset_after_promotion](watch_is_reset_after_promotion.md) | A promotion dropped the kept tides |
 | [watch_never_passes_slow_row](watch_never_passes_slow_row.md) | A watch never got past a row that took over 5 s to read |
+| [watch_outlasts_a_cut](watch_outlasts_a_cut.md) | A watch on a cut-off replica ended up to 2 s late |
 | [watch_token_revives_row](watch_token_revives_row.md) | A watch's token let a waiting write bring back a deleted row |
 | [watches_deadlock_on_memory](watches_deadlock_on_memory.md) | Watches took the memory that they were waiting for |
 | [whole_flood_closes_sent_requests](whole_flood_closes_sent_requests.md) | A flood of whole first messages closed a token holder's new connections |

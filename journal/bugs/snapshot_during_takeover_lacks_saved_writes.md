@@ -11,3 +11,5 @@
 **Cost.** One more listing of the logs if nobody gathers.
 
 **Found by** an independent test of the engine.
+
+**A delay that the fix caused.** Beside a slow place, `snapshot create` took 10.5 to 17.8 s, where a test allows 16. It now asks for the compactor's turn before it reads the logs, and takes 10.5 to 12.9 s. Asking after that read gave 10.8 to 17.0 s.

@@ -1,20 +1,6 @@
-"""One slow listener that catches up keeps every other listener of its replica from catching up.
+"""A listener catches up on 300,000 changes while another reads only 2,000 events a second.
 
-300,000 rows with UUIDs as keys change while two consumers are away. The first resumes its watch,
-and reads 2,000 events a second. The second then resumes, on a connection of its own, and reads as
-fast as it can. It gets no change at all: its stream ends after 10 s, and so does each one that it
-resumes, until the first has got through its round. That takes 150 s here. No fault is needed, and
-all settings but `--history` are the defaults.
-
-Promises W5 and H3. docs/api.md: "A slow listener never holds up the replica." docs/history.md: "A
-watch resumes from any `id` within `history` or `keep`, on any replica".
-
-Cause: `CatchUp::fetch` in crates/replica/src/watch/catch_up.rs reserves a whole round's keys in the
-pool that all watches share (8 MiB), and holds them until the client has read the last one. A round
-that does not fit is thrown away and fetched again, at the same size. `packs_in_round` in
-old_keys.rs guesses 5 bytes for a key, so one round of UUIDs takes most of the pool.
-
-CONTROL=1 leaves the slow listener out.
+Promises W5 and H3. CONTROL=1 leaves the slow listener out.
 """
 
 import http.client

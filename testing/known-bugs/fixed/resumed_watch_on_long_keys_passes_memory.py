@@ -1,18 +1,6 @@
-"""Shards of a watch that resume from the history take a replica far past `--memory`, if the keys
-are long. No fault is needed.
+"""Eight shards of a watch resume 450,000 keys of 256 bytes from the history, within `--memory`.
 
-A consumer notes a watch's `id` and leaves. 450,000 rows are written, with keys of 256 bytes. Then
-it resumes in eight shards, with `rows=false`, at a replica that has `--memory 256MiB`.
-
-The promise is L11 (operating.md, Sizing): half as much again as `--memory`, and twice
-`--max-bytes`, are enough. That is 512 MiB here.
-
-The cause: `packs_in_round` in crates/replica/src/watch/old_keys.rs takes each key for 5 bytes
-(`LISTED_KEY_SIZE`), so a round "of 2 MiB" has 420,000 keys of any length. Each of eight rounds
-fetches its own copy of all the lists, and filters them for its shard afterwards. Nothing is
-reserved until then (`CatchUp::fetch` in watch/catch_up.rs).
-
-CONTROL=1 uses keys of 12 bytes, and puts the other bytes in the value.
+Promise L11. CONTROL=1 uses keys of 12 bytes, and puts the other bytes in the value.
 """
 
 import base64

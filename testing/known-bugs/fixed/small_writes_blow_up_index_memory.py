@@ -1,18 +1,7 @@
-"""A few small writes make a replica with an index take many times its `--memory`.
+"""Small writes to rows with large indexed values keep a replica within its `--memory`.
 
-A table has 8,000 rows, each with a `status` and an indexed text of 60 kB, which is within the
-limits. The index is built, within the memory. Then eight writes of 1,000 operations each, at
-another replica, change only `status`. They have 0.6 MB in all. The indexed replica, with the
-default `--memory` of 256 MiB, then takes over a gigabyte.
-
-Promises I9 and L11 (docs/queries.md: "The indexes take a quarter of `--memory`";
-docs/runbook/operating.md: leave half as much again as `--memory`, and twice `--max-bytes`).
-
-Cause: `Table::changes` in crates/replica/src/index/follow.rs holds the old and the new entry of
-every row of a tide in memory, with no bound. Their size follows the rows' values and not the tide.
-`Indexes::apply` in crates/index/src/indexes.rs checks only the batches that it has already.
-
-CONTROL=1 changes a register that is not indexed.
+A table has 8,000 rows with an indexed `status` and text of 60 kB. Eight writes change each `status`.
+Promises I9 and L11. CONTROL=1 changes a register that is not indexed.
 """
 
 import os

@@ -1,18 +1,6 @@
-"""Valid conditional writes stall a whole replica, which then refuses other clients' small writes.
+"""Small writes go on while 32 clients each send 16 `equals` tests of a nested array of 64 kB.
 
-A register has a nested array of 64 kB. 32 clients each send one conditional write with 16 `equals`
-tests of it, in which one `1` is spelled `1.0`. The replica answers nothing for seconds, not even
-`/healthz`, however many `--threads` it has. A small write of another client is refused as
-`not_ready` or `bucket_unreachable`, although the bucket is healthy. Nobody gets 429.
-
-Promise L11 (docs/server-limits.md: "A write of over 4 KiB gives way to smaller writes and cached
-reads"; small reads and writes are not starved).
-
-Cause: `check_conditions` in crates/replica/src/rows/conditions.rs calls `are_equal`
-(crates/index/src/order.rs) under the lock of the replica's state. That encodes both values anew for
-each condition and each step of the attempt, and parses the text again at each level of nesting.
-
-CONTROL=1 spells the value as it is stored. The requests have the same size.
+One `1` is spelled `1.0`, so the values must be parsed. Promise L11. CONTROL=1 spells it as stored.
 """
 
 import json
