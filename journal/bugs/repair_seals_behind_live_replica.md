@@ -14,3 +14,19 @@ The replica returned, stored N+2 and later slots, and called those writes saved.
 **Cost.** One more PUT and GET for each log that `repair` ends.
 
 **Found by** an independent check of the operator's tools, with a fuzzer over the last segments of a replica that is cut off.
+
+## The replica had passed every seal
+
+**How it showed.** One segment of a paused replica was damaged, and all later ones were lost. `repair` ended the log there. The replica returned, met no seal, and called a new write saved. No read ever showed it.
+
+**Cause.** No number of seals is enough, since nothing shows how far the log had got. The replica looked for `repair`'s report only for a write that had itself waited for 12 s.
+
+**Fix** (`may_be_repaired` in `replica/src/state/log_steps.rs`). `repair` acts only on a log that has stood still for 12 s at a segment which is in no tide. The replica notes when that may have happened,
+and looks for the report before it confirms any write, until a tide has that segment. `repair` stores the report before it looks for the log's end, so one of the two sees the other.
+The age of the oldest ungathered segment would be a simpler test, but every write would then send more requests whenever the gatherer is far behind.
+
+**Test.** `fixed/repair_seals_behind_a_paused_replica.py`.
+
+**Cost.** After such a standstill, one more round trip for each write until the log is gathered. Concurrent writes share it.
+
+**Found by** a review of the documented limits, which gave each a script.

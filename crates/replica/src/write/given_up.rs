@@ -4,8 +4,10 @@
 //! that, and a tide includes the slot, so the write would look saved (rule W5 in `docs/protocol.md`).
 //! `repair` therefore stores a report for the log first, and looks for the carrier afterwards. The
 //! owner does the same in the other order, so at least one of them sees the other.
+//!
+//! A new write needs the same check. If the last segments of a log are lost, `repair` seals slots
+//! that the owner has passed, so the owner meets no seal.
 
-use tidemark_bucket::timing::REPAIR_DELAY;
 use tidemark_bucket::{Backoff, ObjectKey};
 use tidemark_crdt::LogId;
 use tokio::sync::Mutex;
@@ -27,8 +29,8 @@ struct Probe {
 }
 
 /// Fails if a write that has just been saved in `log` may have been given up. That takes a request only
-/// if it was stamped so long ago that a repair had the time, or before a pause, which the timer may
-/// not have counted.
+/// if a repair had the time: since the stamp, or while the log stood still at a segment that is in no
+/// tide yet.
 pub(super) async fn check_not_given_up(
     shared: &Shared,
     log: LogId,
@@ -37,8 +39,7 @@ pub(super) async fn check_not_given_up(
 ) -> Result<(), WriteError> {
     let saved_at = Instant::now();
     shared.check_for_suspend();
-    let was_paused = shared.lock().resumed_at().is_some_and(|at| at >= stamped_at);
-    if saved_at - stamped_at < REPAIR_DELAY && !was_paused {
+    if !shared.lock().may_be_repaired(log, stamped_at, saved_at) {
         return Ok(());
     }
     let has_report = async {

@@ -1,8 +1,7 @@
-"""After `repair` has ended its log, a paused replica saves a write that is never shown (B2, O4).
+"""After `repair` has ended its log, a paused replica saves no write in that log (B2, O4).
 
-One of its segments is damaged, and all later ones are lost. `repair` seals the three slots behind
-the last object (admin/src/repair/retire.rs), which the replica has long passed. CONTROL=1 loses
-only the damaged segment's carrier."""
+One of its segments is damaged, and all later ones are lost. So `repair` seals slots that the
+replica has long passed. CONTROL=1 loses only the damaged segment's carrier."""
 
 from _faults import CONTROL, save, segments, settle, start_gatherer, strong_rows
 from losing import BUSY, create, is_in_log, lose, repair
