@@ -16,3 +16,18 @@ If it finds one and the manifest has not moved, it waits for LIST. A mark never 
 It can then call old rows fresh until it can list, but it cannot begin a history.
 
 **Found by** the fix for [an old pointer](old_manifest_and_pointer_start_second_history.md), which left this case open.
+
+## The marks were lost too
+
+**How it showed.** A new replica answered without any of 150 saved writes. `repair` then kept its history, and gave up the snapshot of the first.
+
+**Cause.** One sign was left, and nobody looked for it: the tide at which the old manifest ends had been swept, and so had the next. `repair` passed over any later copy of the manifest from which the tides had diverged.
+
+**Fix.** Without a listing, a process also needs the snapshot's last tide, or a tide after it (`lacks_tides_at`). The sweeper leaves that tide for `keep`, and by then a database that goes on has the next.
+`repair` puts the later copy back even if the tides diverge, and names the rows of the second history. That history has swept nothing, so all its rows can be named, and those of the first cannot.
+
+**Tests.** `fixed/old_manifest_without_marks_or_list_starts_second_history.py`, and `a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named`.
+
+**Cost.** One more HEAD, beside the 30, for a process that cannot list. If no tide has followed a snapshot for all of `keep`, a start waits for LIST.
+
+**Left.** If the old tide is put back as well, or the manifest is from before the first snapshot, GET shows a whole rollback.

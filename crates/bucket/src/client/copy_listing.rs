@@ -6,7 +6,8 @@
 //!
 //! If LIST fails, the manifest's own copy decides. That is swept as soon as a newer manifest has a
 //! copy, and the tides after it only later. The copy may have been put back too, so no
-//! [generation mark](crate::generation_marks) may show a later manifest.
+//! [generation mark](crate::generation_marks) may show a later manifest. The marks may be lost, so
+//! the tides at which the manifest ends must not have been swept either.
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::format::{Manifest, Seal, TideId, may_be_seal};
 use crate::{Backoff, Bucket, Error, ObjectKey, Priority, Result, generation_marks};
 
 /// How long to wait for a listing of the copies.
@@ -47,7 +49,8 @@ struct Pending {
 pub(super) enum Evidence {
     /// It has a copy. That takes one request.
     Copy,
-    /// It has a copy, and no mark shows a later generation. That takes about 30 more.
+    /// It has a copy, and neither a mark nor a swept tide shows a later generation. That takes about
+    /// 30 more.
     CopyAndMarks,
 }
 
@@ -112,10 +115,8 @@ impl Bucket {
         };
         let (known, _) = self.known_manifest().expect("the manifest has been read");
         let patient = &self.persistent();
-        let is_superseded = async {
-            Ok(needed == Evidence::CopyAndMarks
-                && generation_marks::show_later(patient, known.generation).await?)
-        };
+        let is_superseded =
+            async { Ok(needed == Evidence::CopyAndMarks && patient.may_be_old(&known).await?) };
         if futures::try_join!(patient.has_recent_copy(known.generation), is_superseded)?
             == (true, false)
         {
@@ -138,6 +139,37 @@ impl Bucket {
         let why = "the manifest may be an old one, and a listing must show that it is the newest";
         tracing::warn!(why, "waiting for LIST");
         Err(Error::Unreachable(why.into()))
+    }
+
+    async fn may_be_old(&self, manifest: &Manifest) -> Result<bool> {
+        let has_later_mark = generation_marks::show_later(self, manifest.generation);
+        let signs = futures::try_join!(has_later_mark, Box::pin(self.lacks_tides_at(manifest)))?;
+        Ok(signs != (false, false))
+    }
+
+    /// Whether the last tide of `manifest` is gone, and no tide follows it. The sweeper leaves that
+    /// tide for `keep`, and a database that goes on has stored the next one by then.
+    async fn lacks_tides_at(&self, manifest: &Manifest) -> Result<bool> {
+        let last = manifest.header.id();
+        let is_tide = |size| !may_be_seal(size);
+        // Tide 1 is never stored.
+        if last.tide == 1
+            || manifest.places.is_quorum()
+            || self.head(last.key()).await?.is_some_and(is_tide)
+        {
+            return Ok(false);
+        }
+        let (mut next, mut terms) = (TideId { tide: last.tide + 1, ..last }, Vec::new());
+        while !terms.contains(&next.term) {
+            let Some(size) = self.head(next.key()).await? else { break };
+            if is_tide(size) {
+                return Ok(false);
+            }
+            let seal = self.get(next.key()).await?.map(|bytes| Seal::decode(next.key(), &bytes));
+            let Some(Ok(Seal { successor })) = seal else { break };
+            terms.push(std::mem::replace(&mut next.term, successor));
+        }
+        Ok(true)
     }
 
     /// Whether the manifest of `generation`, or one just before it, has a copy.

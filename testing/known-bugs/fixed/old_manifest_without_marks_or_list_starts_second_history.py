@@ -1,9 +1,9 @@
 """The manifest, its copy and `copies/<id>/newest` go back, the generation marks are lost, and LIST
-fails. A new replica then answers without the newer rows. Breaks O9 and U2.
+fails. A new replica does not answer without the newer rows (O9, U2).
 
-Cause: all that the replica can read agrees with the old manifest, and a start may not wait for
-LIST. CONTROL=1 keeps the marks."""
+CONTROL=1 keeps the marks."""
 
+import json
 import os
 import time
 
@@ -12,10 +12,16 @@ from losing import BUSY, tides
 from proxy import Proxy
 from rig import Rig, premise, until, verdict
 
+
+def snapshot_tide() -> int:
+    return json.loads(rig.cli("status", "--json").stdout)["snapshot"]["tide"]
+
+
 rig = Rig("none", limit=150)
 rig.init("--keep=2s", "--snapshot-every=1s")
 compactor, first = rig.compactor("c"), rig.replica("a").ready(60)
 time.sleep(3)
+premise(until(lambda: snapshot_tide() > 1, 30), "a snapshot has a tide")
 compactor.freeze()
 time.sleep(0.5)
 keys = [key for key in rig.listing() if "manifest" in key or key.endswith("/newest")]
