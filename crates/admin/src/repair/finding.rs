@@ -58,6 +58,15 @@ pub enum Remedy {
         /// False if there is a newer copy, which is damaged or lacks a file.
         is_newest: bool,
     },
+    /// The same, and give up the second history that has begun on an older manifest.
+    ResumeFirstHistory {
+        /// The copy's generation.
+        generation: u64,
+        /// False if there is a newer copy, which is damaged or lacks a file.
+        is_newest: bool,
+        /// The rows that the second history has written.
+        rows: BTreeSet<RowKey>,
+    },
     /// Store the manifest's copy again.
     CopyManifest,
     /// Put the tide's copy back.
@@ -95,6 +104,8 @@ pub enum Remedy {
         terms: Vec<Nonce>,
         /// The rows that may change.
         rows: BTreeSet<RowKey>,
+        /// The rows of the keyed writes that are left out, although they may have counted.
+        undecided: BTreeSet<RowKey>,
         /// Whether saved segments that no kept tide includes are gone.
         lacks_segments: bool,
     },
@@ -169,6 +180,7 @@ impl Remedy {
             Retire(_)
                 | Self::Unknown(_)
                 | Self::TrustPlace
+                | Self::ResumeFirstHistory { .. }
                 | Skip { .. }
                 | Restamp { .. }
                 | Truncate { .. }
@@ -203,6 +215,8 @@ const SEGMENTS_ARE_GONE: &str = "  Lost: unknown writes, in any number, whose se
                                  lost. Their rows cannot be named. Prefer a backup, if you have one.\n";
 const SNAPSHOT_IS_GIVEN_UP: &str =
     "  Lost: any unknown writes that only the snapshot of that history has.\n";
+const NEWER_SNAPSHOT: &str = "any unknown writes that only a newer snapshot has, whose copy of the \
+                              manifest cannot be used. There are none unless later tides have been swept";
 const EXPORT_ADVICE: &str = "save all that is left with `tidemark export --skip-corrupt`, and \
                              import that into a new database";
 
@@ -250,16 +264,22 @@ impl Finding {
                 Rows(rows)
             ),
             Remedy::RestoreManifest { generation, is_newest } => {
-                let lost = match is_newest {
-                    true => "nothing",
-                    false => {
-                        "any unknown writes that only a newer snapshot has, whose copy of the manifest \
-                         cannot be used. There are none unless later tides have been swept"
-                    }
-                };
+                let lost = if *is_newest { "nothing" } else { NEWER_SNAPSHOT };
                 write!(
                     f,
                     "  Lost: {lost}.\n{action}put back the manifest's copy, of generation {generation}."
+                )
+            }
+            Remedy::ResumeFirstHistory { generation, is_newest, rows } => {
+                if !is_newest {
+                    writeln!(f, "  Lost: {NEWER_SNAPSHOT}.")?;
+                }
+                write!(
+                    f,
+                    "  Lost: the writes of a second history, which began on the older manifest.\n{}  \
+                     Every replica and compactor must be stopped first, and none may be only paused.\n\
+                     {action}put back the manifest's copy, of generation {generation}.",
+                    Rows(rows)
                 )
             }
             Remedy::CopyManifest => {
@@ -292,15 +312,17 @@ impl Finding {
                 if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
                 Rows(rows)
             ),
-            Remedy::Replay { lost, kept, rows, lacks_segments, .. } => write!(
+            Remedy::Replay { lost, kept, rows, undecided, lacks_segments, .. } => write!(
                 f,
                 "  Lost: the order across logs of the writes in tides {} to {} and after tide {kept}, \
-                 and any keyed writes that were saved in log 0 there; it is safe to send those again.\n{}{}  \
+                 and any keyed writes that were saved in log 0 after tide {kept}; it is safe to send \
+                 those again. A write that was saved in log 0 counts as a log of its own.\n{}{}{}  \
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term with the writes of the lost tides, keep the later tides \
                  up to {kept} in it, and delete them from the old term.",
                 lost.start(),
                 lost.end(),
+                Undecided(undecided),
                 if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
                 Rows(rows)
             ),
@@ -398,6 +420,22 @@ impl fmt::Display for Rows<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.0.is_empty() {
             writeln!(f, "        These rows may differ from what was saved:")?;
+        }
+        self.0.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
+    }
+}
+
+/// The same for the rows of keyed writes that may have counted.
+struct Undecided<'a>(&'a BTreeSet<RowKey>);
+
+impl fmt::Display for Undecided<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.0.is_empty() {
+            writeln!(
+                f,
+                "  Lost: keyed or conditional writes to these rows, of which nothing shows whether \
+                 they were saved; it is safe to send those again:"
+            )?;
         }
         self.0.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
     }

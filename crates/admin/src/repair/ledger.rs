@@ -3,7 +3,7 @@
 //! Replicas, the gatherer and the sweeper may go on during a repair, so no step knows what will
 //! become of a slot. Each only records facts here, and `verdict` judges them at the end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{JoinRequest, Tide, TideHeader};
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::finding::LostWrites;
+use super::finding::{Finding, LostWrites};
 use crate::Result;
 use crate::Store;
 use crate::verify::{History, Problem};
@@ -20,8 +20,8 @@ use crate::walk::{Visitor, Walk};
 #[derive(Default)]
 pub(super) struct Ledger {
     logs: Mutex<BTreeMap<LogId, LogFacts>>,
-    /// The reports of losses that this repair has stored.
-    pub reports: Mutex<BTreeSet<ObjectKey>>,
+    /// The reports of losses that this repair has stored, each with what it announces.
+    pub reports: Mutex<BTreeMap<ObjectKey, Finding>>,
     walk: tokio::sync::Mutex<Option<Walk>>,
 }
 

@@ -6,6 +6,7 @@ use tidemark_bucket::format::{Manifest, invariants};
 use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::{Baseline, Objection};
 
+use super::rows::rows_apart_from;
 use super::{Finding, Outcome, Remedy, announce};
 use crate::Store;
 use crate::store::Held;
@@ -57,8 +58,10 @@ pub(super) async fn restore_lost(store: &Store, act: bool) -> Result<(Outcome, O
 }
 
 /// If an older manifest was put over the newest, puts back the newest copy that is intact and has
-/// its files, unless the tides have taken another course since. All other damage may only follow
-/// from that.
+/// its files. All other damage may only follow from that.
+///
+/// A second history that has begun on the older manifest is given up. It has lasted only while LIST
+/// failed, and has swept nothing, so its rows can be named. Those of the first cannot.
 pub(super) async fn restore_later(
     store: &Store,
     history: &History,
@@ -71,13 +74,20 @@ pub(super) async fn restore_later(
         return Ok(None);
     }
     let is_newest = copy.generation == newest;
+    let remedy = match copy.header.diverges_from(&history.walk.head) {
+        true => {
+            let rows = rows_apart_from(store, history, &copy.header).await?;
+            Remedy::ResumeFirstHistory { generation: copy.generation, is_newest, rows }
+        }
+        false => Remedy::RestoreManifest { generation: copy.generation, is_newest },
+    };
     let mut finding = Finding {
         problem: Problem::corrupt(ObjectKey::Manifest, "it is older than its newest copy"),
-        remedy: Remedy::RestoreManifest { generation: copy.generation, is_newest },
+        remedy,
         applied: false,
     };
     if act {
-        if !is_newest {
+        if finding.remedy.loses_anything() {
             announce(store, progress, &finding).await?;
         }
         // Each new epoch has taken a generation, so the epoch has risen by no more than this.
@@ -111,7 +121,7 @@ async fn later_copy<'a>(
         let &ObjectKey::ManifestCopy(generation) = key else { continue };
         newest = newest.max(generation);
         let Content::Manifest(copy) = content else { continue };
-        if generation <= walk.manifest.generation || copy.header.diverges_from(&walk.head) {
+        if generation <= walk.manifest.generation {
             break;
         }
         if store.has_all_files(copy).await? {

@@ -42,8 +42,10 @@ mod log_rest;
 mod manifest;
 mod owners;
 mod places;
+mod proposals;
 mod rebuild;
 mod replay;
+mod reports;
 mod reseal;
 mod retire;
 mod round;
@@ -64,6 +66,7 @@ use tokio::sync::OnceCell;
 
 pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
+use self::reports::{announce, announce_in};
 use crate::Store;
 use crate::verify::{Damage, History, check_manifest};
 use crate::walk::Walk;
@@ -162,6 +165,9 @@ async fn repair_objects(
     findings.extend(files::restore_files(store, accept_loss, &*progress).await?);
     let database = store.home().database().await?;
     findings.iter_mut().for_each(|finding| finding.problem.database = Some(database));
+    if accept_loss {
+        reports::conclude(store, &ledger, &findings).await?;
+    }
     Ok(findings)
 }
 
@@ -250,34 +256,4 @@ struct Round<'a> {
     flushed: OnceCell<Walk>,
     /// What [`Self::wait_for_owner`] has found, for all logs at once.
     waited: OnceCell<owners::Waited>,
-}
-
-/// Tells the operator what is about to be lost, since the repair may not get to its end. The text is
-/// stored in the bucket too, since the output may be lost with the operator's machine.
-async fn announce(store: &Store, progress: &dyn Progress, finding: &Finding) -> Result<ObjectKey> {
-    let (text, key) = (finding.to_string(), ObjectKey::LossReport(Nonce(store.env().random())));
-    progress.announce(&text);
-    store.put(key, format!("{text}\n").into()).await?;
-    Ok(key)
-}
-
-/// As [`announce`], for a finding that may be about a log.
-async fn announce_in(
-    ledger: &Ledger,
-    store: &Store,
-    progress: &dyn Progress,
-    finding: &Finding,
-) -> Result<()> {
-    let report = announce(store, progress, finding).await?;
-    ledger.reports.lock().insert(report);
-    // An owner that returns looks for this before it calls a write saved that has waited.
-    if let Remedy::Skip { log, .. }
-    | Remedy::Retire(LostWrites { log, .. })
-    | Remedy::Unknown(LostWrites { log, .. }) = finding.remedy
-    {
-        let key = ObjectKey::last_loss_of(log);
-        ledger.reports.lock().insert(key);
-        store.put(key, format!("{finding}\n").into()).await?;
-    }
-    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Segment, Slot, Tide};
+use tidemark_bucket::format::{Segment, Slot, Tide, TideHeader};
 use tidemark_bucket::{Error as BucketError, ObjectKey};
 use tidemark_crdt::{Position, RowKey, VersionVector};
 
@@ -11,7 +11,8 @@ use super::Round;
 use super::rebuild::decode_rows;
 use crate::Result;
 use crate::Store;
-use crate::verify::Content;
+use crate::verify::{Content, History};
+use crate::walk::Ancestry;
 
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -60,6 +61,28 @@ impl Round<'_> {
         let held = self.history.segments.get(&ObjectKey::Segment(slot));
         self.history.is_carried(slot) && !matches!(held, Some(Content::Segment { .. }))
     }
+}
+
+/// The rows of the tides and segments that belong to another history than `kept`.
+pub(super) async fn rows_apart_from(
+    store: &Store,
+    history: &History,
+    kept: &TideHeader,
+) -> Result<BTreeSet<RowKey>> {
+    let objects = history.tides.iter().chain(&history.segments);
+    let foreign = objects.filter(|(_, content)| match content {
+        Content::Tide(header) => header.diverges_from(kept),
+        Content::Segment { applied, .. } => {
+            history.walk.ancestry_of(*applied) != Ancestry::Foreign
+                && (applied.tide > kept.tide || kept.conflicts_with(*applied))
+        }
+        _ => false,
+    });
+    let keys = futures::stream::iter(Vec::from_iter(foreign.map(|(&key, _)| key)));
+    let reads = keys.map(|key| read(store, key, false)).buffer_unordered(MAX_CONCURRENT_READS);
+    let mut rows = reads.map_ok(|it| it.rows).try_concat().await?;
+    rows.retain(|row| !RowKey::is_receipt(row.as_bytes()));
+    Ok(rows)
 }
 
 /// Reads the object at `key`, or the segment from the next slot if it `is_carried`.

@@ -191,6 +191,6 @@ impl Log<'_> {
         let ours = self.ledger.reports.lock();
         Ok(listed
             .iter()
-            .any(|it| matches!(it.key, ObjectKey::LossReport(_)) && !ours.contains(&it.key)))
+            .any(|it| matches!(it.key, ObjectKey::LossReport(_)) && !ours.contains_key(&it.key)))
     }
 }

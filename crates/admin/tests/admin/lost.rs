@@ -638,6 +638,35 @@ async fn an_old_manifest_over_a_newer_one_is_replaced_by_the_newer_copy() {
     assert!(db.export().await.unwrap() == db.expected());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named() {
+    for second_tides in [1, 6] {
+        let (mut db, connect) = with_manifest_copy().await;
+        db.compact().await;
+        let (old, mut second) = (db.bytes(ObjectKey::Manifest).await, db.clone());
+        db.push(1, vec![incr("first", 1)]).await;
+        for _ in 0..3 {
+            db.tide().await;
+        }
+        db.compact().await;
+        db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
+        (db.bucket, second.bucket) = (connect(), connect());
+        second.take_over().await;
+        let log = second.admit("london-3");
+        second.tide().await;
+        second.push(log, vec![incr("second", 1)]).await;
+        for _ in 0..second_tides {
+            second.tide().await;
+        }
+
+        let done = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+        let Remedy::ResumeFirstHistory { rows, .. } = &done[0].remedy else { panic!("{done:?}") };
+        assert_eq!(*rows, [row("second")].into());
+        db.repaired().await;
+        assert!(db.export().await.unwrap() == db.expected());
+    }
+}
+
 #[tokio::test]
 async fn what_an_earlier_database_left_is_no_damage() {
     let store = Arc::new(InMemory::new());

@@ -14,6 +14,7 @@ mod keyed;
 mod large_rows;
 mod live;
 mod lost;
+mod lost_proposals;
 mod manifest_copy;
 mod overlap;
 mod overtaken;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidemark_admin::Progress;
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
 use tidemark_crdt::Position;
 use tokio::time::{Instant, sleep};
 
@@ -49,6 +49,16 @@ async fn repair_paused_at(
     let operator = Bucket::new(Arc::new(hooked.over(store)), Env::system(2));
     let findings = repair(&operator, true, Arc::new(())).await.unwrap();
     assert!(meanwhile.lock().is_none(), "the seal was not sent: {findings:?}");
+    for object in operator.list(Prefix::Copies, usize::MAX).await.unwrap() {
+        if matches!(object.key, ObjectKey::LossReport(_)) && !findings[0].is_open() {
+            let report = operator.get(object.key).await.unwrap().unwrap();
+            let outcome = match findings[0].remedy.loses_anything() {
+                true => findings[0].to_string(),
+                false => "A repair has withdrawn".into(),
+            };
+            assert!(report.starts_with(outcome.as_bytes()), "{report:?}");
+        }
+    }
     findings[0].to_string()
 }
 

@@ -1,7 +1,6 @@
-"""`repair` of lost tides drops a saved keyed write, although its segment is still there (B2, K1).
+"""`repair` of lost tides keeps a saved keyed write whose segment is still there (B2, K1).
 
-Only the tide records which proposals counted (admin/src/repair/replay.rs). CONTROL=1 sends the
-write without a key."""
+CONTROL=1 sends the write without a key."""
 
 from _faults import CONTROL, restart_fleet, settle, start_gatherer, strong_rows, tides_and_copies
 from losing import create, kill_all, lose, repair

@@ -1,8 +1,8 @@
-"""An interrupted `repair` leaves a report of lost writes that the database goes on to show (O4).
+"""A second `repair` withdraws an interrupted one's report of a loss that never happened (O4).
 
 Two segments of a paused replica are lost. `repair` stores `accepted-loss-*`, and then loses its
-access to the bucket. The replica returns and stores the segments again. Nothing withdraws the
-report, not even a second repair. CONTROL=1 lets the replica return before the repair."""
+access to the bucket. The replica returns and stores the segments again. CONTROL=1 lets the replica
+return before the repair."""
 
 from _faults import CONTROL, save, segments, settle, start_gatherer, stop_gathering, strong_rows
 from losing import lose, repair
