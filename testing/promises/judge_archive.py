@@ -4,26 +4,12 @@ each write saved before it, none sent after it, and no half of one, is judged as
 import collections
 
 import rows
-from history import DEADLINE, STILL_REACHABLE, marks, name
-
-NOBODY_GATHERS = 2  # seconds without a new tide, under load
-
-
-def is_rightly_refused(h, run):
-    """`changes` refuses a snapshot that was made while nobody gathered. The replicas' answers must
-    show that, and a fault must have caused it."""
-    for made in h.all["archive"] if run.args[0] == "changes" else []:
-        if made.args[1] == "create" and f"{made.args[2]} was made while nobody" in run.said:
-            return h.longest_without_a_tide(made.t0, made.t1) > NOBODY_GATHERS and any(
-                h.faults_on(it, made.t0 - DEADLINE, made.t1, STILL_REACHABLE) for it in ("c0", "c1")
-            )
+from history import STILL_REACHABLE, marks, name
 
 
 def commands(j, h):
     for run in h.all["archive"]:
         j.judged["H1"] += 1
-        if is_rightly_refused(h, run):
-            continue
         if run.status != 0 and not h.faults_on("all", run.t0, run.t1, STILL_REACHABLE):
             what = f"{' '.join(run.args)} at {run.t0:.1f}-{run.t1:.1f}"
             j.broke("H1", f"{what} ended with {run.status}: {run.said}", how=run.args[0])

@@ -1,6 +1,6 @@
 //! A delta as people read it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -47,5 +47,56 @@ impl Row {
             }
         }
         changes
+    }
+}
+
+impl RowChanges {
+    /// What these changes add to `part`, which are those of some of their writes.
+    pub fn without(mut self, part: &Self) -> Self {
+        if self == *part {
+            return Self::default();
+        }
+        // The delete may be a later one. Either way, the other changes are all that is left of the row.
+        if self.deleted {
+            return self;
+        }
+        self.set.retain(|field, value| part.set.get(field) != Some(value));
+        self.unset.retain(|field| !part.unset.contains(field));
+        for (field, by) in &part.incr {
+            match self.incr.remove(field).unwrap_or(0).wrapping_sub(*by) {
+                0 => {}
+                rest => drop(self.incr.insert(field.clone(), rest)),
+            }
+        }
+        for (sets, known) in [(&mut self.add, &part.add), (&mut self.remove, &part.remove)] {
+            sets.retain(|field, members| {
+                let known = BTreeSet::from_iter(known.get(field).into_iter().flatten());
+                members.retain(|member| !known.contains(member));
+                !members.is_empty()
+            });
+        }
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_of_some_changes_is_taken_off_them() {
+        let changes = |n, value: u8, members: &[&str]| RowChanges {
+            incr: [("n".into(), n), ("same".into(), 1)].into(),
+            set: [("r", value), ("same", 0)].map(|(k, v)| (k.into(), Json::of(&v).unwrap())).into(),
+            add: [("s".into(), members.iter().map(|&it| it.into()).collect())].into(),
+            ..RowChanges::default()
+        };
+        let (part, all) = (changes(1, 1, &["a"]), changes(11, 2, &["a", "b"]));
+        let rest = serde_json::to_string(&all.clone().without(&part)).unwrap();
+        assert_eq!(rest, r#"{"set":{"r":2},"incr":{"n":10},"add":{"s":["b"]}}"#);
+
+        let deleted = RowChanges { deleted: true, ..all };
+        assert_eq!(deleted.clone().without(&part), deleted);
+        assert_eq!(deleted.clone().without(&deleted), RowChanges::default());
     }
 }

@@ -7,9 +7,10 @@ use serde::Serialize;
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::Tide;
 use tidemark_bucket::sst::{Block, InMemorySst, Source};
-use tidemark_crdt::{ElementRange, RowChanges, RowKey, Span, TideNo};
+use tidemark_crdt::{ElementRange, Row, RowChanges, RowKey, Span, TideNo};
 use tidemark_places::Places;
 
+use super::ahead::{Ahead, extra_tide};
 use super::gathered::{Gathered, TAKEOVER_TIMEOUT, wait_for_saved};
 use super::moment::last_tide;
 use super::tides::Tides;
@@ -39,22 +40,45 @@ pub async fn print(
     mut out: impl Write,
 ) -> Result<u64> {
     let (after, _) = last_tide(places, from).await?;
-    let (mut tides, is_whole) = between(places, after, to).await?;
-    let (mut lines, mut text) = (0, Vec::new());
-    while let Some(tide) = tides.next().await? {
-        let time = &format_time(tide.time_ms());
-        for_each_block(&tide, rows, |sst, block| {
-            for at in (0..block.count()).filter(|&at| rows.contains(block.key(at))) {
-                let key = &row_key(sst, block.key(at))?;
-                let changes = sst.row(&block.value(at), &ElementRange::ALL)?.into_changes();
-                let (tide, table, key) = (tide.header.tide, key.table(), key.key());
-                serde_json::to_writer(&mut text, &Line { tide, time, table, key, changes })
-                    .expect("a vector takes any bytes");
-                text.push(b'\n');
-                lines += 1;
-            }
-            out.write_all(&text).map(|()| text.clear()).map_err(Error::Output)
+    let mut ahead = Ahead::default();
+    if let Some(extra) = extra_tide(places, from).await? {
+        let mut deltas = Vec::new();
+        for_each_row(&extra, rows, |key, delta| {
+            deltas.push((key, delta));
+            Ok(())
         })?;
+        ahead = Ahead::new(&extra.header, deltas);
+    }
+    let (mut tides, is_whole) = between(places, after, to).await?;
+    let mut last = match to {
+        Some(to) => extra_tide(places, to).await?,
+        None => None,
+    };
+    let mut lines = 0;
+    let mut print_line = |(tide, time): &(TideNo, String), key: &RowKey, changes| {
+        let line = Line { tide: *tide, time, table: key.table(), key: key.key(), changes };
+        let mut text = serde_json::to_vec(&line).expect("a vector takes any bytes");
+        text.push(b'\n');
+        lines += 1;
+        out.write_all(&text).map_err(Error::Output)
+    };
+    let mut when = (after, String::new());
+    while let Some(tide) = tides.next().await?.or_else(|| last.take()) {
+        when = (tide.header.tide, format_time(tide.time_ms()));
+        for_each_row(&tide, rows, |key, delta| {
+            ahead.pass(&key, delta).map_or(Ok(()), |changes| print_line(&when, &key, changes))
+        })?;
+        if ahead.is_reached_by(&tide.header) {
+            ahead.take_rest().try_for_each(|(key, rest)| print_line(&when, &key, rest))?;
+        }
+    }
+    // The tide that has reached the snapshot is not read if it has no rows.
+    for (key, rest) in ahead.take_rest().filter(|_| is_whole.is_ok()) {
+        if to.is_some() {
+            let why = format!("`--to` may lack some writes of {from}; give a later one");
+            return Err(Error::Refused(why));
+        }
+        print_line(&when, &key, rest)?;
     }
     out.flush().map_err(Error::Output)?;
     is_whole.map(|()| lines)
@@ -107,6 +131,19 @@ async fn walk_to_now(store: &Store) -> Result<(Walk, Result<()>)> {
             (walk, Err(Error::Refused(why)))
         }
         Err(error) => (Walk::to_end(store, &mut ()).await?, Err(error)),
+    })
+}
+
+/// Calls `visit` with the delta of each of `rows` in `tide`.
+fn for_each_row(
+    tide: &Tide,
+    rows: &Selection,
+    mut visit: impl FnMut(RowKey, Row) -> Result<()>,
+) -> Result<()> {
+    for_each_block(tide, rows, |sst, block| {
+        (0..block.count()).filter(|&at| rows.contains(block.key(at))).try_for_each(|at| {
+            visit(row_key(sst, block.key(at))?, sst.row(&block.value(at), &ElementRange::ALL)?)
+        })
     })
 }
 

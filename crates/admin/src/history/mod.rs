@@ -6,6 +6,7 @@
 //! - [`restore`] makes a new database of such a version, and [`changes`] prints what came between two.
 //! - `cost` says how much all this keeps.
 
+mod ahead;
 mod at;
 pub mod changes;
 mod cost;

@@ -83,17 +83,7 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
     let head = walk.decided().clone();
     let manifest = &walk.manifest;
     let tide = match *at {
-        At::Snapshot(ref name) => {
-            let moment = Moment::of_snapshot(places, named(manifest, name)?).await?;
-            if moment.span().upto > moment.tide {
-                return Err(Error::Refused(format!(
-                    "{at} was made while nobody gathered, and has some writes of later tides, so no \
-                     list of changes fits it exactly; give tide:{} for the last tide that it has whole",
-                    moment.tide
-                )));
-            }
-            moment.tide
-        }
+        At::Snapshot(ref name) => named(manifest, name)?.tide,
         At::Tide(tide) => tide,
         At::Time(time_ms) => {
             let pin = manifest.history.automatic().rfind(|pin| pin.time_ms <= time_ms);

@@ -198,7 +198,7 @@ async fn the_past_is_exported_by_name_or_time_and_changes_lists_what_came_since(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn changes_refuses_a_snapshot_that_has_writes_of_later_tides() {
+async fn changes_counts_each_write_once_around_a_snapshot_that_has_writes_of_later_tides() {
     let (operator, mut client) = database().await;
     operator.cluster.kill(COMPACTOR).await.unwrap();
     client.write([row("a").incr("n", 1)]).await.unwrap();
@@ -207,7 +207,18 @@ async fn changes_refuses_a_snapshot_that_has_writes_of_later_tides() {
     assert!(
         operator.succeeds(&format!("export {DB} --at ahead --prefix a"), "").contains(r#""n":1"#)
     );
-    assert!(operator.fails(&format!("changes {DB} --from ahead"), "").contains("nobody gathered"));
+    assert!(operator.fails(&format!("changes {DB} --from ahead"), "").contains("a gatherer"));
+
+    operator.cluster.restart(COMPACTOR).await.unwrap();
+    operator.cluster.restart(REPLICA).await.unwrap();
+    operator.cluster.wait_ready(REPLICA).await.unwrap();
+    client.write([row("a").incr("n", 10)]).await.unwrap();
+    for (span, by) in [("--from ahead", 10), ("--from tide:1 --to ahead", 1)] {
+        let lines = operator.succeeds(&format!("changes {DB} {span} --prefix a"), "");
+        let line: serde_json::Value = serde_json::from_str(&lines).unwrap();
+        assert_eq!(line["incr"], json!({"n": by}), "{span}");
+    }
+    assert_eq!(operator.succeeds(&format!("changes {DB} --from ahead --to ahead"), ""), "");
 }
 
 #[tokio::test(flavor = "multi_thread")]

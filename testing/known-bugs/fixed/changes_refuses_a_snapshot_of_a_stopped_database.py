@@ -1,7 +1,7 @@
-"""`changes --from NAME` refuses a snapshot that was made while nobody gathered. Breaks H4.
+"""`changes --from NAME` takes a snapshot that was made while nobody gathered (H4).
 
-Such a snapshot has saved writes that a later tide joins with others, and a tide does not keep its
-writes apart. CONTROL=1 lets the compactor run.
+Such a snapshot has saved writes of a later tide, which must not be listed. CONTROL=1 lets the
+compactor run.
 """
 
 import os
