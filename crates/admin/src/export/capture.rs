@@ -69,6 +69,7 @@ pub(super) async fn capture(
     if let Some(at) = &options.at {
         return Box::pin(capture_earlier(store, at, options, format, &scratch, progress)).await;
     }
+    let store = &store.across_move().await?;
     let fetch =
         |file, missing| fetch(store.clone(), file, missing, scratch.clone(), options.clone());
     let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);

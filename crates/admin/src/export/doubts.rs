@@ -89,7 +89,7 @@ impl Ends<'_> {
 pub(super) async fn make_count(store: &Store, key: ObjectKey) -> Result<()> {
     let stored = async {
         match (store.quorum(), key) {
-            (Some(quorum), _) => store_in_second_place(store, quorum, key).await,
+            (Some(_), _) => store_in_each_list(store, key).await,
             (None, ObjectKey::Tide(term, tide)) => {
                 let held = store_from_copies(store.home(), &[TideId { term, tide }]).await?;
                 Ok(matches!(held[..], [Some(Slot::Filled(_) | Slot::Sealed(_))]))
@@ -104,6 +104,20 @@ pub(super) async fn make_count(store: &Store, key: ObjectKey) -> Result<()> {
         Err(_) => "the store has not taken it",
     };
     Err(BucketError::Unreachable(why.into()).into())
+}
+
+/// During a move the entry may belong to either list, so it counts once it does in both. The first
+/// round brings it to the places that they share.
+async fn store_in_each_list(store: &Store, key: ObjectKey) -> Result<bool, BucketError> {
+    let (lists, mut counts) = (store.each_list(), true);
+    for _ in &lists {
+        counts = true;
+        for list in &lists {
+            let quorum = list.quorum().expect("only a quorum is read beside a quorum");
+            counts &= store_in_second_place(list, quorum, key).await?;
+        }
+    }
+    Ok(counts)
 }
 
 async fn store_in_second_place(

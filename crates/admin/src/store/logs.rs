@@ -15,19 +15,6 @@ use super::{Holding, Store};
 
 const READ_CONCURRENCY: usize = 32;
 
-/// A tool reads one list of places, which during a move does not have everything yet.
-pub(crate) fn refuse_during_move(manifest: &Manifest) -> Result<()> {
-    let Manifest { places, header, .. } = manifest;
-    // A damaged log follows only once it has been repaired.
-    let has_followed = header.placement.version == places.version
-        && header.logs_to_move().all(|log| header.damaged_logs.contains(&log));
-    if places.is_moving() && !has_followed {
-        let why = "the database is moving to other places; run this again when that has ended";
-        return Err(Error::Misconfigured(why.into()));
-    }
-    Ok(())
-}
-
 /// What says where each term ends.
 #[derive(Clone)]
 pub(crate) enum Chain {
@@ -95,15 +82,6 @@ impl Store {
         let objects = self.read_each(quorum, key).await?.into_iter().filter_map(|(_, it)| it);
         let entries = Vec::from_iter(objects.filter(|it| it.holding == Holding::Entry));
         Ok(entries.windows(2).any(|pair| pair[0].stored.value != pair[1].stored.value))
-    }
-
-    /// The terms that have stored any tide so far. A gatherer does not wait until its term is
-    /// published, so this reads the votes.
-    pub(crate) async fn chain(&self) -> Result<Chain> {
-        let Some(quorum) = self.quorum() else { return Ok(Chain::Seals) };
-        let manifest = quorum.last_accepted().await?;
-        refuse_during_move(&manifest)?;
-        Ok(Chain::Listed(manifest))
     }
 
     /// The tides from the slot `first` on, with a seal that names each next term. `terms` have led to

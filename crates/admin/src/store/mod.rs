@@ -7,10 +7,12 @@
 //! - `merge` says which place's answer stands for all. No I/O.
 //! - `logs` reads segments and tides, and says what ends a log.
 //! - `files` finds the copies of a snapshot file.
+//! - `moving` reads in both lists of places during a move.
 
 mod files;
 mod logs;
 mod merge;
+mod moving;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,8 +28,10 @@ use tidemark_bucket::{
 use tidemark_places::{Answers, Kind, Place, Places, Quorum};
 
 pub(crate) use self::files::FileCopy;
-pub(crate) use self::logs::{Chain, refuse_during_move};
+pub(crate) use self::logs::Chain;
 pub(crate) use self::merge::{Holding, Object};
+use self::moving::OtherList;
+pub(crate) use self::moving::refuse_during_move;
 
 /// No region is this far away, so the only place that never answers sooner counts as silent.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -36,6 +40,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Store {
     places: Places,
+    /// See [`Self::across_move`].
+    other: Option<OtherList>,
     /// The places that have left some request unanswered.
     unreached: Arc<Mutex<BTreeSet<String>>>,
     /// The index of the last of those.
@@ -54,7 +60,7 @@ pub(crate) struct Held {
 impl From<&Places> for Store {
     fn from(places: &Places) -> Self {
         let (unreached, left_out, weak) = Default::default();
-        Self { places: places.clone(), unreached, left_out, weak }
+        Self { places: places.clone(), other: None, unreached, left_out, weak }
     }
 }
 
@@ -167,14 +173,14 @@ impl Store {
         quorum: &Quorum,
         key: ObjectKey,
     ) -> Result<Vec<(Place, Option<Object>)>> {
-        self.ask(quorum, Kind::read_of(key), |place| read_in(place, key)).await
+        self.ask_each_list(quorum, Kind::read_of(key), |place| read_in(place, key)).await
     }
 
     /// All of `folder`. An object has a seal's size if any place has a seal there.
     pub(crate) async fn list(&self, folder: Prefix) -> Result<Vec<Listed>> {
         let Some(quorum) = self.quorum() else { return self.home().list(folder, usize::MAX).await };
         let list = |place: Place| async move { place.bucket().list(folder, usize::MAX).await };
-        let listings = self.ask(quorum, Kind::List, list).await?;
+        let listings = self.ask_each_list(quorum, Kind::List, list).await?;
         let mut all = Vec::from_iter(listings.into_iter().flat_map(|(_, listed)| listed));
         all.sort_unstable_by_key(|object| (object.key, object.size));
         all.dedup_by_key(|object| object.key);
@@ -207,7 +213,7 @@ impl Store {
             return Ok(Vec::from_iter(self.home().head(key).await?));
         };
         let head = |place: Place| async move { place.bucket().head(key).await };
-        let sizes = self.ask(quorum, Kind::read_of(key), head).await?;
+        let sizes = self.ask_each_list(quorum, Kind::read_of(key), head).await?;
         Ok(sizes.into_iter().filter_map(|(_, size)| size).collect())
     }
 

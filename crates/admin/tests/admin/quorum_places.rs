@@ -17,7 +17,8 @@ use tidemark_places::{Places, find_database};
 use tidemark_replica::{Pull, Replica, RequestOptions};
 use tokio::time::{sleep, timeout};
 
-use crate::three_stores::{Stores, place, shows, write_rows};
+use crate::test_db::export_with;
+use crate::three_stores::{SavedRow, Stores, place, shows, write_rows};
 
 pub async fn quorum(settings: Settings) -> (Stores, Compactor, Replica) {
     let stores = Stores::with(settings).await;
@@ -132,14 +133,8 @@ async fn verify_and_repair_do_not_take_the_start_of_a_move_for_lost_votes() {
     write_rows(&replica, "a", 2).await;
     drop((compactor, replica));
 
-    let paris = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-    let connect = move |url: &str| stores.connect(url).or_else(|_| Ok(paris.clone()));
-    let find = async || {
-        let addresses = [Address::from(&place(0))];
-        let found = find_database(&addresses, |it| connect(&it.url)).await.unwrap();
-        let connect = connect.clone();
-        found.places(Places::new(found.bucket.clone(), move |it| connect(&it.url))).unwrap()
-    };
+    let paris = InMemory::new();
+    let find = async || find_with(&stores, &paris).await;
     let list = [place(0), place(1), "paris=s3://paris/db".parse().unwrap()];
     let error = set(&find().await, &list, &()).await.unwrap_err();
     assert!(error.to_string().contains("no compactor makes snapshots"), "{error}");
@@ -192,4 +187,62 @@ async fn a_move_that_waits_for_a_damaged_log_ends_after_a_repair() {
     assert!(!make_quorum(&find().await, &()).await.unwrap().after.is_moving());
     let strong = RequestOptions { pull: Pull::Strong, ..Default::default() };
     assert!(shows(&replica, kept.last().unwrap(), &strong).await);
+}
+
+/// As [`Stores::find`], with a `fourth` store for any other URL.
+async fn find_with(stores: &Stores, fourth: &InMemory) -> Places {
+    let (stores, fourth) = (stores.clone(), Arc::new(fourth.clone()));
+    let connect = move |url: &str| {
+        stores.connect(url).or_else(|_| Ok(Bucket::new(fourth.clone(), Env::system(0))))
+    };
+    let addresses = [Address::from(&place(0))];
+    let found = find_database(&addresses, |it| connect(&it.url)).await.unwrap();
+    found.places(Places::new(found.bucket.clone(), move |it| connect(&it.url))).unwrap()
+}
+
+async fn assert_exported(places: &Places, saved: &[SavedRow]) {
+    let (rows, _) = export_with(places, &Default::default(), Arc::new(())).await.unwrap();
+    assert!(!saved.is_empty());
+    for SavedRow { key, .. } in saved {
+        assert!(rows.contains(&format!(r#""key":"{key}","#)), "{key} is missing");
+    }
+    assert!(rows.lines().all(|line| line.contains(r#"{"n":1}"#)), "{rows}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_has_every_write_while_a_move_between_quorums_waits_for_a_compactor() {
+    let (stores, compactor, replica) = quorum(Settings::DEFAULT).await;
+    drop(compactor);
+    let mut saved = write_rows(&replica, "a", 1).await;
+    drop(replica);
+    let paris = InMemory::new();
+    let find = async || find_with(&stores, &paris).await;
+    let list = [place(0), place(1), "paris=s3://paris/db".parse().unwrap()];
+    let error = set(&find().await, &list, &()).await.unwrap_err();
+    assert!(error.to_string().contains("no compactor makes snapshots"), "{error}");
+    assert_exported(&find().await, &saved).await;
+
+    // A replica now gathers in the new list, and no snapshot covers the old one.
+    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
+    let replica = Replica::start(find().await, disk, Default::default()).await.unwrap();
+    replica.ready().await;
+    saved.extend(write_rows(&replica, "b", 2).await);
+    assert!(!find().await.home().manifest().await.unwrap().value.covers_move());
+    assert_exported(&find().await, &saved).await;
+    saved.extend(write_rows(&replica, "c", 1).await);
+    drop(replica);
+    assert_exported(&find().await, &saved).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_has_every_write_of_a_stopped_home_that_has_begun_to_become_a_quorum() {
+    let stores = Stores::new().await;
+    let (compactor, replica) = stores.serve(0).await;
+    let saved = write_rows(&replica, "a", 3).await;
+    drop((compactor, replica));
+    let error = make_quorum(&stores.find(0).await.unwrap(), &()).await.unwrap_err();
+    assert!(error.to_string().contains("no compactor makes snapshots"), "{error}");
+    for given in [0, 2] {
+        assert_exported(&stores.find(given).await.unwrap(), &saved).await;
+    }
 }

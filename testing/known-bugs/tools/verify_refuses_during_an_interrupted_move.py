@@ -1,6 +1,6 @@
-"""While a move has begun and no compactor runs, no backup can be made. Breaks O1.
+"""While a move has begun and no compactor runs, `verify` refuses. Breaks O3.
 
-A command reads one list of places, and during a move the logs lie in two. CONTROL=1 begins no move.
+It reads one list of places, and during a move the logs lie in two. CONTROL=1 begins no move.
 """
 
 import os
@@ -19,5 +19,5 @@ if not os.environ.get("CONTROL"):
     places = f"us-east={DATABASE_URL}", "london=s3://london/db", "paris=s3://paris/db"
     moved = rig.execute("places", "set", "--bucket", DATABASE_URL, *places)
     premise("has not ended" in moved.stderr, f"the move begins and does not end: {moved.stderr}")
-done = rig.cli("export")
-verdict('"k"' not in done.stdout, f"export exits with {done.returncode}: {done.stderr.strip()}")
+done = rig.cli("verify")
+verdict("is moving" in done.stderr, f"verify exits with {done.returncode}: {done.stderr.strip()}")
