@@ -28,6 +28,20 @@ pub(super) async fn write_first(client: &mut Client, ops: &Ops, key: &str) -> Re
     }
 }
 
+/// Uses up the write's key, if this run is about to give one of its counters a value in another way.
+/// The write may still be on its way, and no condition tells a counter that is back at zero from none.
+pub(super) async fn cancel_first(client: &mut Client, ops: &Ops, key: String) -> Result<(), Error> {
+    let (found, _) = live::read(client, &ops.ids()).await?;
+    let lacks_counter = ops.rows.iter().zip(&found).any(|((_, changes), row)| {
+        let mut fields = changes.iter().filter_map(addend);
+        fields.any(|(field, _)| row.as_ref().is_none_or(|row| !row.counters.contains_key(field)))
+    });
+    if lacks_counter {
+        probe(client, &ops.ids(), Some(key)).await?;
+    }
+    Ok(())
+}
+
 /// A counter that the changes to these `rows` would add to, and that was `found` in them.
 pub(super) fn existing_counter<'a>(
     rows: &'a [(RowId, Vec<Change>)],

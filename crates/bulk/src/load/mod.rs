@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 
 use self::file::batches;
 pub use self::file::{Checked, check};
-use self::first::{First, probe, write_first};
+use self::first::{First, cancel_first, probe, write_first};
 use self::missing::write_missing;
 pub use self::survey::{Surveyed, survey};
 use crate::Error;
@@ -126,7 +126,10 @@ async fn write(
         return Ok(client.write(encode(&ops.rows)).await.map(|_| None)?);
     }
     let saved_in = match existing {
-        Existing::Keep => None,
+        Existing::Keep => {
+            cancel_first(&mut client, &ops, key).await?;
+            None
+        }
         Existing::Add(born) => {
             add(&mut client, &ops, format!("tidemark:{born}.{key}"), is_made).await?
         }

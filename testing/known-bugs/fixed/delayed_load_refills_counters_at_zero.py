@@ -1,12 +1,7 @@
-"""A delayed write of `load` repeats what another run has loaded, if the counter is back at 0.
+"""A delayed write of `load` does not repeat what another run has loaded (O19).
 
-Promise O19: a load counts nothing twice.
-
-Cause: `bounds` (crates/bulk/src/load/first.rs) has no condition that tells a counter at zero from
-none. While the write is on its way, a run with `--keep-counters` must load its rows, and all of
-them must go back to zero.
-
-CONTROL=1 leaves one in stock.
+While the write is on its way, a run with `--keep-counters` loads its rows, and their counters go
+back to zero. CONTROL=1 leaves one in stock.
 """
 
 import os
