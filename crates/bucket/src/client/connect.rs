@@ -1,5 +1,6 @@
 //! Building an S3, Google Cloud Storage or Azure client from a bucket's URL.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,11 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
+use parking_lot::Mutex;
 use url::Url;
 
 use super::counters::Counters;
-use super::credentials::refreshed;
+use super::credentials::Credentials;
 use super::hedge::Sender;
 use super::pool::{Connector, Descriptors, PoolContext, UserFileConnector};
 use super::signer::Signer;
@@ -27,20 +29,32 @@ const TIMEOUT: (ClientConfigKey, &str) = (ClientConfigKey::Timeout, "1h");
 /// The timeout for one part of a user's file.
 const OBJECT_TIMEOUT: &str = "10m";
 
+/// The credentials of a database's buckets, by the name and the URL of their place.
+type CredentialsByPlace = Mutex<BTreeMap<(Option<String>, String), Arc<Credentials>>>;
+
 /// What the clients of one bucket share.
 #[derive(Clone)]
 pub(super) struct Resources {
     counters: Arc<Counters>,
     descriptors: Arc<Descriptors>,
+    credentials: Arc<CredentialsByPlace>,
 }
 
 impl Resources {
-    fn new(address: &Address, descriptors: Arc<Descriptors>) -> Self {
-        Self { counters: Arc::new(Counters::new(address.place.as_deref())), descriptors }
+    fn new(
+        address: &Address,
+        descriptors: Arc<Descriptors>,
+        credentials: Arc<CredentialsByPlace>,
+    ) -> Self {
+        Self {
+            counters: Arc::new(Counters::new(address.place.as_deref())),
+            descriptors,
+            credentials,
+        }
     }
 
     pub fn of_home(address: &Address) -> Self {
-        Self::new(address, Descriptors::of_home())
+        Self::new(address, Descriptors::of_home(), Arc::default())
     }
 }
 
@@ -70,14 +84,14 @@ impl Bucket {
     /// with this one. Fails unless this client too was made from a URL.
     pub fn connect_to_place(&self, place: &PlaceInfo) -> Result<Self> {
         place.check().map_err(Error::Misconfigured)?;
-        if self.shared.origin.is_none() {
+        let Some((_, own)) = &self.shared.origin else {
             return Err(Error::Misconfigured("this process was given only one store".into()));
-        }
+        };
         let (address, env) = (Address::from(place), self.env().clone());
         let client = Self::connect_with(
             &address.variables(),
             &address,
-            Resources::new(&address, Descriptors::of_mirror()),
+            Resources::new(&address, Descriptors::of_mirror(), own.credentials.clone()),
             env,
         )?;
         let is_patient = self.shared.sender.retries_while_throttled();
@@ -97,8 +111,11 @@ impl Bucket {
     ) -> Result<Self> {
         let url = &address.url;
         check_endpoint(url, variables)?;
-        let Resources { counters, descriptors } = resources.clone();
-        let sender = Sender::new(env.clone(), Some(counters.clone()));
+        let Resources { counters, descriptors, credentials } = resources.clone();
+        let place = (address.place.clone(), url.clone());
+        let credentials = credentials.lock().entry(place).or_default().clone();
+        let mut sender = Sender::new(env.clone(), Some(counters.clone()));
+        sender.credentials = credentials.flags.clone();
         let context = PoolContext {
             clock: StoreClock::new(env.clone()),
             credentials: sender.credentials.clone(),
@@ -106,7 +123,7 @@ impl Bucket {
             descriptors,
             signer: None,
         };
-        let store = open(url, variables, &env, &context).map_err(|why| {
+        let store = open(url, variables, &env, &context, &credentials).map_err(|why| {
             Error::Misconfigured(format!(
                 "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
@@ -263,6 +280,7 @@ fn open(
     variables: &Variables,
     env: &Env,
     context: &PoolContext,
+    credentials: &Credentials,
 ) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
@@ -272,7 +290,7 @@ fn open(
             // Building a store is the only way to get the source of its credentials.
             let standard = builder.clone().with_http_connector(Connector::Standard);
             let new_source = move || Ok(standard.clone().build()?.credentials().clone());
-            let credentials = refreshed(Box::new(new_source), &context.credentials, env)?;
+            let credentials = credentials.provider(Box::new(new_source), env)?;
             let (builder, signer) =
                 $sign(builder.with_credentials(credentials.clone()), credentials);
             let builder = builder

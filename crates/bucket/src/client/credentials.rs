@@ -8,6 +8,7 @@
 //! A source may hold a token that has expired, because the machine was suspended or its clock is
 //! wrong. So when the store rejects a request, a new source is asked.
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
@@ -62,8 +63,34 @@ impl CredentialFlags {
     }
 }
 
+/// The credentials of one bucket. All of a process's clients of it share them, so that one which has
+/// been idle has a token too.
+#[derive(Default)]
+pub(super) struct Credentials {
+    pub flags: Arc<CredentialFlags>,
+    /// A [`Provider`] of the bucket's cloud.
+    provider: Mutex<Option<Box<dyn Any + Send>>>,
+}
+
+impl Credentials {
+    /// The provider that the first call made from its `new_source`.
+    pub fn provider<T: Send + Sync + 'static>(
+        &self,
+        new_source: NewSource<T>,
+        env: &Env,
+    ) -> object_store::Result<Provider<T>> {
+        let mut shared = self.provider.lock();
+        if let Some(provider) = shared.as_ref().and_then(|it| it.downcast_ref::<Provider<T>>()) {
+            return Ok(provider.clone());
+        }
+        let provider = refreshed(new_source, &self.flags, env)?;
+        *shared = Some(Box::new(provider.clone()));
+        Ok(provider)
+    }
+}
+
 /// The credentials of the sources that `new_source` makes, refreshed in the background.
-pub(super) fn refreshed<T: Send + Sync + 'static>(
+fn refreshed<T: Send + Sync + 'static>(
     new_source: NewSource<T>,
     flags: &Arc<CredentialFlags>,
     env: &Env,
