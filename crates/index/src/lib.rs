@@ -40,7 +40,7 @@ mod upkeep;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};
-pub use self::order::are_equal;
+pub use self::order::{are_equal, encode_number};
 pub use self::page_cache::PageCache;
 pub use self::recent_rows::RecentRows;
 pub use self::selection::Selection;

@@ -124,7 +124,7 @@ fn encode_text(tag: Tag, utf8: &[u8], out: &mut Vec<u8>) {
 
 /// Encodes a number exactly, as `0.DIGITS` times a power of ten. A float could not tell large
 /// integers apart.
-fn encode_number(json: &str, out: &mut Vec<u8>) {
+pub fn encode_number(json: &str, out: &mut Vec<u8>) {
     let magnitude = json.trim_start_matches('-');
     let (mantissa, power) = magnitude.split_once(['e', 'E']).unwrap_or((magnitude, "0"));
     let digits = mantissa.trim_matches(['0', '.']);

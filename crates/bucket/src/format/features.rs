@@ -27,10 +27,13 @@ impl Features {
     pub const QUORUM: Self = Self(1 << 2);
     /// The receipts of limited tokens are stored by the rows of their writes, and not by the limits.
     pub const KEYS_BY_ROWS: Self = Self(1 << 3);
+    /// A receipt's checksum covers the value of each decimal number, and not its text.
+    pub const DECIMALS_BY_VALUE: Self = Self(1 << 6);
     /// Changes nothing in the format. Only tests of upgrades switch it on.
     pub const TEST: Self = Self(1 << 63);
     /// The features that this version of the program implements.
-    const IMPLEMENTED: Self = Self(Self::FORMAT_4.0 | Self::QUORUM.0 | Self::KEYS_BY_ROWS.0);
+    const IMPLEMENTED: Self =
+        Self(Self::FORMAT_4.0 | Self::QUORUM.0 | Self::KEYS_BY_ROWS.0 | Self::DECIMALS_BY_VALUE.0);
 
     /// The features that this process understands.
     pub fn known() -> Self {
@@ -82,6 +85,7 @@ impl fmt::Display for Features {
             Self::FORMAT_4 => "format 4".into(),
             Self::QUORUM => "quorum".into(),
             Self::KEYS_BY_ROWS => "keys by rows".into(),
+            Self::DECIMALS_BY_VALUE => "decimals by value".into(),
             _ => format!("feature {bit}"),
         };
         let names: Vec<String> = bits.map(name).collect();

@@ -48,14 +48,12 @@ impl RecentKeys {
         self.open_from
     }
 
-    /// How `key` took the fast path, if it did and that path is still open. Under an alias, only the
-    /// request with `checksum` counts.
-    pub fn in_own_log(&self, key: &WriteKey, checksum: u64) -> Option<FastWrite> {
+    /// How `key` took the fast path, if it did and that path is still open. Under an alias, only a
+    /// request whose checksum `is_same` counts.
+    pub fn in_own_log(&self, key: &WriteKey, is_same: impl Fn(u64) -> bool) -> Option<FastWrite> {
         let keys = self.fast.get(&key.born())?;
         let mut by_alias = key.aliases().iter().filter_map(|row| keys.get(row));
-        keys.get(key.receipt_row())
-            .or_else(|| by_alias.find(|it| it.1.checksum == checksum))
-            .copied()
+        keys.get(key.receipt_row()).or_else(|| by_alias.find(|it| is_same(it.1.checksum))).copied()
     }
 
     pub fn add_to_own_log(&mut self, key: &WriteKey, position: Position, receipt: Receipt) {

@@ -64,7 +64,8 @@ impl KeyedAttempt<'_> {
             .iter()
             .map(|row| Receipt::from_row(row).filter(|it| !it.has_expired(&header.keys)));
         let own = receipts.next().flatten();
-        let receipt = own.or_else(|| receipts.flatten().find(|it| it.checksum == self.checksum));
+        let receipt =
+            own.or_else(|| receipts.flatten().find(|it| self.checksums.contains(it.checksum)));
         self.looked_up = Some((rows, header.tide));
         receipt.map_or(ReceiptLookup::Absent, ReceiptLookup::Found)
     }

@@ -1,12 +1,6 @@
-"""A write that Python has saved is sent again from TypeScript, with the same key and values. It
-ends as `WriteRefused`, "will never appear", if a value is a small number such as 0.00005.
-Breaks C2 ("any process can safely send the write again") and K3 (only a different write gets
-`key_reused`). The manual names `1` and `1.0`, but here the caller cannot choose the spelling:
-Python sends `5e-05`.
+"""A write that Python has saved is replayed when TypeScript sends it again (C2, K3).
 
-Cause: the clients encode numbers as their languages do (`_scalar` in _json.py, `scalar` in
-json.ts), and a key's fingerprint takes a number's text, although `equals` takes its value. It
-needs `scripts/build-typescript`. CONTROL=1 uses 0.5."""
+Python spells its value `5e-05`. It needs `scripts/build-typescript`. CONTROL=1 uses 0.5."""
 
 import os
 import subprocess
