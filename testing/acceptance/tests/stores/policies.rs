@@ -97,7 +97,11 @@ async fn no_role_can_do_more() -> Result<()> {
 
     for (role, may_not_put, may_not_delete) in [
         ("reader", &everything[..], &everything[..]),
-        ("replica", &[ObjectKey::Scratch(1)], &[ObjectKey::Manifest, tide, file]),
+        (
+            "replica",
+            &[ObjectKey::Scratch(1), ObjectKey::LossReport(Nonce(1)), ObjectKey::TurnRequest],
+            &[ObjectKey::Manifest, tide, file],
+        ),
         ("compactor", &[ObjectKey::Join(Nonce(1))], &[ObjectKey::Manifest]),
         ("operator", &[ObjectKey::Join(Nonce(1))], &[ObjectKey::Manifest, segment, tide]),
     ] {
