@@ -11,3 +11,5 @@
 **Cost.** A few more system calls for each read of a blocking watch.
 
 **Found by** an independent test of the clients.
+
+**A later change to its test.** The test stopped at the row that was written last. A resumed watch may deliver its replica's newest write first, and did so in 5 of 40 runs, with nothing lost. The test now waits for all four rows.

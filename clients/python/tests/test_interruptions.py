@@ -41,7 +41,8 @@ def test_a_scan_goes_on_after_a_failure(cluster: Cluster, connect_python: type[C
 def test_an_exception_while_a_watch_takes_bytes_loses_no_event(
     cluster: Cluster, connect_python: type[Client], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    db = connect_python(cluster.start(1, latency="none"))
+    urls = cluster.start(1, latency="none")
+    db = connect_python(urls)
     feed = WatchCursor.feed
 
     def interrupted(cursor: WatchCursor, chunk: bytes) -> None:
@@ -57,10 +58,14 @@ def test_an_exception_while_a_watch_takes_bytes_loses_no_event(
             next(watch)
         db.write([RowId("t", "last").incr("n")])
         seen: set[str] = set()
-        while "last" not in seen:
+        # Rows come in any order. If one is lost, a later write ends the wait for it.
+        late = threading.Timer(30, lambda: Client(urls).write([RowId("t", "late").incr("n")]))
+        late.start()
+        while "late" not in seen and seen != {*KEYS, "last"}:
             event = next(watch)
             assert isinstance(event, Change)
             seen.add(event.key)
+        late.cancel()
     assert seen == {*KEYS, "last"}
 
 
