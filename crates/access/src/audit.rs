@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{Code, Outcome};
 use tidemark_crdt::{Change, Op, Position};
-use tidemark_http::{Budget, Problem};
+use tidemark_http::{Budget, Permit, Problem};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -24,6 +24,10 @@ use crate::tokens::Grant;
 
 /// The most bytes of lines that may wait for the disk.
 const MAX_QUEUED_SIZE: usize = 32 << 20;
+/// If the rows of a refused write take more bytes than this, its line has only one operation.
+const MAX_REFUSED_SIZE: usize = 4 << 10;
+/// About the bytes of a line, without its rows and its token's name.
+const LINE_OVERHEAD: usize = 160;
 
 /// A file of audit records.
 pub struct AuditLog {
@@ -38,8 +42,11 @@ pub struct AuditLog {
 pub struct AuditedWrite<'a> {
     log: &'a AuditLog,
     id: String,
-    token: &'a str,
+    grant: &'a Grant,
     rows: Box<RawValue>,
+    /// What a `refused` line has in place of large `rows`, and how many operations that omits.
+    excerpt: Option<(Box<RawValue>, usize)>,
+    has_attempt: bool,
     outcome: Event,
 }
 
@@ -60,6 +67,8 @@ struct Line<'a> {
     #[serde(flatten)]
     event: Event,
     rows: &'a RawValue,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    omitted_ops: Option<usize>,
 }
 
 #[derive(Serialize)]
@@ -74,6 +83,7 @@ impl AuditLog {
     pub fn open(path: &Path) -> Result<Self> {
         let (file, (jobs, queue)) = (open_file(path)?, mpsc::channel());
         let health = Arc::<Health>::default();
+        health.measure_space(&file);
         let reported = health.clone();
         std::thread::Builder::new()
             .name("audit".into())
@@ -94,32 +104,32 @@ impl AuditLog {
 
     /// Waits until all lines so far have been written, or have failed.
     pub async fn flush(&self) {
-        self.append(Vec::new()).await.ok();
+        self.append(Vec::new(), self.queued.empty()).await.ok();
     }
 
-    /// Starts the record of a write of `ops`. It names rows and fields, but no values.
-    pub fn record<'a>(&'a self, grant: &'a Grant, ops: &[Op]) -> AuditedWrite<'a> {
-        let mut rows = BTreeMap::<_, Vec<_>>::new();
-        for op in ops {
-            rows.entry(&op.row).or_default().push(describe(&op.change));
+    /// Starts the record of a write of `ops`. It names rows and fields, but no values. Fails if the
+    /// token has used its share of a disk that is nearly full.
+    pub fn record<'a>(&'a self, grant: &'a Grant, ops: &[Op]) -> Result<AuditedWrite<'a>, Problem> {
+        let rows = encode_rows(ops);
+        let size = 2 * (LINE_OVERHEAD + grant.name.len() + rows.get().len());
+        if grant.must_share() && !self.health.space.lock().take(grant.id, size as u64) {
+            self.check()?;
+            return Err(Problem::too_many("writes of this token are in a nearly full audit log"));
         }
-        let rows =
-            rows.into_iter().map(|(row, ops)| Row { table: row.table(), key: row.key(), ops });
-        AuditedWrite {
+        Ok(AuditedWrite {
             log: self,
             id: format!("{:016x}", rand::random::<u64>()),
-            token: &grant.name,
-            rows: to_raw_value(&Vec::from_iter(rows)).expect("these are strings"),
+            grant,
+            excerpt: (rows.get().len() > MAX_REFUSED_SIZE).then(|| excerpt(grant, ops)),
+            rows,
+            has_attempt: false,
             outcome: Event::Unknown,
-        }
+        })
     }
 
-    fn append(&self, line: Vec<u8>) -> oneshot::Receiver<()> {
+    fn append(&self, line: Vec<u8>, permit: Permit) -> oneshot::Receiver<()> {
         let (sender, written) = oneshot::channel();
-        match self.queued.take(line.len()) {
-            Some(permit) => self.send(Job::Append(line, permit, sender)),
-            None => count_failure(),
-        }
+        self.send(Job::Append(line, permit, sender));
         written
     }
 
@@ -130,12 +140,14 @@ impl AuditLog {
 
 impl AuditedWrite<'_> {
     /// Logs that the write is about to be tried. If this fails, it must not be.
-    pub async fn log_attempt(&self, deadline: Instant) -> Result<(), Problem> {
+    pub async fn log_attempt(&mut self, deadline: Instant) -> Result<(), Problem> {
         if self.log.health.is_hanging() {
             count_failure();
             return Err(refusal());
         }
-        let written = timeout_at(deadline, self.log(Event::Attempt)).await;
+        let written = self.log(Event::Attempt)?;
+        self.has_attempt = true;
+        let written = timeout_at(deadline, written).await;
         if written.is_err() && self.log.health.is_hanging() {
             count_failure();
         }
@@ -154,23 +166,60 @@ impl AuditedWrite<'_> {
         }
     }
 
-    fn log(&self, event: Event) -> oneshot::Receiver<()> {
+    fn log(&self, event: Event) -> Result<oneshot::Receiver<()>, Problem> {
         let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-        let line = Line { time, id: &self.id, token: self.token, event, rows: &self.rows };
+        let (rows, omitted_ops) = match (event, &self.excerpt) {
+            (Event::Refused { .. }, Some((rows, omitted))) => (rows, Some(*omitted)),
+            _ => (&self.rows, None),
+        };
+        let line = Line { time, id: &self.id, token: &self.grant.name, event, rows, omitted_ops };
         let mut line = serde_json::to_vec(&line).expect("these are strings and numbers");
         line.push(b'\n');
-        self.log.append(line)
+        let permit = self.room_in_queue(line.len())?;
+        Ok(self.log.append(line, permit))
+    }
+
+    /// The outcome of an attempt is never dropped. The attempts bound how many of those wait.
+    fn room_in_queue(&self, size: usize) -> Result<Permit, Problem> {
+        let all = &self.log.queued;
+        let own = self.grant.must_share().then(|| self.grant.usage.share_of_audit_bytes(all));
+        match own.as_ref().unwrap_or(all).take(size) {
+            Some(permit) => Ok(permit),
+            None if self.has_attempt => Ok(all.empty()),
+            None if all.has_room_for(size) => {
+                Err(Problem::too_many("writes of this token wait for the audit log"))
+            }
+            None => {
+                count_failure();
+                Err(refusal())
+            }
+        }
     }
 }
 
 impl Drop for AuditedWrite<'_> {
     fn drop(&mut self) {
-        self.log(self.outcome);
+        self.log(self.outcome).ok();
     }
 }
 
 fn refusal() -> Problem {
     Problem::new(Code::NotReady, "this replica cannot write its audit log; use another")
+}
+
+fn encode_rows<'a>(ops: impl IntoIterator<Item = &'a Op>) -> Box<RawValue> {
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    for op in ops {
+        rows.entry(&op.row).or_default().push(describe(&op.change));
+    }
+    let rows = rows.into_iter().map(|(row, ops)| Row { table: row.table(), key: row.key(), ops });
+    to_raw_value(&Vec::from_iter(rows)).expect("these are strings")
+}
+
+/// The first operation that is beyond the token's limits, or else the first of all.
+fn excerpt(grant: &Grant, ops: &[Op]) -> (Box<RawValue>, usize) {
+    let forbidden = ops.iter().find(|op| grant.scope.check(&op.row).is_err());
+    (encode_rows(forbidden.or(ops.first())), ops.len() - 1)
 }
 
 fn describe(change: &Change) -> String {

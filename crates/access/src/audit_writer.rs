@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tidemark_http::Permit;
 use tokio::sync::oneshot;
 
+use crate::audit_space::Space;
+
 /// The file hangs if one write or sync takes longer than this.
 const HANG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last line that failed is tried again this often. A replica that is not ready gets no writes,
@@ -30,6 +32,7 @@ pub(crate) enum Job {
 pub(crate) struct Health {
     is_failing: AtomicBool,
     busy_since: Mutex<Option<Instant>>,
+    pub space: Mutex<Space>,
 }
 
 impl Health {
@@ -39,6 +42,16 @@ impl Health {
 
     pub fn is_hanging(&self) -> bool {
         self.busy_since.lock().is_some_and(|since| since.elapsed() > HANG_TIMEOUT)
+    }
+
+    /// A pipe or a terminal has no space to run out of.
+    pub fn measure_space(&self, file: &File) {
+        let is_file = file.metadata().is_ok_and(|it| it.is_file());
+        let disk = rustix::fs::fstatvfs(file).ok().filter(|_| is_file);
+        let [free, total] = disk.map_or([0; 2], |disk| {
+            [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize))
+        });
+        self.space.lock().observe(free, total);
     }
 
     /// Runs one operation on the file. Returns whether it succeeded.
@@ -67,6 +80,7 @@ pub(crate) fn run_jobs(file: File, jobs: &Receiver<Job>, health: &Health) {
             Err(RecvTimeoutError::Timeout) if health.is_failing() => {
                 writer.failed.take().into_iter().for_each(|line| _ = writer.append(line));
             }
+            Err(RecvTimeoutError::Timeout) if health.space.lock().is_short() => {}
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => return,
         }
@@ -89,6 +103,7 @@ impl Writer<'_> {
             Job::Switch(next) => {
                 self.sync();
                 self.file = next;
+                *self.health.space.lock() = Space::default();
             }
             Job::Append(line, _permit, written) => {
                 if self.append(line) {
@@ -112,7 +127,10 @@ impl Writer<'_> {
     /// A pipe or a terminal has nothing to sync.
     fn sync(&mut self) {
         let file = &self.file;
-        let sync = || if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) };
+        let sync = || {
+            self.health.measure_space(file);
+            if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
+        };
         let waiting = std::mem::take(&mut self.unsynced);
         if self.health.watch(sync) {
             self.health.is_failing.store(self.failed.is_some(), Relaxed);

@@ -4,10 +4,12 @@
 //! - `file` parses the token file.
 //! - `tokens` finds a request's [`Grant`], and withdraws grants when the file changes.
 //! - `audit` records which token wrote which rows, and `audit_writer` stores that.
+//!   `audit_space` keeps one token from filling its disk.
 //!
 //! The engine knows nothing of this. The API checks a call's rows before it reaches the replica.
 
 mod audit;
+mod audit_space;
 mod audit_writer;
 mod file;
 mod scope;

@@ -57,6 +57,16 @@ impl Grant {
         if self.has_token { self.scope.stored_key(key, rows, has_keys_by_rows) } else { key }
     }
 
+    /// Whether the server asks for tokens.
+    pub fn has_token(&self) -> bool {
+        self.has_token
+    }
+
+    /// Whether the token must leave a part of each limit to others. Any other may delete every row.
+    pub fn must_share(&self) -> bool {
+        self.role == Role::Read || self.scope.is_limited()
+    }
+
     /// Whether the token has since been revoked, or has lost any right.
     pub fn is_withdrawn(&self) -> bool {
         self.withdrawal.initialized()

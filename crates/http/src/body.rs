@@ -1,5 +1,6 @@
 //! The bodies of requests and of answers.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -21,6 +22,9 @@ use super::{Budget, Permit, Problem, Response};
 /// with large ones cannot block all other clients.
 const SMALL_BODY_SIZE: usize = 16 << 10;
 
+/// The chunks of an answer this small are copied together, so that it is sent at once.
+const MAX_JOINED_SIZE: usize = 256 << 10;
+
 /// The body of an answer.
 pub struct Body {
     content: Content,
@@ -30,6 +34,8 @@ pub struct Body {
 
 enum Content {
     Whole(Option<Bytes>),
+    /// A whole body too, in pieces.
+    Chunks(VecDeque<Bytes>),
     Stream(BoxStream<'static, Bytes>),
 }
 
@@ -54,6 +60,15 @@ impl Body {
         Self { content: Content::Stream(chunks.boxed()), request_guard: None }
     }
 
+    /// A body of known length, which consists of `chunks`.
+    pub fn from_chunks(chunks: impl Iterator<Item = Bytes>) -> Self {
+        let chunks = Vec::from_iter(chunks.filter(|chunk| !chunk.is_empty()));
+        if chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_JOINED_SIZE {
+            return chunks.concat().into();
+        }
+        Self { content: Content::Chunks(chunks.into()), request_guard: None }
+    }
+
     /// The length of a body that is not a stream.
     pub fn whole_length(&self) -> usize {
         self.size_hint().lower() as usize
@@ -66,7 +81,12 @@ impl Body {
 
     /// Keeps `guard` until the last byte of this body has left the process.
     pub fn hold(&mut self, guard: impl Send + 'static) {
-        if let Content::Whole(Some(bytes)) = &mut self.content {
+        let last = match &mut self.content {
+            Content::Whole(bytes) => bytes.as_mut(),
+            Content::Chunks(chunks) => chunks.back_mut(),
+            Content::Stream(_) => None,
+        };
+        if let Some(bytes) = last {
             *bytes = with_guard(bytes.clone(), guard);
         }
     }
@@ -104,19 +124,27 @@ impl hyper::body::Body for Body {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let next = match &mut self.content {
             Content::Whole(bytes) => Poll::Ready(bytes.take()),
+            Content::Chunks(chunks) => Poll::Ready(chunks.pop_front()),
             Content::Stream(chunks) => chunks.poll_next_unpin(context),
         };
         next.map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
     }
 
     fn is_end_stream(&self) -> bool {
-        matches!(self.content, Content::Whole(None))
+        match &self.content {
+            Content::Whole(bytes) => bytes.is_none(),
+            Content::Chunks(chunks) => chunks.is_empty(),
+            Content::Stream(_) => false,
+        }
     }
 
     fn size_hint(&self) -> SizeHint {
         match &self.content {
             Content::Whole(bytes) => {
                 SizeHint::with_exact(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64))
+            }
+            Content::Chunks(chunks) => {
+                SizeHint::with_exact(chunks.iter().map(|it| it.len() as u64).sum())
             }
             Content::Stream(_) => SizeHint::default(),
         }

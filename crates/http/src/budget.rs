@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 pub struct Budget {
     used: Arc<AtomicUsize>,
     limit: usize,
+    /// How much one token has taken, and the most that it may.
+    share: Option<(Arc<AtomicUsize>, usize)>,
 }
 
 /// Part of a [`Budget`], released when dropped.
@@ -22,7 +24,7 @@ pub struct Permit {
 impl Budget {
     /// A budget of `limit` units.
     pub fn new(limit: usize) -> Self {
-        Self { used: Arc::default(), limit }
+        Self { used: Arc::default(), limit, share: None }
     }
 
     /// The same budget, for all but writes. It always leaves them a quarter.
@@ -32,12 +34,22 @@ impl Budget {
 
     /// The same budget, without the last `reserved` units.
     pub fn leaving(&self, reserved: usize) -> Self {
-        Self { used: self.used.clone(), limit: self.limit - reserved }
+        Self { limit: self.limit - reserved, ..self.clone() }
+    }
+
+    /// The same budget, for a token whose permits `taken` counts. They may have half of it, or more
+    /// if there is only one.
+    pub(super) fn half_for(&self, taken: &Arc<AtomicUsize>) -> Self {
+        Self { share: Some((taken.clone(), self.limit / 2)), ..self.clone() }
     }
 
     /// Whether `amount` could be taken now.
     pub fn has_room_for(&self, amount: usize) -> bool {
-        amount == 0 || amount <= self.limit.saturating_sub(self.used())
+        let fits_share = self.share.as_ref().is_none_or(|(taken, most)| {
+            let taken = taken.load(Relaxed);
+            taken == 0 || amount <= most.saturating_sub(taken)
+        });
+        amount == 0 || fits_share && amount <= self.limit.saturating_sub(self.used())
     }
 
     /// How much may be taken in all.
@@ -66,19 +78,36 @@ impl Permit {
     /// Takes `more`, if that much is left.
     #[must_use]
     pub fn grow(&mut self, more: usize) -> bool {
-        let Budget { used, limit } = &self.budget;
+        let Budget { used, limit, share } = &self.budget;
+        if let Some((taken, most)) = share {
+            let fits = |taken: usize| {
+                taken.checked_add(more).filter(|total| total <= most || taken == self.amount)
+            };
+            if taken.fetch_update(Relaxed, Relaxed, fits).is_err() {
+                return false;
+            }
+        }
         let fits = |used: usize| used.checked_add(more).filter(|total| total <= limit);
         let taken = used.fetch_update(Relaxed, Relaxed, fits).is_ok();
         if taken {
             self.amount += more;
+        } else {
+            self.release_share(more);
         }
         taken
+    }
+
+    fn release_share(&self, amount: usize) {
+        if let Some((taken, _)) = &self.budget.share {
+            taken.fetch_sub(amount, Relaxed);
+        }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
         self.budget.used.fetch_sub(self.amount, Relaxed);
+        self.release_share(self.amount);
     }
 }
 
@@ -102,5 +131,15 @@ mod tests {
         let _reads = budget.for_reads().take(6).unwrap();
         assert!(budget.for_reads().take(1).is_none() && budget.take(2).is_some());
         assert!(Budget::new(1).for_reads().take(1).is_some());
+    }
+
+    #[test]
+    fn a_token_gets_more_than_half_only_for_a_single_permit() {
+        let budget = Budget::new(10);
+        let [first, second] = [(); 2].map(|()| budget.half_for(&Arc::default()));
+        assert!(first.take(11).is_none() && first.take(10).is_some());
+        let _held = [first.take(3).unwrap(), first.take(2).unwrap()];
+        assert!(!first.has_room_for(1) && first.take(1).is_none());
+        assert!(second.take(5).is_some());
     }
 }

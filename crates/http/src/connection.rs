@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
@@ -56,6 +57,8 @@ pub(super) struct Connection {
     deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
+    /// The part of it that the connection's first token may use.
+    own_streams: OnceLock<Budget>,
     /// The whole server's room for tables of streams: of those that may only read, and of the others.
     tables: [TableRoom; 2],
     first_reads: Budget,
@@ -86,6 +89,7 @@ impl Connection {
             has_been_anonymous,
             deferred,
             streams,
+            own_streams: OnceLock::new(),
             tables,
             first_reads: Budget::new(FEW_PER_CONNECTION),
             may_write: AtomicBool::new(false),
@@ -160,8 +164,9 @@ impl Connection {
 
     /// Room for one more stream. A client without a valid token gets none.
     pub fn extra_stream(&self, is_allowed_write: impl FnOnce() -> bool) -> Option<Permit> {
-        let for_write = || is_allowed_write().then(|| self.streams.take(1))?;
-        self.is_confirmed().then(|| self.streams.for_reads().take(1).or_else(for_write))?
+        let streams = self.own_streams.get().unwrap_or(&self.streams);
+        let for_write = || is_allowed_write().then(|| streams.take(1))?;
+        self.is_confirmed().then(|| streams.for_reads().take(1).or_else(for_write))?
     }
 
     /// Charges a provisional connection for an answer.
@@ -209,6 +214,9 @@ impl Peer<'_> {
     pub fn confirm(&self, role: Option<Role>, usage: Option<&TokenUsage>) -> bool {
         let has_room = self.connection.slot.confirm(role, usage);
         self.connection.over_limit.store(!has_room, Ordering::Relaxed);
+        let streams = &self.connection.streams;
+        let share = || usage.map_or_else(|| streams.clone(), |it| it.share_of_streams(streams));
+        self.connection.own_streams.get_or_init(share);
         if role != Some(Role::Read) {
             self.connection.may_write.store(true, Ordering::Relaxed);
         }

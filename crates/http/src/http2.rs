@@ -338,7 +338,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         mut body: Body,
         permit: Permit,
     ) -> Option<()> {
-        let whole_size = body.size();
+        let (whole_size, began) = (body.size(), Instant::now());
         loop {
             let frame = tokio::select! {
                 biased;
@@ -358,8 +358,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                 }
             });
             let is_last = chunk.is_none() || body.is_end_stream();
-            let rest =
-                self.send_until_it_fits(&mut stream, chunk.unwrap_or_default(), size).await?;
+            let since = if whole_size.is_some() { began } else { Instant::now() };
+            let rest = self
+                .send_until_it_fits(&mut stream, chunk.unwrap_or_default(), size, since)
+                .await?;
             if is_last {
                 // The stream takes memory until its last byte has left.
                 return stream.send_data(with_guard(rest, permit), true).ok();
@@ -369,15 +371,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
     }
 
     /// Sends the start of `chunk`, until the client's window has room for the rest, which it
-    /// returns. `size` is as for [`Handler::time_to_read`].
+    /// returns. `size` is as for [`Handler::time_to_read`], and that time counts from `since`.
     async fn send_until_it_fits(
         &self,
         stream: &mut SendStream<Bytes>,
         mut chunk: Bytes,
         size: Option<usize>,
+        since: Instant,
     ) -> Option<Bytes> {
-        let since = Instant::now();
-        let mut last_progress = since;
+        let mut last_progress = Instant::now();
         loop {
             stream.reserve_capacity(chunk.len());
             let room = stream.capacity();

@@ -66,6 +66,7 @@ impl ConnectionPhase {
     /// Records that a request's head has arrived.
     pub fn begin_request(&self) -> RequestGuard {
         *self.0.lock() = Phase::Busy;
+        *self.1.lock() = None;
         RequestGuard(self.clone())
     }
 
@@ -90,6 +91,10 @@ impl ConnectionPhase {
             Phase::Idle { until } | Phase::Head { until } => Some(until),
             Phase::Busy | Phase::Flushing => None,
         }
+    }
+
+    fn is_mid_whole_answer(&self) -> bool {
+        *self.0.lock() == Phase::Busy && self.1.lock().is_some()
     }
 
     fn on_bytes_read(&self) {
@@ -235,7 +240,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TimeoutStream<'_, S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.stream).poll_flush(context);
         ready!(self.check_write_timeout(context, flushed))?;
-        self.backlog = None;
+        // The time to read an answer covers all its chunks.
+        if !self.phase.is_mid_whole_answer() {
+            self.backlog = None;
+        }
         if self.phase.flushed() {
             // `hyper` may not read again until it is woken, so the idle timer has to start here.
             let _ = self.poll_read_timeout(context);
@@ -290,6 +298,31 @@ mod tests {
             let limit = |_| short_of_memory.then_some(Duration::from_secs(10));
             let written = TimeoutStream::new(&mut server, phase, &limit).write_all(&[0; 200]).await;
             assert_eq!(written.is_err(), short_of_memory);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_to_read_covers_a_whole_answer_but_only_one_chunk_of_a_stream() {
+        for size in [Some(40), None] {
+            let (mut client, mut server) = duplex(1);
+            tokio::spawn(async move {
+                while client.read_u8().await.is_ok() {
+                    sleep(Duration::from_secs(1)).await;
+                }
+            });
+            let phase = ConnectionPhase::new();
+            let request_guard = phase.begin_request();
+            request_guard.set_answer_size(size);
+            let mut stream =
+                TimeoutStream::new(&mut server, phase, &|_| Some(Duration::from_secs(10)));
+            let send = async {
+                for _ in 0..10 {
+                    stream.write_all(&[0; 4]).await?;
+                    stream.flush().await?;
+                }
+                io::Result::Ok(())
+            };
+            assert_eq!(send.await.is_err(), size.is_some());
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Whether a token has only few requests or connections. A part of each limit is kept for those.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use super::{Budget, Permit};
@@ -7,15 +8,33 @@ use super::{Budget, Permit};
 /// What counts as few is the limit divided by this.
 const FEW_DIVISOR: usize = 16;
 
-/// Counts the first few reads, writes and connections of one token. Clones share the counts.
+/// Counts the first few reads, writes and connections of one token, and its bytes and streams.
+/// Clones share the counts.
 #[derive(Clone, Debug, Default)]
 pub struct TokenUsage {
     reads: Arc<OnceLock<Budget>>,
     writes: Arc<OnceLock<Budget>>,
     connections: Arc<OnceLock<Budget>>,
+    request_bytes: Arc<AtomicUsize>,
+    audit_bytes: Arc<AtomicUsize>,
+    streams: Arc<AtomicUsize>,
 }
 
 impl TokenUsage {
+    /// The token's half of the `budget` for the heads and bodies of requests.
+    pub fn share_of_request_bytes(&self, budget: &Budget) -> Budget {
+        budget.half_for(&self.request_bytes)
+    }
+
+    /// The token's half of the `budget` for lines that wait for the audit log.
+    pub fn share_of_audit_bytes(&self, budget: &Budget) -> Budget {
+        budget.half_for(&self.audit_bytes)
+    }
+
+    pub(super) fn share_of_streams(&self, budget: &Budget) -> Budget {
+        budget.half_for(&self.streams)
+    }
+
     pub(super) fn among_first_reads(&self, limit: usize) -> Option<Permit> {
         take_one(&self.reads, limit)
     }

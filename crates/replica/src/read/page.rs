@@ -1,17 +1,19 @@
 //! A page of rows, and the visitor that fills it for a scan or a query.
 
 use serde::Serialize;
+use tidemark_bucket::Env;
 use tidemark_bucket::sst::Joined;
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
 
 use super::walk::{Visitor, exists};
-use super::{Found, charged};
+use super::{Found, RowList, charged};
+use crate::shared::Shared;
 
 /// One page of a scan or a query.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Page {
+pub struct Page<R = Vec<RowValue>> {
     /// In the order that was asked for.
-    pub rows: Vec<RowValue>,
+    pub rows: R,
     /// The keys of the page's other rows, which are too large to be read whole. See
     /// [`Replica::read_page`](crate::Replica::read_page).
     pub too_large: Vec<Text>,
@@ -20,8 +22,11 @@ pub struct Page {
 }
 
 /// Fills a page.
-pub(super) struct Collector {
-    page: Page,
+pub(super) struct Collector<R> {
+    page: Page<R>,
+    /// How many rows the page has or names.
+    len: usize,
+    env: Env,
     last_key: Option<Text>,
     /// The total size of the page's rows.
     size: usize,
@@ -29,22 +34,22 @@ pub(super) struct Collector {
     max_row_size: usize,
 }
 
-impl Collector {
-    pub fn new(limit: usize, max_row_size: usize) -> Self {
-        Self { page: Page::default(), last_key: None, size: 0, limit, max_row_size }
+impl<R: RowList> Collector<R> {
+    pub fn new(limit: usize, shared: &Shared) -> Self {
+        let (env, max_row_size) = (shared.bucket.env().clone(), shared.config.max_row_size);
+        Self { page: Page::default(), len: 0, env, last_key: None, size: 0, limit, max_row_size }
     }
 
-    /// How many rows the page has or names.
     pub fn len(&self) -> usize {
-        self.page.rows.len() + self.page.too_large.len()
+        self.len
     }
 
-    pub fn into_page(self) -> Page {
+    pub fn into_page(self) -> Page<R> {
         self.page
     }
 }
 
-impl Visitor for Collector {
+impl<R: RowList> Visitor for Collector<R> {
     async fn visit(&mut self, key: &RowKey, mut joined: Joined) -> tidemark_bucket::Result<bool> {
         if self.len() == self.limit || self.size > limits::ANSWER {
             let exists = exists(joined).await?;
@@ -58,12 +63,13 @@ impl Visitor for Collector {
             },
             None => Box::pin(Found::read(key, joined, self.max_row_size)).await?,
         };
-        self.size += found.row().map_or(0, RowValue::size);
+        let size = found.row().map_or(0, RowValue::size);
         match found {
             Found::Row(None) => return Ok(true),
-            Found::Row(Some(row)) => self.page.rows.push(row),
+            Found::Row(Some(row)) => self.page.rows.add(row, &self.env).await,
             Found::TooLarge => self.page.too_large.push(key.key().into()),
         }
+        (self.len, self.size) = (self.len + 1, self.size + size);
         self.last_key = Some(key.key().into());
         Ok(true)
     }

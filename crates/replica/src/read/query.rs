@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::page::{Collector, Page};
 use super::pinned::{PinnedRows, ROWS_PER_LOOKUP};
-use super::{answer, batch_estimate, read_when_fresh};
+use super::{RowList, answer, batch_estimate, read_when_fresh};
 use crate::admission::memory::Priority;
 use crate::index::projected_rows;
 use crate::rows::read_view;
@@ -26,6 +26,15 @@ impl Replica {
         query: &Query,
         options: &RequestOptions,
     ) -> Result<ReadResult<Page>, Error> {
+        self.query_into(query, options).await
+    }
+
+    /// As [`Self::query`], with the rows in the form `R`.
+    pub async fn query_into<R: RowList>(
+        &self,
+        query: &Query,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Page<R>>, Error> {
         let call = Call::new(&self.shared, query, options)?;
         let estimate = batch_estimate(query.page_size(), usize::MAX, Priority::Request);
         read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.page()).await
@@ -81,13 +90,13 @@ impl<'a> Call<'a> {
     }
 
     /// Here and below, `None` means that the query must begin again at a newer version.
-    async fn page(&self) -> Result<Option<ReadResult<Page>>, Error> {
+    async fn page<R: RowList>(&self) -> Result<Option<ReadResult<Page<R>>>, Error> {
         let Some((reader, rows, answer)) = self.pin().await? else { return Ok(None) };
         let entries = self.in_time(reader.first(&self.selection, self.limit + 1)).await?;
         let wanted = &entries[..entries.len().min(self.limit)];
         let keys: Vec<_> = wanted.iter().filter_map(|it| self.selection.row_of(it)).collect();
 
-        let mut collector = Collector::new(self.limit, self.shared.config.max_row_size);
+        let mut collector = Collector::<R>::new(self.limit, self.shared);
         let fetch = rows.visit(self.shared, &keys, &mut collector);
         let Some(has_all) = read_view(self.shared, &rows.view, self.deadline, fetch).await? else {
             return Ok(None);

@@ -7,7 +7,7 @@ use super::page::{Collector, Page};
 use super::pinned::PinnedRows;
 use super::reverse::walk_backward;
 use super::walk::{READAHEAD_MEMORY, walk};
-use super::{TYPICAL_ROW_MEMORY, answer, read_when_fresh};
+use super::{RowList, TYPICAL_ROW_MEMORY, answer, read_when_fresh};
 use crate::admission::memory::{MemoryEstimate, Priority};
 use crate::rows::read_view;
 use crate::{Error, ReadResult, Replica, RequestOptions};
@@ -51,9 +51,18 @@ impl Replica {
     /// As [`Self::scan`], with an end and a direction.
     pub async fn scan_range(
         &self,
-        RangeScan { scan, before, reverse }: &RangeScan,
+        scan: &RangeScan,
         options: &RequestOptions,
     ) -> Result<ReadResult<Page>, Error> {
+        self.scan_into(scan, options).await
+    }
+
+    /// As [`Self::scan_range`], with the rows in the form `R`.
+    pub async fn scan_into<R: RowList>(
+        &self,
+        RangeScan { scan, before, reverse }: &RangeScan,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Page<R>>, Error> {
         if !(1..=limits::ROWS).contains(&scan.limit) {
             return Err(Error::Invalid(format!("`limit` must be from 1 to {}", limits::ROWS)));
         }
@@ -72,7 +81,7 @@ impl Replica {
             priority: if is_short { Priority::ShortScan } else { Priority::Request },
         });
         let shared = &*self.shared;
-        let empty = || Collector::new(scan.limit, shared.config.max_row_size);
+        let empty = || Collector::<R>::new(scan.limit, shared);
         if !reverse {
             let answer = walk(shared, &keys, readahead, estimate, options, empty).await?;
             return Ok(answer.map(Collector::into_page));

@@ -6,9 +6,11 @@
 use tidemark_access::Scope;
 use tidemark_api::Code;
 use tidemark_crdt::RowKey;
-use tidemark_http::Problem;
+use tidemark_http::{KeyedFields, Problem};
 use tidemark_replica::{Arrival, Replica, RequestKind, Requester};
 use tokio::time::Instant;
+
+use super::shutdown::Shutdown;
 
 /// A replica or another source of data, behind the scope of a request's token.
 pub struct Guarded<'a, T = Replica> {
@@ -66,6 +68,10 @@ impl Guarded<'_> {
         deadline: Instant,
     ) -> Result<(), Problem> {
         Ok(self.inner.admit(RequestKind::LargeWrite, from, deadline).await?)
+    }
+
+    pub fn keyed_fields(&self, shutdown: &Shutdown) -> KeyedFields {
+        super::write::keyed_fields(self.inner, false, shutdown)
     }
 
     pub fn resumed_at(&self) -> Option<Instant> {

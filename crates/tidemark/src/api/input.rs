@@ -12,7 +12,7 @@ use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use tidemark_access::Grant;
 use tidemark_crdt::WriteKey;
-use tidemark_replica::{Replica, RequestKind, RequestOptions, Requester, Session};
+use tidemark_replica::{Caller, Replica, RequestKind, RequestOptions, Requester, Session};
 use tokio::time::Instant;
 
 use super::params::{Params, Vector};
@@ -114,6 +114,11 @@ impl<'a> Input<'a> {
 
     pub fn requester(&self) -> Requester {
         Requester { token: self.grant.id, connection: self.peer.id() }
+    }
+
+    pub fn caller(&self) -> Option<Caller> {
+        let caller = Caller { token: self.grant.id, must_share: self.grant.must_share() };
+        self.grant.has_token().then_some(caller)
     }
 
     /// The write's idempotency key, if it has one.

@@ -13,7 +13,9 @@ use http::{HeaderName, HeaderValue};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_crdt::{RowKey, RowValue};
-use tidemark_replica::{Bookmark, Event, Replica, RequestKind, Reservation, Version, Watch};
+use tidemark_replica::{
+    Bookmark, Caller, Event, Replica, RequestKind, Reservation, Version, Watch,
+};
 use utoipa::ToSchema;
 
 use super::guarded::Guarded;
@@ -99,8 +101,9 @@ pub async fn watch(
         false => replica.watch_keys(prefix, resume, &options).await?,
     };
 
-    let events = events(replica.clone(), watch.in_shard(params.shard), params.vector)
-        .take_until(input.grant.withdrawn());
+    let events =
+        events(replica.clone(), watch.in_shard(params.shard), params.vector, input.caller())
+            .take_until(input.grant.withdrawn());
     let mut response = respond("text/event-stream", Body::stream(events));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -109,9 +112,14 @@ pub async fn watch(
     Ok(response)
 }
 
-fn events(replica: Replica, watch: Watch, vector: Vector) -> impl Stream<Item = Bytes> {
+fn events(
+    replica: Replica,
+    watch: Watch,
+    vector: Vector,
+    caller: Option<Caller>,
+) -> impl Stream<Item = Bytes> {
     stream::unfold((replica, watch), move |(replica, mut watch)| async move {
-        let (events, memory) = watch.next_batch().await?;
+        let (events, memory) = Caller::run(caller, watch.next_batch()).await?;
         let size = memory.size();
         let text = replica.encode_answer(size, move || encode_all(events, memory, vector)).await;
         Some((text, (replica, watch)))

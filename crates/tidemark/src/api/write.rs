@@ -102,16 +102,19 @@ pub async fn write(
     let may_be_old =
         input.peer.may_predate(replica.resumed_at()) || input.peer.has_waited_in_pipeline();
     let (body, _permit) = input.read_body(limits::WRITE, &params).await?;
+    if body.is_empty() {
+        return Err(tell_clock(replica.keyed_fields(shutdown)));
+    }
     if body.len() > MAX_SMALL_WRITE {
         Box::pin(replica.admit_large_write(input.requester(), deadline)).await?;
     }
     let (batch, key) = (parse_json::<WriteRequest>(&body)?.into_batch()?, input.write_key()?);
     drop(body);
 
-    let record = audit.map(|log| log.record(input.grant, batch.ops()));
+    let mut record = audit.map(|log| log.record(input.grant, batch.ops())).transpose()?;
     let answer = async {
         let replica = replica.for_rows(batch.named_rows())?;
-        if let Some(record) = &record {
+        if let Some(record) = &mut record {
             Box::pin(record.log_attempt(deadline)).await?;
         }
         timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
@@ -130,6 +133,16 @@ pub async fn write(
         (None, _) => {}
     }
     Ok(json(&answer?))
+}
+
+/// The answer to an empty body, with which a client asks for the time before it makes its first key.
+fn tell_clock(keyed: KeyedFields) -> Problem {
+    if keyed.home.is_none() {
+        return Problem::new(Code::NotReady, "this replica is starting or stopping; use another");
+    }
+    let mut problem = Problem::invalid("the body is not valid: it is empty");
+    problem.keyed = Some(Box::new(keyed));
+    problem
 }
 
 /// A write that its token allows, and that has had its turn.

@@ -98,3 +98,21 @@ async fn a_write_that_cannot_be_logged_is_refused() {
     eventually("the outcome is logged", async || lines(&log).len() == 3).await;
     assert_eq!(column(&lines(&log), "event"), json!(["refused", "attempt", "saved"]));
 }
+
+#[tokio::test]
+async fn a_large_refused_write_leaves_a_short_line_that_names_a_forbidden_row() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = file(dir.path(), "tokens", "write acme prefix=a");
+    let log = file(dir.path(), "audit", "");
+    let (_cluster, nobody) = start(1, &["--token-file", &tokens, "--audit-log", &log]).await;
+    let mut ops = Vec::from_iter((0..999).map(|number| set(&format!("a{number}"), 1)));
+    nobody.with_token("acme").write(&ops).await.ok();
+    ops.push(set("b", 1));
+    nobody.with_token("acme").write(&ops).await.refused(403, "forbidden");
+
+    eventually("the outcome is logged", async || lines(&log).len() == 3).await;
+    let lines = lines(&log);
+    assert!(lines[..2].iter().all(|line| line["rows"].as_array().unwrap().len() == 999));
+    assert_eq!(lines[2]["rows"], json!([{"table": "t", "key": "b", "ops": ["set f"]}]));
+    assert_eq!(column(&lines, "omitted_ops"), json!([null, null, 999]));
+}

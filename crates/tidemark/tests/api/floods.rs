@@ -411,3 +411,24 @@ async fn an_http_2_scraper_without_a_token_gets_nothing_after_it_is_told_to_reco
         }
     }
 }
+
+#[tokio::test]
+async fn the_unfinished_bodies_of_a_limited_token_leave_room_for_those_of_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = crate::file(dir.path(), "tokens", "write a prefix=a\nwrite b prefix=b");
+    let (_cluster, nobody) = crate::start(1, &["--token-file", &tokens, "--max-bytes=1MiB"]).await;
+    let greedy = nobody.with_token("a");
+    let write = greedy.request("POST", "/v1/write?timeout_ms=30000", vec![b' '; 80 << 10]);
+    let mut held = Vec::new();
+    for _ in 0..32 {
+        let mut connection = greedy.connect().await;
+        connection.send(&write[..write.len() - 1]).await;
+        nobody.get("/healthz").await;
+        held.push(connection);
+    }
+    eventually("the bodies hold their bytes", async || {
+        nobody.metric("tidemark_http_requests_in_flight").await >= Some(6.0)
+    })
+    .await;
+    nobody.with_token("b").write(&[set("b", "v".repeat(60_000))]).await.ok();
+}

@@ -10,7 +10,8 @@
 //!
 //! The queue is FIFO until its oldest fetch has waited for [`MAX_FIFO_WAIT`], and then LIFO.
 //! Otherwise every permit would go to a fetch that is about to time out. A watch may have thousands
-//! of fetches waiting, so those have a lower priority.
+//! of fetches waiting, so those have a lower priority. Within one priority, each token has a queue
+//! of its own, and they take turns.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+
+use crate::Caller;
 
 /// The maximum number of fetches in flight, and so roughly of connections.
 const MAX_FETCHES: usize = 1536;
@@ -66,10 +69,33 @@ struct State {
     /// The store has stalled if no fetch ends in time before this.
     stalled_at: Option<Instant>,
     in_flight: usize,
-    /// The fetches of requests, then those of watches. Each queue is ordered by ticket, which is
-    /// the order of arrival.
-    waiting: [BTreeMap<u64, (Instant, oneshot::Sender<()>)>; 2],
+    /// The fetches of requests, then those of watches.
+    waiting: [Queues; 2],
     next_ticket: u64,
+}
+
+/// Whose fetch it is, and its number in the order of arrival.
+type Ticket = (Option<Caller>, u64);
+
+/// The waiting fetches of one priority.
+#[derive(Default)]
+struct Queues {
+    fetches: BTreeMap<Ticket, (Instant, oneshot::Sender<()>)>,
+    last_served: Option<Caller>,
+}
+
+impl Queues {
+    /// Removes a fetch of the caller whose turn it is.
+    fn pop(&mut self) -> Option<oneshot::Sender<()>> {
+        let next = self.fetches.range((self.last_served, u64::MAX)..).next();
+        let (&(caller, oldest), (since, _)) = next.or(self.fetches.first_key_value())?;
+        let ticket = match since.elapsed() < MAX_FIFO_WAIT {
+            true => (caller, oldest),
+            false => *self.fetches.range(..(caller, u64::MAX)).next_back()?.0,
+        };
+        self.last_served = caller;
+        self.fetches.remove(&ticket).map(|(_, grant)| grant)
+    }
 }
 
 /// A place in the queue, and then among the fetches in flight. Dropping the permit releases that
@@ -77,7 +103,7 @@ struct State {
 pub(super) struct Permit<'a> {
     limit: &'a ConcurrencyLimit,
     queue: usize,
-    ticket: u64,
+    ticket: Ticket,
     overdue_after: Duration,
     /// Set once the fetch has begun.
     began: Option<Instant>,
@@ -95,12 +121,12 @@ impl ConcurrencyLimit {
         let (grant, granted) = oneshot::channel();
         let mut permit = {
             let mut state = self.0.lock();
-            let ticket = state.next_ticket;
-            (state.next_ticket, state.limit) = (ticket + 1, limit);
+            let ticket = (Caller::current(), state.next_ticket);
+            (state.next_ticket, state.limit) = (state.next_ticket + 1, limit);
             if state.in_flight == 0 {
                 state.stalled_at = Some(Instant::now() + overdue_after);
             }
-            state.waiting[queue].insert(ticket, (Instant::now(), grant));
+            state.waiting[queue].fetches.insert(ticket, (Instant::now(), grant));
             state.grant();
             Permit { limit: self, queue, ticket, overdue_after, began: None }
         };
@@ -118,12 +144,7 @@ impl State {
         let congestion_limit =
             if is_stalled { Some(MIN_CONGESTION_LIMIT) } else { self.congestion_limit };
         while self.in_flight < self.limit.min(congestion_limit.unwrap_or(usize::MAX))
-            && let Some(queue) = self.waiting.iter_mut().find(|queue| !queue.is_empty())
-            && let Some((_, &(since, _))) = queue.first_key_value()
-            && let Some((_, (_, grant))) = match since.elapsed() < MAX_FIFO_WAIT {
-                true => queue.pop_first(),
-                false => queue.pop_last(),
-            }
+            && let Some(grant) = self.waiting.iter_mut().find_map(Queues::pop)
         {
             self.in_flight += 1;
             grant.send(()).ok();
@@ -152,7 +173,7 @@ impl State {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let mut state = self.limit.0.lock();
-        if state.waiting[self.queue].remove(&self.ticket).is_none() {
+        if state.waiting[self.queue].fetches.remove(&self.ticket).is_none() {
             if let Some(began) = self.began {
                 state.on_fetch_ended(began.elapsed(), self.overdue_after);
             }

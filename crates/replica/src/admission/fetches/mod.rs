@@ -9,6 +9,7 @@
 //! can answer is never refused here. Tides and segments do not pass through these limits.
 
 mod concurrency;
+mod rate_queue;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::concurrency::{ConcurrencyLimit, limit_for, overdue_after};
+use self::rate_queue::RateQueue;
 use crate::admission::context::ReadContext;
 
 /// The maximum number of concurrent background fetches: of indexes, filters and whole files that no
@@ -43,9 +45,8 @@ pub(crate) struct FetchLimiter {
     /// The token bucket, stored as the time at which its balance is zero. A time in the future
     /// means debt.
     next_token_at: Mutex<Instant>,
-    /// One read may wait for the token bucket in each of these: one for requests, and one for
-    /// watches.
-    waiting_reads: [Semaphore; 2],
+    /// The reads that wait for the token bucket: those of requests, and those of watches.
+    waiting_reads: [RateQueue; 2],
     background: Semaphore,
     /// Held while a background fetch waits for its share of the rate.
     background_pacing: tokio::sync::Mutex<()>,
@@ -57,7 +58,7 @@ impl FetchLimiter {
             places,
             concurrency: ConcurrencyLimit::default(),
             next_token_at: Mutex::new(Instant::now()),
-            waiting_reads: [Semaphore::new(1), Semaphore::new(1)],
+            waiting_reads: Default::default(),
             background: Semaphore::new(MAX_BACKGROUND_FETCHES),
             background_pacing: Default::default(),
         }
@@ -123,7 +124,7 @@ impl FetchLimiter {
     /// may put the token bucket in debt, which delays later reads. So no fetch is wasted on a read
     /// that is then refused.
     ///
-    /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
+    /// One read of each caller may wait for the rate, so a client that sends its reads one
     /// after another is only slowed down. All others are refused at once. Watches wait separately,
     /// since a busy watch would otherwise starve the requests. A digest always waits.
     async fn admit_read(&self, key: ObjectKey) -> bool {
@@ -132,8 +133,8 @@ impl FetchLimiter {
         }
         let waiters = &self.waiting_reads[usize::from(ReadContext::is_for_watch())];
         let place = match ReadContext::always_waits() {
-            true => waiters.acquire().await.ok(),
-            false => waiters.try_acquire().ok(),
+            true => Some(waiters.wait().await),
+            false => waiters.wait_behind_others().await,
         };
         let Some(_waiting) = place else {
             metrics::counter!("tidemark_throttled_reads_total").increment(1);

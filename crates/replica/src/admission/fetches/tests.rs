@@ -5,6 +5,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::concurrency::{ConcurrencyLimit, limit_for, overdue_after};
+use super::rate_queue::RateQueue;
+use crate::Caller;
 
 const FAR: Duration = Duration::from_millis(200);
 
@@ -89,4 +91,35 @@ fn a_large_fleet_that_shares_the_rate_needs_no_more_connections_than_a_small_one
     assert!(
         [100, 300, 1000].into_iter().all(|replicas| in_flight(replicas) <= in_flight(9) + 1000)
     );
+}
+
+/// Runs `work` 999 times for one token, and then once for another.
+async fn flood_and_one_more<T>(work: impl AsyncFn() -> T) -> Vec<T> {
+    let run = |token| Caller::run(Some(Caller { token, must_share: true }), work());
+    tokio::task::unconstrained(join_all([1; 999].into_iter().chain([2]).map(run))).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_does_not_wait_behind_the_fetches_of_another() {
+    let (limit, start) = (ConcurrencyLimit::default(), Instant::now());
+    let times = flood_and_one_more(async || {
+        let _permit = limit.acquire(100, overdue_after(FAR, 5000), false).await;
+        sleep(FAR).await;
+        start.elapsed()
+    });
+    assert_eq!(times.await[998..], [10 * FAR, 2 * FAR]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_read_of_each_token_may_wait_for_a_limited_rate() {
+    let queue = RateQueue::default();
+    for _ in 0..2 {
+        let admitted = flood_and_one_more(async || {
+            let turn = queue.wait_behind_others().await;
+            sleep(super::MAX_DEBT).await;
+            turn.is_some()
+        })
+        .await;
+        assert_eq!(Vec::from_iter((0..1000).filter(|&read| admitted[read])), [0, 999]);
+    }
 }

@@ -74,6 +74,12 @@ pub(crate) async fn charge_or_stop(bytes: usize) {
     cooperate(bytes).await;
 }
 
+/// As [`charge_or_stop`], in place of all earlier charges.
+pub(crate) async fn set_charge_or_stop(bytes: usize) {
+    with_meter(|meter| meter.charged = bytes);
+    charge_or_stop(0).await;
+}
+
 /// Takes back `bytes` of earlier charges, whose memory is free again.
 pub(crate) fn refund(bytes: usize) {
     with_meter(|meter| meter.charged = meter.charged.saturating_sub(bytes));

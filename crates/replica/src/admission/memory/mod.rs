@@ -17,8 +17,11 @@
 //! A watch keeps its backlog of keys while it waits for memory for their rows. So backlogs have a
 //! pool of their own, beside the budget, and can never take the memory that they wait for.
 //!
+//! `fair_pool` shares each of these parts among tokens.
+//!
 //! The size of an answer is not known in advance. `meter` measures it while the read runs.
 
+mod fair_pool;
 mod meter;
 mod pool;
 
@@ -28,12 +31,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::fair_pool::{FairPool, FairShare};
 pub(crate) use self::meter::{
     Held, MemoryEstimate, Meter, buffer_or_stop, charge, charge_or_stop, cooperate, hold_or_stop,
-    refund, reserve_or_stop,
+    refund, reserve_or_stop, set_charge_or_stop,
 };
-use self::pool::{Pool, Share};
-use crate::Error;
+use crate::{Caller, Error};
 
 /// Reservations of up to this many bytes are not counted.
 const MAX_UNCOUNTED: usize = 32 << 10;
@@ -69,9 +72,9 @@ pub(crate) enum Priority {
 /// The memory that all answers in progress share.
 #[derive(Debug)]
 pub struct AnswerBudget {
-    small: Arc<Pool>,
-    general: Arc<Pool>,
-    backlogs: Arc<Pool>,
+    small: Arc<FairPool>,
+    general: Arc<FairPool>,
+    backlogs: Arc<FairPool>,
     max_small: usize,
     last_refusal: Mutex<Option<Instant>>,
 }
@@ -81,16 +84,17 @@ pub struct AnswerBudget {
 pub struct Reservation {
     budget: Arc<AnswerBudget>,
     priority: Priority,
-    held: Option<Share>,
+    caller: Option<Caller>,
+    held: Option<FairShare>,
 }
 
 impl AnswerBudget {
     pub(crate) fn new(bytes: u64) -> Arc<Self> {
         let bytes = usize::try_from(bytes).unwrap_or(usize::MAX);
         Arc::new(Self {
-            small: Pool::new(bytes / 4),
-            general: Pool::new(bytes / 4 * 3),
-            backlogs: Pool::new(bytes / BACKLOGS_DIVISOR),
+            small: FairPool::new(bytes / 4),
+            general: FairPool::new(bytes / 4 * 3),
+            backlogs: FairPool::new(bytes / BACKLOGS_DIVISOR),
             max_small: (bytes / SMALL_DIVISOR).max(MIN_SMALL_LIMIT.min(bytes / 8)),
             last_refusal: Mutex::new(None),
         })
@@ -113,7 +117,7 @@ impl AnswerBudget {
 
     /// A reservation of no bytes, to be resized later.
     pub(crate) fn empty(self: &Arc<Self>, priority: Priority) -> Reservation {
-        Reservation { budget: self.clone(), priority, held: None }
+        Reservation { budget: self.clone(), priority, caller: Caller::current(), held: None }
     }
 
     /// Reserves `bytes`. Waits in a FIFO queue, for at most [`WAIT_TIMEOUT`] and not beyond
@@ -138,14 +142,15 @@ impl AnswerBudget {
         Ok(reservation)
     }
 
-    async fn wait_for(&self, bytes: usize, priority: Priority) -> Share {
+    async fn wait_for(&self, bytes: usize, priority: Priority) -> FairShare {
         let pool = if self.is_small(bytes, priority) { &self.small } else { &self.general };
+        let caller = Caller::current();
         // It does not queue for the small part, where it would keep small requests waiting.
         let spare_room = async {
             loop {
                 sleep(SHORT_SCAN_RETRY).await;
                 if self.has_spare_room(bytes, 0)
-                    && let Some(share) = self.small.try_take(bytes)
+                    && let Some(share) = self.small.try_take(caller, bytes)
                 {
                     return share;
                 }
@@ -154,7 +159,7 @@ impl AnswerBudget {
 
         tokio::select! {
             biased;
-            share = pool.take(bytes) => share,
+            share = pool.take(caller, bytes) => share,
             share = spare_room, if priority == Priority::ShortScan => share,
         }
     }
@@ -172,7 +177,7 @@ impl AnswerBudget {
 impl Reservation {
     /// Roughly the bytes that the reservation covers, up to the size of the budget.
     pub fn size(&self) -> usize {
-        self.held.as_ref().map_or(0, Share::size)
+        self.held.as_ref().map_or(0, FairShare::size)
     }
 
     /// Makes the reservation cover `bytes`, without waiting. Returns false, and changes nothing, if
@@ -184,7 +189,8 @@ impl Reservation {
             return true;
         }
         let budget = &*self.budget;
-        let held = self.held.as_ref().filter(|it| it.is_of(&budget.small)).map_or(0, Share::size);
+        let held =
+            self.held.as_ref().filter(|it| it.is_of(&budget.small)).map_or(0, FairShare::size);
         let is_small = budget.is_small(bytes, self.priority)
             || self.priority == Priority::ShortScan && budget.has_spare_room(bytes, held);
         let small = is_small.then_some(&budget.small);
@@ -192,7 +198,7 @@ impl Reservation {
             if self.priority == Priority::Backlog { &budget.backlogs } else { &budget.general };
         [Some(first), small].into_iter().flatten().any(|pool| match &mut self.held {
             Some(share) if share.is_of(pool) => share.resize(bytes),
-            held => pool.try_take(bytes).map(|share| *held = Some(share)).is_some(),
+            held => pool.try_take(self.caller, bytes).map(|share| *held = Some(share)).is_some(),
         })
     }
 }

@@ -12,8 +12,10 @@ use tokio::sync::{Notify, Semaphore};
 #[derive(Debug)]
 pub(super) struct Pool {
     capacity: usize,
-    /// Seven eighths of the capacity. No share counts as more, since a busy pool is never empty.
-    /// The queue stops while more is in use, which leaves the rest for shares to grow into.
+    /// No share counts as more. For a common pool it is `nearly_full`, since that is never empty.
+    max_share: usize,
+    /// Seven eighths of the capacity. The queue stops while more is in use, which leaves the rest
+    /// for shares to grow into.
     nearly_full: usize,
     used: Mutex<usize>,
     /// A semaphore with one permit, which the head of the queue holds.
@@ -30,8 +32,18 @@ pub(super) struct Share {
 
 impl Pool {
     pub fn new(capacity: usize) -> Arc<Self> {
+        Self::with(capacity, capacity - capacity / 8)
+    }
+
+    /// A pool that one share may fill.
+    pub fn quota(capacity: usize) -> Arc<Self> {
+        Self::with(capacity, capacity)
+    }
+
+    fn with(capacity: usize, max_share: usize) -> Arc<Self> {
         Arc::new(Self {
             capacity,
+            max_share,
             nearly_full: capacity - capacity / 8,
             used: Mutex::new(0),
             queue: Semaphore::new(1),
@@ -75,13 +87,9 @@ impl Share {
         self.size
     }
 
-    pub fn is_of(&self, pool: &Arc<Pool>) -> bool {
-        Arc::ptr_eq(&self.pool, pool)
-    }
-
     /// Makes the share cover `bytes`, ahead of the queue. Returns false if there is no room.
     pub fn resize(&mut self, bytes: usize) -> bool {
-        let size = bytes.min(self.pool.nearly_full);
+        let size = bytes.min(self.pool.max_share);
         {
             let mut used = self.pool.used.lock();
             let others = *used - self.size;

@@ -6,11 +6,11 @@ use tidemark_http::{Problem, Response, json};
 use utoipa::ToSchema;
 
 use super::cached::{CachedRows, ONE_ROW};
-use super::{ReadMetadata, read_and_reply};
+use super::{ReadMetadata, reply};
 use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::route::Route;
-use crate::api::schema;
+use crate::api::{problem_in_session, schema};
 
 /// One row.
 #[derive(Serialize, ToSchema)]
@@ -45,8 +45,14 @@ pub async fn get(
     {
         return Ok(response);
     }
-    read_and_reply(replica, &keys, &options, params.vector, |rows, metadata| {
-        json(&RowAnswer { row: &rows[0], metadata })
+    // Boxed, so that a read of a cached row does not carry the state of the waiting.
+    Box::pin(async {
+        let answer = replica.read(&keys, &options).await;
+        let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;
+        reply(replica, answer, params.vector, |rows, metadata| {
+            json(&RowAnswer { row: &rows[0], metadata })
+        })
+        .await
     })
     .await
 }

@@ -10,17 +10,15 @@ pub mod scan;
 pub mod tables;
 mod version;
 
-use futures::future::BoxFuture;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
-use tidemark_crdt::{RowKey, RowValue};
-use tidemark_http::{Problem, Response};
-use tidemark_replica::{Error, ReadResult, Replica, RequestOptions, Session};
+use tidemark_http::{Body, Problem, Response, respond};
+use tidemark_replica::{Error, JsonRows, ReadResult, Replica, Session};
 use utoipa::ToSchema;
 
 pub use self::version::VersionJson;
 use super::params::Vector;
-use super::{problem_in_session, schema};
+use super::schema;
 
 const CACHE: HeaderName = HeaderName::from_static("tidemark-cache");
 
@@ -50,22 +48,6 @@ impl<'a> ReadMetadata<'a> {
     }
 }
 
-/// Reads the rows `keys`, with any waiting that this takes. It is boxed, so that a read of cached rows
-/// does not carry that state.
-fn read_and_reply<'a>(
-    replica: &'a Replica,
-    keys: &'a [RowKey],
-    options: &'a RequestOptions,
-    vector: Vector,
-    encode: fn(&Vec<Option<RowValue>>, ReadMetadata) -> Response,
-) -> BoxFuture<'a, Result<Response, Problem>> {
-    Box::pin(async move {
-        let answer = replica.read(keys, options).await;
-        let answer = answer.map_err(|error| problem_in_session(replica, error, options))?;
-        reply(replica, answer, vector, encode).await
-    })
-}
-
 /// Answers with the JSON that `encode` makes of the value and the metadata. The response keeps the
 /// answer's memory reservation, until the client has read it.
 async fn reply<T: Send + 'static>(
@@ -80,6 +62,15 @@ async fn reply<T: Send + 'static>(
         finish_reply(answer, response)
     };
     replica.encode_answer(size, reply).await
+}
+
+/// The object `empty`, whose first member is `"rows":[]`, with `rows` in that list.
+fn json_with_rows(empty: &impl Serialize, rows: JsonRows) -> Response {
+    const START: &[u8] = br#"{"rows":["#;
+    let empty = serde_json::to_vec(empty).expect("answers are made of JSON's own types");
+    let end = [empty.strip_prefix(START).expect("the rows come first"), b"\n"].concat();
+    let chunks = [START.into()].into_iter().chain(rows.into_chunks()).chain([end.into()]);
+    respond("application/json", Body::from_chunks(chunks))
 }
 
 fn finish_reply<T>(mut answer: ReadResult<T>, mut response: Response) -> Result<Response, Problem> {

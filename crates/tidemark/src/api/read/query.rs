@@ -7,7 +7,7 @@ use tidemark_http::{Problem, Response, json};
 use tidemark_replica::RequestKind;
 use utoipa::ToSchema;
 
-use super::scan::PageAnswer;
+use super::scan::{PageAnswer, reply_with_page};
 use super::{ReadMetadata, reply};
 use crate::api::guarded::Guarded;
 use crate::api::input::Input;
@@ -56,6 +56,7 @@ struct CountAnswer<'a> {
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 enum QueryAnswer<'a> {
+    #[expect(dead_code, reason = "`reply_with_page` encodes it")]
     Page(PageAnswer<'a>),
     Count(CountAnswer<'a>),
 }
@@ -86,9 +87,5 @@ pub async fn query(replica: Guarded<'_>, input: &mut Input<'_>) -> Result<Respon
         })
         .await;
     }
-    let answer = replica.query(&query, &options).await?;
-    reply(replica, answer, params.vector, |page, metadata| {
-        json(&QueryAnswer::Page(PageAnswer::new(page, metadata)))
-    })
-    .await
+    reply_with_page(replica.query_into(&query, &options).await?, params.vector)
 }

@@ -2,13 +2,14 @@
 
 use serde::Serialize;
 use tidemark_crdt::{RowValue, Text, limits};
-use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Page, RangeScan, RequestKind, Scan};
+use tidemark_http::{Problem, Response};
+use tidemark_replica::{JsonRows, Page, RangeScan, ReadResult, RequestKind, Scan};
 use utoipa::ToSchema;
 
-use super::{ReadMetadata, reply};
+use super::{ReadMetadata, finish_reply, json_with_rows};
 use crate::api::guarded::Guarded;
 use crate::api::input::Input;
+use crate::api::params::Vector;
 use crate::api::route::Route;
 use crate::api::schema;
 
@@ -29,10 +30,15 @@ pub(super) struct PageAnswer<'a> {
     metadata: ReadMetadata<'a>,
 }
 
-impl<'a> PageAnswer<'a> {
-    pub fn new(Page { rows, too_large, next }: &'a Page, metadata: ReadMetadata<'a>) -> Self {
-        Self { rows, too_large, next, metadata }
-    }
+pub(super) fn reply_with_page(
+    mut answer: ReadResult<Page<JsonRows>>,
+    vector: Vector,
+) -> Result<Response, Problem> {
+    let Page { rows, too_large, next } = std::mem::take(&mut answer.value);
+    let metadata = ReadMetadata::of(&answer, vector);
+    let empty = PageAnswer { rows: &[], too_large: &too_large, next: &next, metadata };
+    let response = json_with_rows(&empty, rows);
+    finish_reply(answer, response)
 }
 
 /// Read a page of a table
@@ -63,7 +69,5 @@ pub async fn scan(
     let replica = replica.for_rows(scan.after.iter().chain(&before).chain([&scan.prefix]))?;
     let scan = RangeScan { scan, before, reverse: params.reverse };
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
-    let answer = replica.scan_range(&scan, &options).await?;
-    reply(replica, answer, params.vector, |page, metadata| json(&PageAnswer::new(page, metadata)))
-        .await
+    reply_with_page(replica.scan_into(&scan, &options).await?, params.vector)
 }

@@ -1,7 +1,6 @@
-"""One read token gets another's reads refused, by asking for large pages and not reading them (S7).
+"""A token that asks for large pages, and reads none, gets no other token's reads refused (S7).
 
-The memory for answers is not shared out by client (replica/src/admission/memory/). CONTROL=1 asks
-for small pages."""
+CONTROL=1 asks for small pages."""
 
 import json
 import socket

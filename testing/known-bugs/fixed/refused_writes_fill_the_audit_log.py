@@ -1,8 +1,6 @@
-"""A limited token can fill the audit log's disk with writes that are all refused (S9).
+"""Large writes beyond a token's limits leave only short lines in the audit log.
 
-Each write beyond its limits is logged with all its rows, about 1 MB, and nothing limits their rate.
-Once the disk is full, the replica refuses everybody's writes. CONTROL=1 uses a token that may only
-read."""
+CONTROL=1 uses a token that may only read."""
 
 from _access import ask
 from _faults import CONTROL

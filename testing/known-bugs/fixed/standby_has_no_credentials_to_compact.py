@@ -1,11 +1,6 @@
-"""While the source of temporary credentials is down, a standby that takes over can gather, but
-cannot compact, although its process holds a token that is good for an hour. It asks the failing
-source several times a second. Breaks T6 ("if that fails, the old ones serve for up to 220 s").
+"""A standby that takes over compacts, although the source of its credentials is down (T6).
 
-Cause: `start` in crates/tidemark/src/commands/compactor.rs makes the client for compaction with
-`Bucket::reconnect`, and `open` in crates/bucket/src/client/connect.rs gives each client a cache of
-its own. A standby never uses that client, so its cache is empty. The source here is a mock on
-loopback. CONTROL=1 leaves it working."""
+The source is a mock on loopback. CONTROL=1 leaves it working."""
 
 import json
 import os

@@ -1,12 +1,6 @@
-"""A batch read of different rows with millions of short members gets 413 `too_large`, although its
-answer would be well below the limit.
+"""A batch read of rows with millions of short members is answered, if its JSON fits (D17).
 
-Promise: D17 (input within the limits is taken: 1,000 rows and about 128 MiB a read).
-Cause: a batch may take 640 MiB of memory (`MAX_BATCH_MEMORY` in replica/src/read/mod.rs). It holds
-each row both as it is stored and as a value, where a short member takes many times its JSON.
-
-CONTROL=1 uses longer members and fewer of them, for an answer of the same size.
-"""
+CONTROL=1 uses longer members and fewer of them, for an answer of the same size."""
 
 import json
 import os

@@ -1,7 +1,6 @@
-"""One large page takes about twice its size in memory, far beyond `--memory` and `--max-bytes`.
+"""One large page takes its own size in memory, beyond `--memory` and `--max-bytes`, and no more.
 
-The budget lets one answer exceed it, and that one is held both as rows and as text
-(journal/answer-memory.md). CONTROL=1 reads the same rows in pages of 10."""
+CONTROL=1 reads the same rows in pages of 10."""
 
 import json
 import random
