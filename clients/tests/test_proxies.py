@@ -13,7 +13,7 @@ import pytest
 from cluster import Cluster
 from remote import WITH_FETCH
 
-from tidemark import Client, KeyExpired, RowId, WriteRefused, WriteUnknown
+from tidemark import Client, RowId, WriteRefused, WriteUnknown
 
 S1 = RowId("shipments", "S1")
 TOKEN = "writer-0123456789abcdef"
@@ -96,14 +96,10 @@ def test_of_the_final_errors_only_a_malformed_write_is_refused_through_a_proxy(
     assert scans(saving, TOKEN) == 1
 
 
-@pytest.mark.parametrize(
-    "is_ready",
-    [True, pytest.param(False, marks=pytest.mark.xfail(raises=KeyExpired, strict=True))],
-)
+@pytest.mark.parametrize("is_ready", [True, False])
 def test_a_wrong_clock_costs_no_write_behind_a_proxy(
     cluster: Cluster, connect_python: type[Client], monkeypatch: pytest.MonkeyPatch, is_ready: bool
 ) -> None:
-    """Known issue: while no replica is ready, none tells the time for the first key."""
     (url,), now = cluster.start(1, latency="none"), time.time
     with socket.socket() as down, repeating_proxy(url, url, is_ready) as proxy:
         down.bind(("127.0.0.1", 0))
@@ -111,3 +107,35 @@ def test_a_wrong_clock_costs_no_write_behind_a_proxy(
         db = connect_python([f"http://127.0.0.1:{down.getsockname()[1]}", proxy])
         db.write([S1.incr("scans")])
     assert scans(url) == 1
+
+
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
+def test_no_key_is_sent_to_a_proxy_before_a_replica_has_told_the_time(
+    connect: type[Client],
+) -> None:
+    keys: list[str | None] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_error(503)
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            keys.append(self.headers["Idempotency-Key"])
+            if len(keys) <= 2:
+                self.send_error(503)
+                return
+            saved = b'{"saved":{"log":1,"seq":1},"session":"s","replayed":false}'
+            invalid = b'{"code":"invalid","detail":"","outcome":"refused","clock":4e9,"home":1}'
+            status, body = (200, saved) if keys[-1] else (400, invalid)
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        connect(f"http://127.0.0.1:{server.server_port}").write([S1.incr("scans")])
+        server.shutdown()
+    assert [key[: len("tidemark:40000000")] for key in keys if key] == ["tidemark:40000000"]

@@ -1,7 +1,7 @@
 /** Failover and retries: which replica to ask, and whether to ask again. */
 
 import { Lane, Permit } from "./admission.js";
-import { Failure, Sender, type Success } from "./attempt.js";
+import { type Attempt, Failure, Sender, type Success } from "./attempt.js";
 import { RetryBudget } from "./budget.js";
 import type { Call } from "./calls.js";
 import { PERMANENT, ReadFailed } from "./errors.js";
@@ -208,6 +208,11 @@ export class Fleet {
     if (!call.isSlow && this.replicas.all.length > 1 && this.retryForMs > 0) {
       timeoutMs = Math.min(timeoutMs, replica.shortTimeoutMs * 2 ** round);
     }
+    if (attempts && !attempts.mayBeStored && !this.#keys.hasClock && this.#sender.hasMetUnready) {
+      const empty = { replica, session: undefined, key: undefined, timeoutMs, deadline };
+      const obstacle = await this.#sendEmptyWrite(call, empty);
+      if (obstacle) return obstacle;
+    }
     const key = attempts?.keyFor(call.write?.isConditional ? undefined : replica.home);
     const began = performance.now();
     const result = await this.#sender.send(call, {
@@ -230,6 +235,20 @@ export class Fleet {
       replica.setHealth(result.envelope.stale ? "degraded" : "working");
     }
     return result;
+  }
+
+  /**
+   * Asks for the clock on the path of the write, since `/readyz` has refused to tell it. Returns a
+   * failure if the write must not follow, since its key could not be replaced.
+   */
+  async #sendEmptyWrite(call: Call<unknown>, attempt: Attempt): Promise<Failure | undefined> {
+    const result = await this.#sender.send({ ...call, body: "" }, attempt);
+    if (!(result instanceof Failure)) return undefined;
+    const { reason, problem, retryAfterMs, mayBeRepeat } = result;
+    this.#keys.learn(attempt.replica.home, problem);
+    const isDirect = problem.code !== undefined && !mayBeRepeat;
+    if (isDirect || PERMANENT.has(reason.code)) return undefined;
+    return new Failure(reason, true, problem, retryAfterMs);
   }
 
   /** Waits after a failed `round` until the budget allows another. Says whether one may begin. */

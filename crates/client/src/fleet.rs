@@ -4,9 +4,12 @@ mod attempt;
 mod connections;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use reqwest::Url;
+use reqwest::header::CONTENT_LENGTH;
+use reqwest::{Method, Url};
 pub(crate) use tidemark_retry::{Access, ExpectedLatency};
 use tidemark_retry::{Condition, Limits, Retries, Rounds};
 use tokio::sync::Mutex;
@@ -16,7 +19,7 @@ pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
 use crate::batches::Batches;
 use crate::index_hosts::IndexHosts;
-use crate::keys::Keys;
+use crate::keys::{Hints, Keys};
 use crate::vectors::LastVector;
 use crate::{Code, Error, Options};
 
@@ -36,6 +39,8 @@ pub(crate) struct Fleet {
     pub last_vector: LastVector,
     /// When the last search for the clock ended. It is locked during one.
     clock_search: Mutex<Option<Instant>>,
+    /// Whether a replica, or a proxy for it, has told such a search that it is not ready.
+    has_met_unready: AtomicBool,
     writers: Option<Box<Fleet>>,
     options: Options,
 }
@@ -62,6 +67,7 @@ impl Fleet {
             batches: Batches::default(),
             last_vector: LastVector::default(),
             clock_search: Mutex::default(),
+            has_met_unready: AtomicBool::default(),
             options,
         })
     }
@@ -131,7 +137,15 @@ impl Fleet {
             }
             let (replica, timeout) = rounds.next_attempt();
             let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
-            let mut failure = match this.with_timeout(attempt(this)).await {
+            let mut obstacle = None;
+            if self.has_met_unready.load(Relaxed) && makes_key() && !self.keys.has_clock() {
+                obstacle = Box::pin(self.send_empty_write(this)).await;
+            }
+            let result = match obstacle {
+                Some(failure) => Err(*failure),
+                None => this.with_timeout(attempt(this)).await,
+            };
+            let mut failure = match result {
                 Ok(value) => {
                     rounds.succeeded();
                     return Ok((value, replica));
@@ -172,14 +186,31 @@ impl Fleet {
             }
             let url = format!("{}/readyz", self.replicas[replica]);
             let request = self.connections.shared().get(url).timeout(limit);
-            if let Ok(hints) = async { request.send().await?.json().await }.await {
-                self.keys.record_hints(replica, hints);
-                if self.options.single_write {
-                    self.keys.forget_home(replica);
-                }
+            let Ok(answer) = request.send().await else { continue };
+            self.has_met_unready.fetch_or(matches!(answer.status().as_u16(), 502..=504), Relaxed);
+            if let Ok(hints) = answer.json().await {
+                self.record_first_hints(replica, hints);
             }
         }
         *ended = Some(Instant::now());
+    }
+
+    /// Asks for the clock on the path of the write, since `/readyz` has refused to tell it. Returns a
+    /// failure if the write must not follow, since its key could not be replaced.
+    async fn send_empty_write(&self, attempt: Attempt<'_>) -> Option<Box<Failure>> {
+        let request = attempt.request(Method::POST, "/v1/write", None).header(CONTENT_LENGTH, 0);
+        let mut failure = attempt.with_timeout(attempt.send(request)).await.err()?;
+        self.record_first_hints(attempt.replica, failure.hints);
+        let is_direct = failure.error.code().is_some() && !failure.may_be_repeat;
+        (failure.refused, failure.may_be_repeat) = (true, false);
+        (!is_direct && !failure.is_final).then(|| Box::new(failure))
+    }
+
+    fn record_first_hints(&self, replica: usize, hints: Hints) {
+        self.keys.record_hints(replica, hints);
+        if self.options.single_write {
+            self.keys.forget_home(replica);
+        }
     }
 
     /// Records whether an answer of `replica` was `stale`.

@@ -9,7 +9,7 @@ import random
 import time
 from collections.abc import Generator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeAlias, TypeVar
 
 from ._admission import Admission, Lane
@@ -58,6 +58,8 @@ MAX_PAUSE = 1.0
 # A call leaves an unresponsive replica out for this many times as long as it waited for it. So a
 # replica that is down is in every round, and one that is paused takes little of the call's time.
 REST_FACTOR = 3
+# How a replica, or a proxy for it, says that it is not ready.
+UNREADY = (502, 503, 504)
 
 REPLICA_FAULTS = {
     "unreachable": Condition.UNRESPONSIVE,
@@ -120,6 +122,7 @@ class Fleet:
             self.all_origins += self._for_writes.origins
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
+        self._has_met_unready = False
         self._budget = RetryBudget()
         self._read_window, self._write_window = Window(), Window()
         self._vector = NO_VECTOR
@@ -200,11 +203,15 @@ class Fleet:
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
+            obstacle = None
+            if attempts and not attempts.may_be_stored:
+                obstacle = yield from self._send_empty_write(index, call, timeout, deadline)
             key = attempts.key_for(None if call.is_conditional else index) if attempts else None
             known = self._vector
             if call.is_read:
                 call.headers["Tidemark-Known-Vector"] = known.id
-            reply = yield self._request(self.origins[index], call, token, key, timeout, deadline)
+            request = self._request(self.origins[index], call, token, key, timeout, deadline)
+            reply = (yield request) if obstacle is None else obstacle
             assert reply is not None
             try:
                 if isinstance(reply, Response) and reply.is_success:
@@ -223,6 +230,8 @@ class Fleet:
             except MALFORMED:
                 # Only a replica's answer makes a write refused. A proxy's 502 proves nothing.
                 failure = Failure("unanswered", f"something else answered: {reply!r}")
+            if obstacle is not None:
+                failure = replace(failure, refused=True, may_be_repeat=False)
 
             rest_ends[index] = time.monotonic() + REST_FACTOR * (time.monotonic() - sent)
             # An error such as `no_such_row` shows data, as an answer does.
@@ -328,12 +337,33 @@ class Fleet:
             short = self._health.short_timeout(index) if len(self.origins) > 1 else math.inf
             yield from self._is_ready(index, min(self._timeout / 2, short), end)
 
+    def _send_empty_write(
+        self, index: int, call: Call[Any], timeout: float, deadline: float
+    ) -> Plan[Reply | None]:
+        """Asks for the clock on the path of the write, if `/readyz` has refused to tell it.
+
+        Returns the reply if the write must not follow, since its key could not be replaced.
+        """
+        if self._keys.has_clock or not self._has_met_unready:
+            return None
+        empty = replace(call, body=b"")
+        reply = yield self._request(self.origins[index], empty, None, None, timeout, deadline)
+        assert reply is not None
+        with suppress(*MALFORMED):
+            failure = _failure(reply)
+            self._keys.learn(index, failure.problem)
+            is_direct = failure.problem and not failure.may_be_repeat
+            if is_direct or not failure.as_error(None, "").is_transient:
+                return None
+        return None if isinstance(reply, Response) and reply.is_success else reply
+
     def _is_ready(self, index: int, timeout: float, deadline: float) -> Plan[bool]:
         """Asks a replica whether it is ready. If so, it also tells its home and clock."""
         origin, now = self.origins[index], time.monotonic()
         end = now + min(timeout, (deadline - now) / 2)
         reply = yield Request(origin, origin.encode("/readyz", {}, None), end, end, end)
         if not (isinstance(reply, Response) and reply.is_success):
+            self._has_met_unready |= isinstance(reply, Response) and reply.status in UNREADY
             return False
         with suppress(*MALFORMED):
             self._keys.learn(index, reply.json)
