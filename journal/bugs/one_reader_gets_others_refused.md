@@ -12,6 +12,6 @@
 
 **The cost.** A few busy connections get 429 at 4,608 reads in flight, not 6,144.
 
-**What is left.** The memory for answers and the fetches from the bucket are not shared out by client. Over a thousand connections with the client's own token can still fill its places.
+**What is left.** The memory for answers and the fetches were [shared out later](one_token_takes_shared_memory_and_fetches.md). Over a thousand connections with the client's own token can still fill its places.
 
 **Found by** a test.
