@@ -11,7 +11,7 @@ Two designs were rejected. Dropping the unread answers of the largest holder wou
 
 **Tests.** `testing/known-bugs/fixed/one_token_takes_the_memory_for_answers.py`, the unit tests of `fair_pool.rs` and `fetches`, `the_watches_of_one_token_leave_streams_for_another`, and `the_unfinished_bodies_of_a_limited_token_leave_room_for_those_of_another`.
 
-**Cost.** Such a token gets only half even if it is alone. A connection's streams count against its first token, which is imprecise behind a proxy.
+**Cost.** Such a token gets only half even if it is alone. Once an eighth of the streams are open, a request's token is checked twice. Counting by a connection's first token was tried, and refused other tokens' writes behind a proxy.
 
 **What is left.**
 

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
@@ -57,8 +56,6 @@ pub(super) struct Connection {
     deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
-    /// The part of it that the connection's first token may use.
-    own_streams: OnceLock<Budget>,
     /// The whole server's room for tables of streams: of those that may only read, and of the others.
     tables: [TableRoom; 2],
     first_reads: Budget,
@@ -89,7 +86,6 @@ impl Connection {
             has_been_anonymous,
             deferred,
             streams,
-            own_streams: OnceLock::new(),
             tables,
             first_reads: Budget::new(FEW_PER_CONNECTION),
             may_write: AtomicBool::new(false),
@@ -163,10 +159,19 @@ impl Connection {
     }
 
     /// Room for one more stream. A client without a valid token gets none.
-    pub fn extra_stream(&self, is_allowed_write: impl FnOnce() -> bool) -> Option<Permit> {
-        let streams = self.own_streams.get().unwrap_or(&self.streams);
-        let for_write = || is_allowed_write().then(|| streams.take(1))?;
-        self.is_confirmed().then(|| streams.for_reads().take(1).or_else(for_write))?
+    pub fn extra_stream(
+        &self,
+        usage: impl FnOnce() -> Option<TokenUsage>,
+        is_allowed_write: impl FnOnce() -> bool,
+    ) -> Option<Permit> {
+        if !self.is_confirmed() {
+            return None;
+        }
+        // The first eighth counts against no token, which saves most requests a second check of theirs.
+        let is_counted = self.streams.used() >= self.streams.limit() / 8;
+        let share = is_counted.then(usage).flatten().map(|it| it.share_of_streams(&self.streams));
+        let streams = share.as_ref().unwrap_or(&self.streams);
+        streams.for_reads().take(1).or_else(|| is_allowed_write().then(|| streams.take(1))?)
     }
 
     /// Charges a provisional connection for an answer.
@@ -214,9 +219,6 @@ impl Peer<'_> {
     pub fn confirm(&self, role: Option<Role>, usage: Option<&TokenUsage>) -> bool {
         let has_room = self.connection.slot.confirm(role, usage);
         self.connection.over_limit.store(!has_room, Ordering::Relaxed);
-        let streams = &self.connection.streams;
-        let share = || usage.map_or_else(|| streams.clone(), |it| it.share_of_streams(streams));
-        self.connection.own_streams.get_or_init(share);
         if role != Some(Role::Read) {
             self.connection.may_write.store(true, Ordering::Relaxed);
         }

@@ -146,7 +146,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                     Poll::Ready(Some(Accepted { request, mut reply, is_whole })) => {
                         let is_write =
                             || request.as_ref().is_some_and(|it| self.handler.is_allowed_write(it));
-                        let extra_stream = || self.connection.extra_stream(is_write);
+                        let usage = || self.handler.usage_to_limit(request.as_ref()?);
+                        let extra_stream = || self.connection.extra_stream(usage, is_write);
                         match reserved_streams.take(1).or_else(extra_stream) {
                             Some(permit) => {
                                 if request.is_some() {

@@ -71,6 +71,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Whether this is a write, with a token that allows it.
     fn is_allowed_write(&self, request: &Request) -> bool;
 
+    /// The usage of the request's token, if that must leave room for others.
+    fn usage_to_limit(&self, _request: &Request) -> Option<TokenUsage> {
+        None
+    }
+
     /// Whether `head`, the unparsed start of an HTTP/1.1 request, shows a valid token.
     fn shows_token(&self, head: &[u8]) -> bool;
 

@@ -410,7 +410,7 @@ async fn watches_that_are_not_read_end_before_their_small_batches_fill_memory() 
 async fn the_watches_of_one_token_leave_streams_for_another() {
     let (cluster, _) = start_with_tokens(&["--max-connections=100", "--max-requests=100"]).await;
     let mut open = Vec::new();
-    for (token, expected) in [("eyes", 108), ("hands", 58)] {
+    for (token, expected) in [("eyes", 133), ("hands", 33)] {
         let (connection, before) = (Connection::open(&cluster, FIRST, WINDOW).await, open.len());
         let watch = || Request::get("http://test/v1/tables/t/watch?timeout_ms=60000");
         while let Ok(stream) = connection.send(with_token(watch(), token), None).0.await {
