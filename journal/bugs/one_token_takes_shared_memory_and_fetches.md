@@ -4,7 +4,7 @@
 
 **Cause.** Each of these limits had one count and one queue for all tokens.
 
-**Fix.** A read-only or limited token gets half of each pool for answers, of the bytes of bodies, and of the HTTP/2 streams. Its further reads wait in a queue of its own.
+**Fix.** A read-only or limited token gets half of each pool for answers, and five eighths of the bytes of bodies and of the HTTP/2 streams. Its further reads wait in a queue of its own.
 Tokens take turns at fetching. While the store throttles, one read of each may wait, for up to 2 s: twice what one read can delay the next.
 
 Two designs were rejected. Dropping the unread answers of the largest holder would let any token end another's slow download. Lending memory beyond the budget would break `--max-bytes`.

@@ -37,10 +37,13 @@ impl Budget {
         Self { limit: self.limit - reserved, ..self.clone() }
     }
 
-    /// The same budget, for a token whose permits `taken` counts. They may have half of it, or more
-    /// if there is only one.
-    pub(super) fn half_for(&self, taken: &Arc<AtomicUsize>) -> Self {
-        Self { share: Some((taken.clone(), self.limit / 2)), ..self.clone() }
+    /// The same budget, for a token whose permits `taken` counts. They may have so many `eighths`
+    /// of it, or more if there is only one.
+    pub(super) fn share_for(&self, taken: &Arc<AtomicUsize>, eighths: usize) -> Self {
+        Self {
+            share: Some((taken.clone(), self.limit.saturating_mul(eighths) / 8)),
+            ..self.clone()
+        }
     }
 
     /// Whether `amount` could be taken now.
@@ -136,7 +139,7 @@ mod tests {
     #[test]
     fn a_token_gets_more_than_half_only_for_a_single_permit() {
         let budget = Budget::new(10);
-        let [first, second] = [(); 2].map(|()| budget.half_for(&Arc::default()));
+        let [first, second] = [(); 2].map(|()| budget.share_for(&Arc::default(), 4));
         assert!(first.take(11).is_none() && first.take(10).is_some());
         let _held = [first.take(3).unwrap(), first.take(2).unwrap()];
         assert!(!first.has_room_for(1) && first.take(1).is_none());

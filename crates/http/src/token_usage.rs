@@ -21,18 +21,18 @@ pub struct TokenUsage {
 }
 
 impl TokenUsage {
-    /// The token's half of the `budget` for the heads and bodies of requests.
+    /// The token's part of the `budget` for the heads and bodies of requests.
     pub fn share_of_request_bytes(&self, budget: &Budget) -> Budget {
-        budget.half_for(&self.request_bytes)
+        budget.share_for(&self.request_bytes, 5)
     }
 
     /// The token's half of the `budget` for lines that wait for the audit log.
     pub fn share_of_audit_bytes(&self, budget: &Budget) -> Budget {
-        budget.half_for(&self.audit_bytes)
+        budget.share_for(&self.audit_bytes, 4)
     }
 
     pub(super) fn share_of_streams(&self, budget: &Budget) -> Budget {
-        budget.half_for(&self.streams)
+        budget.share_for(&self.streams, 4)
     }
 
     pub(super) fn among_first_reads(&self, limit: usize) -> Option<Permit> {
