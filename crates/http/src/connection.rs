@@ -159,9 +159,19 @@ impl Connection {
     }
 
     /// Room for one more stream. A client without a valid token gets none.
-    pub fn extra_stream(&self, is_allowed_write: impl FnOnce() -> bool) -> Option<Permit> {
-        let for_write = || is_allowed_write().then(|| self.streams.take(1))?;
-        self.is_confirmed().then(|| self.streams.for_reads().take(1).or_else(for_write))?
+    pub fn extra_stream(
+        &self,
+        usage: impl FnOnce() -> Option<TokenUsage>,
+        is_allowed_write: impl FnOnce() -> bool,
+    ) -> Option<Permit> {
+        if !self.is_confirmed() {
+            return None;
+        }
+        // The first eighth counts against no token, which saves most requests a second check of theirs.
+        let is_counted = self.streams.used() >= self.streams.limit() / 8;
+        let share = is_counted.then(usage).flatten().map(|it| it.share_of_streams(&self.streams));
+        let streams = share.as_ref().unwrap_or(&self.streams);
+        streams.for_reads().take(1).or_else(|| is_allowed_write().then(|| streams.take(1))?)
     }
 
     /// Charges a provisional connection for an answer.

@@ -42,7 +42,7 @@ pub use self::changes::Changes;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};
-pub use self::order::are_equal;
+pub use self::order::{are_equal, encode_number};
 pub use self::page_cache::PageCache;
 pub use self::recent_rows::RecentRows;
 pub use self::selection::Selection;
