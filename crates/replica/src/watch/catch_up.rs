@@ -10,6 +10,7 @@ use tidemark_crdt::{RowKey, Span, TideNo};
 
 use super::Shard;
 use super::old_keys::{OldKeys, Round, Wanted};
+use crate::admission::memory::Priority;
 use crate::shared::Shared;
 
 /// The bytes of lists that a round reads. It reads less after it has had no room for their keys.
@@ -97,7 +98,9 @@ impl CatchUp {
     /// The task for the next round, which is started if need be.
     fn fetch(&mut self) -> &mut Task<Result<Round, NotListed>> {
         self.next.get_or_insert_with(|| {
-            let round = self.old_keys.clone().round(self.shared.clone(), self.left.clone());
+            // Only this task knows the token that the memory counts against.
+            let memory = self.shared.answers.empty(Priority::Backlog);
+            let round = self.old_keys.clone().round(self.shared.clone(), self.left.clone(), memory);
             self.shared.bucket.env().spawn_background(async move {
                 match round.await {
                     Ok(Some(round)) => Ok(round),

@@ -23,7 +23,6 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 use super::Shard;
 use crate::Reservation;
-use crate::admission::memory;
 use crate::shared::Shared;
 
 const MAX_ROUNDS: usize = 8;
@@ -103,6 +102,7 @@ impl OldKeys {
         self: Arc<Self>,
         shared: Arc<Shared>,
         wanted: Wanted,
+        mut memory: Reservation,
     ) -> Result<Option<Round>> {
         let turn = self.rounds.acquire().await;
         let known = shared.lock().manifest().clone();
@@ -122,7 +122,6 @@ impl OldKeys {
             }
         }
         // A slow client keeps its round for long. So a round leaves as much room as it takes.
-        let mut memory = shared.answers.empty(memory::Priority::Backlog);
         let has_room = |size| memory.resize(2 * size);
         let (keys, next) =
             ChangedKeys::merge(shared.bucket.env(), lists, &keys, span.after, has_room).await?;
