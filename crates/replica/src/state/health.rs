@@ -86,6 +86,11 @@ impl Health {
         self.resumed_at
     }
 
+    /// The wall clock at the last tick.
+    pub fn wall_ms(&self) -> u64 {
+        self.last_wall_ms.unwrap_or(0)
+    }
+
     /// Records a suspend that stopped the wall clock too, and that only the store's clock has shown.
     pub fn record_suspend(&mut self, now: Instant, missed: Duration) {
         if !missed.is_zero() {
