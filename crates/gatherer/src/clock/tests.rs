@@ -38,7 +38,7 @@ impl Gatherers {
     fn run_for(&mut self, seconds: u64) {
         for _ in 0..seconds {
             let now_ms = (self.last.clocks.store.time_s + 1) * 1000;
-            self.builder.count_uptime(Duration::from_secs(1));
+            self.builder.count_uptime(Duration::from_secs(1), now_ms / 1000);
             let now = OwnClocks { wall_ms: now_ms, store_ms: now_ms };
             *self = Self::after(self.builder.cut(now, false));
         }

@@ -32,6 +32,7 @@ use tracing::Instrument;
 
 use self::wait::Watch;
 use crate::Config;
+use crate::clock::{OwnClocks, SteadyTime};
 use crate::detector::{Ending, FalseTakeovers, Fitness, Standing, StayOut};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::reader::Readers;
@@ -50,6 +51,8 @@ pub(crate) struct Standby {
     /// How far this process's tide reader has got.
     pub progress: watch::Receiver<Progress>,
     pub config: Config,
+    /// It begins with the process, so that a term knows of a jump that came before it.
+    pub steady_time: Arc<Mutex<SteadyTime>>,
     /// Whether this process is running a term.
     active: Arc<AtomicBool>,
     stay_out: StayOut,
@@ -93,7 +96,9 @@ impl Standby {
         active: Arc<AtomicBool>,
     ) -> Self {
         let (bucket, stay_out) = (places.home().clone(), StayOut::default());
+        let steady_time = SteadyTime::new(OwnClocks::now(&bucket), bucket.env().timer());
         Self {
+            steady_time: Arc::new(Mutex::new(steady_time)),
             in_region: places.clone(),
             places,
             bucket,

@@ -811,3 +811,51 @@ fn an_extension_that_arrives_in_time_and_waits_for_its_key_holds() {
         });
     }
 }
+
+#[test]
+fn the_only_correct_clock_outlasts_its_log_if_all_others_have_jumped_ahead() {
+    // The jump comes before the pause, during it, and after the end of the log.
+    for (pause_at, jump_at, lead_ms) in [(15, 0, 600_000), (0, 1, TEN_YEARS_MS), (0, 65, 300_000)] {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            let rows = [expires_in(world, "S1", 120), expires_in(world, "S2", 280)];
+            world.client().write(us_east, rows.concat()).await.unwrap();
+            let pause = async {
+                sleep(secs(pause_at)).await;
+                world.client().write(sydney, set("last", "booked")).await.unwrap();
+                sydney.pause();
+            };
+            let jump = async {
+                sleep(secs(jump_at)).await;
+                let wrong = world.nodes().filter(|it| it.name() != sydney.name());
+                wrong.for_each(|node| node.skew_clock(lead_ms));
+                world.skew_store_clock(lead_ms);
+            };
+            let takeovers = async {
+                for _ in 0..3 {
+                    sleep(secs(50)).await;
+                    crate::gatherer(world).restart();
+                }
+            };
+            tokio::join!(pause, jump, takeovers, sleep(secs(200)));
+            assert!(shows(world, us_east, "S2").await, "a row has expired early");
+            assert!(!shows(world, us_east, "S1").await, "expiry has stopped");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_jump_that_every_clock_has_confirmed_gives_a_dead_replica_no_more_time() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        set_every_clock_ahead(world);
+        sleep(secs(30)).await;
+        world.replicas[2].kill();
+        sleep(secs(90)).await;
+        let clocks = world.newest_tide().clocks.clone();
+        assert!(clocks.store.time_s * 1000 - clocks.slowest_ms() < MAX_READING_AGE_MS);
+        Ok(())
+    });
+}

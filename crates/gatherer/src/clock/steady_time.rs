@@ -1,0 +1,38 @@
+//! The time without the jumps that some clock has not confirmed (rule T3b in `docs/protocol.md`).
+//! No I/O.
+//!
+//! In the headers, an outage looks like a jump of all clocks. Only the timer of a process that ran
+//! meanwhile tells them apart.
+
+use tokio::time::Instant;
+
+use super::{MIN_JUMP_S, OwnClocks};
+
+/// Follows the store's clock or this machine's, whichever has not jumped, and else the timer.
+#[derive(Clone, Copy)]
+pub(crate) struct SteadyTime {
+    time_ms: u64,
+    at: Instant,
+}
+
+impl SteadyTime {
+    pub fn new(clocks: OwnClocks, timer: Instant) -> Self {
+        Self { time_ms: clocks.store_ms, at: timer }
+    }
+
+    /// Returns the Unix second at `timer`. Every clock that counts has shown `slowest_ms`.
+    pub fn advance(&mut self, clocks: OwnClocks, slowest_ms: u64, timer: Instant) -> u64 {
+        let by_timer_ms = self.time_ms.saturating_add((timer - self.at).as_millis() as u64);
+        let is_steady = |ms: &u64| ms.abs_diff(by_timer_ms) < MIN_JUMP_S * 1000;
+        let is_in_doubt =
+            (slowest_ms..clocks.store_ms).contains(&by_timer_ms) || is_steady(&slowest_ms);
+        let otherwise_ms = if is_in_doubt { by_timer_ms } else { clocks.store_ms };
+        let steady_ms = [clocks.store_ms, clocks.wall_ms].into_iter().find(is_steady);
+        // While the timer alone counts, it does so from one moment, so that no rounding adds up.
+        let time_ms = steady_ms.unwrap_or(otherwise_ms);
+        if time_ms != by_timer_ms {
+            *self = Self { time_ms, at: timer };
+        }
+        time_ms / 1000
+    }
+}
