@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::Gauge;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use super::missed_time::MissedTime;
@@ -80,9 +80,9 @@ impl StoreClock {
         self.repeated.lock().map(|repeated| repeated.date_ms)
     }
 
-    /// See [`crate::Bucket::take_missed_time`].
-    pub(super) fn take_missed_time(&self) -> Duration {
-        self.missed.lock().take()
+    /// The time that only this clock has counted.
+    pub(super) fn missed_time(&self) -> MutexGuard<'_, MissedTime> {
+        self.missed.lock()
     }
 
     /// See [`crate::Bucket::corrected_time_ms`].

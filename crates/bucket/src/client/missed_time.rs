@@ -18,6 +18,8 @@ pub(super) struct MissedTime {
     reference: Option<(u64, Clocks)>,
     /// What the last answer showed to be missed. One answer alone may have a wrong date.
     suspected_ms: u64,
+    /// That answer's date, and when it came.
+    last: Option<(u64, Clocks)>,
     /// The last answer, if its date was before the reference. After two in a row, the later date
     /// replaces the reference, since the clock may have been set back and one date may be wrong.
     early: Option<(u64, Clocks)>,
@@ -31,6 +33,14 @@ impl MissedTime {
         let passed_ms = ((now.0 - then.0).as_millis() as u64).max(now.1.saturating_sub(then.1));
         // One date may be rounded down and the other up.
         let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
+        // The store may have given this answer before the suspend.
+        if missed_ms == 0
+            && self.is_suspected()
+            && self.last.is_some_and(|(_, came)| sent.0 < came.0)
+        {
+            return;
+        }
+        self.last = Some((date_ms, now));
         let by_both_ms = missed_ms.min(std::mem::replace(&mut self.suspected_ms, missed_ms));
         let answer = (date_ms, sent);
         let early = std::mem::replace(&mut self.early, (date_ms < known_ms).then_some(answer));
@@ -40,6 +50,18 @@ impl MissedTime {
             (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
         } else if missed_ms == 0 && (early.is_some() || date_ms >= known_ms) {
             self.reference = early.into_iter().chain([answer]).max_by_key(|it| it.0);
+        }
+    }
+
+    /// Whether one answer has shown missed time, and no other has confirmed or refuted that.
+    pub fn is_suspected(&self) -> bool {
+        self.suspected_ms > 0
+    }
+
+    /// Takes such an answer as its own confirmation.
+    pub fn believe(&mut self) {
+        if let Some((date_ms, came)) = self.last.filter(|_| self.is_suspected()) {
+            self.record(date_ms, came, came);
         }
     }
 
@@ -66,6 +88,21 @@ mod tests {
     fn a_pause_that_stopped_both_clocks_is_reported_once() {
         assert_eq!(missed_s(&[(100, 100), (120, 100), (120, 100), (120, 100), (121, 101)]), 20);
         assert_eq!(missed_s(&[(900, 100), (100, 100), (100, 100), (120, 100), (120, 100)]), 20);
+    }
+
+    #[test]
+    fn only_a_later_request_refutes_a_suspend() {
+        let (mut missed, start) = (MissedTime::default(), Instant::now());
+        let at = |ms| (start + Duration::from_millis(ms), ms);
+        missed.record(100_000, at(0), at(10));
+        missed.record(120_000, at(30), at(40));
+        missed.record(100_000, at(20), at(50));
+        assert!(missed.is_suspected());
+        missed.record(100_000, at(50), at(60));
+        assert_eq!((missed.is_suspected(), missed.take()), (false, Duration::ZERO));
+        missed.record(120_000, at(60), at(70));
+        missed.believe();
+        assert_eq!((missed.is_suspected(), missed.take().as_secs()), (false, 19));
     }
 
     #[test]

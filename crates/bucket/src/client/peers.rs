@@ -41,9 +41,20 @@ impl Bucket {
     pub fn take_missed_time(&self) -> Duration {
         let places = self.database.peers.iter().chain([&*self.shared]);
         places
-            .filter_map(|it| Some(it.clock.as_ref()?.take_missed_time()))
+            .filter_map(|it| Some(it.clock.as_ref()?.missed_time().take()))
             .max()
             .unwrap_or_default()
+    }
+
+    /// Whether one answer of this place has shown such time. The answer to a request that is sent from
+    /// now on decides whether it was missed.
+    pub fn suspects_missed_time(&self) -> bool {
+        self.shared.clock.as_ref().is_some_and(|it| it.missed_time().is_suspected())
+    }
+
+    /// Counts the time that is still suspected as missed.
+    pub fn believe_suspected_time(&self) {
+        self.shared.clock.iter().for_each(|it| it.missed_time().believe());
     }
 
     /// The clock by which this client tells the time. A store that is not reached by HTTP has none.
