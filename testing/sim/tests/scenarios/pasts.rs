@@ -2,7 +2,7 @@
 
 use tidemark_bucket::timing::MAX_WRITE_WAIT;
 use tidemark_replica::{Error, Outcome, Pull};
-use tidemark_sim::{Node, Plan, Request, large_write};
+use tidemark_sim::{Node, PartialFault, Plan, Request, RequestKind, large_write};
 use tokio::time::{Instant, sleep};
 
 use crate::waiting_writes::{book, has_tag, status, tag, write_after};
@@ -157,4 +157,40 @@ fn a_write_is_refused_after_thirty_seconds_whatever_its_timeout() {
         expect(world, secs(20), "the tidemark moves", || world.newest_tide().tidemark > arrival)
             .await
     });
+}
+
+/// Sets every clock back by `back_ms` while a strong write waits, and deletes its row `delay_ms` later.
+fn assert_strong_write_is_refused_after_set_back(back_ms: i64, delay_ms: u64) {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        book(world, "S1").await;
+        let mut client = world.client();
+        (client.write_pull, client.timeout) = (Pull::Strong, secs(25));
+        world.nodes().for_each(|it| it.impair(PartialFault::denying(RequestKind::Get, "logs/")));
+        let later = async {
+            sleep(millis(50)).await;
+            world.skew_store_clock(-back_ms);
+            world.nodes().for_each(|node| node.skew_clock(-back_ms));
+            write_after(world, delay_ms, us_east, delete("S1")).await;
+            world.nodes().for_each(Node::reconnect);
+        };
+        let result = futures::join!(client.write(london, set("S1", "late")), later).0;
+        assert_eq!(status(world, "S1").await, None, "the row is back");
+        assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("S1")));
+        Ok(())
+    });
+}
+
+#[test]
+fn no_clock_lets_a_strong_write_undo_a_delete_that_has_seen_a_later_tide() {
+    for back_ms in [6_000, 60_000] {
+        assert_strong_write_is_refused_after_set_back(back_ms, 4_000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the row is back")]
+fn no_clock_lets_a_strong_write_undo_a_delete_that_comes_just_after_it() {
+    assert_strong_write_is_refused_after_set_back(400, 50);
 }
