@@ -14,7 +14,7 @@ use tidemark_crdt::{
     CommitMode, KeyWindow, LogId, Op, Seq, Span, TideNo, Timestamp, VersionVector, Write, WriteKey,
 };
 
-use super::frame::{self, Kind};
+use super::frame::{self, Extensions, Kind};
 use super::tide::EnvelopeValue;
 use super::{
     Announcements, Clocks, Features, File, GathererInfo, Manifest, Owners, Reading, Run, SavedMark,
@@ -22,20 +22,6 @@ use super::{
 };
 use crate::sst::{Continuation, KeyRange, SstMeta};
 use crate::{Error, FileName, Nonce, ObjectKey, Result};
-
-/// The optional parts of the object at `key`, by their tags.
-struct Extensions {
-    key: ObjectKey,
-    by_tag: BTreeMap<u16, Vec<u8>>,
-}
-
-impl Extensions {
-    /// The value under `tag`, or else the default.
-    fn get<T: DeserializeOwned + Default>(&self, tag: u16) -> Result<T> {
-        let Some(bytes) = self.by_tag.get(&tag) else { return Ok(T::default()) };
-        postcard::from_bytes(bytes).map_err(|why| Error::corrupt(self.key, why))
-    }
-}
 
 /// The required features are ignored. The only one was that of keyed writes, which are now always on.
 fn deserialize<T: DeserializeOwned>(key: ObjectKey, plain: &[u8]) -> Result<(T, Extensions)> {

@@ -6,10 +6,11 @@
 //! packed      compressed(required features  value  extensions), each in postcard's encoding
 //! ```
 //!
-//! Integers are little-endian. Checksums are CRC-32, salted with the object's key. Extensions are for
-//! later versions: this one stores none, and ignores any that it finds.
+//! Integers are little-endian. Checksums are CRC-32, salted with the object's key. A reader ignores
+//! the extensions that it does not know.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -27,8 +28,6 @@ const FORMAT_3: u8 = 3;
 const HEADER_SIZE: usize = 10;
 /// The bytes that an envelope adds to its payload.
 pub(crate) const OVERHEAD: usize = HEADER_SIZE + 4;
-/// The length of an empty map.
-const NO_EXTENSIONS: u8 = 0;
 const MAX_DECOMPRESSED_SIZE: usize = 1 << 30;
 const CANNOT_DECOMPRESS: &str = "it cannot be decompressed";
 
@@ -103,6 +102,20 @@ pub(super) fn is_format_3(bytes: &[u8]) -> bool {
     bytes.get(MAGIC.len() + 1) == Some(&FORMAT_3)
 }
 
+/// The optional parts of the object at `key`, by their tags.
+pub(super) struct Extensions {
+    pub key: ObjectKey,
+    pub by_tag: BTreeMap<u16, Vec<u8>>,
+}
+
+impl Extensions {
+    /// The value under `tag`, or else the default.
+    pub fn get<T: DeserializeOwned + Default>(&self, tag: u16) -> Result<T> {
+        let Some(bytes) = self.by_tag.get(&tag) else { return Ok(T::default()) };
+        postcard::from_bytes(bytes).map_err(|why| Error::corrupt(self.key, why))
+    }
+}
+
 /// An envelope around `value`, compressed. A reader must understand the features `required`.
 pub(crate) fn pack(
     key: ObjectKey,
@@ -110,14 +123,32 @@ pub(crate) fn pack(
     required: Features,
     value: &impl Serialize,
 ) -> Bytes {
+    pack_serialized(key, kind, &serialize(required, value))
+}
+
+/// As [`pack`], for a value that is serialized already.
+pub(super) fn pack_serialized(key: ObjectKey, kind: Kind, plain: &[u8]) -> Bytes {
     let mut payload = Vec::new();
-    compress(&serialize(required, value), 1, &mut payload);
+    compress(plain, 1, &mut payload);
     wrap(key, kind, &payload).into()
 }
 
 /// What [`pack`] compresses.
 pub(super) fn serialize(required: Features, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&(required, value, NO_EXTENSIONS)).expect("a vector takes any bytes")
+    serialize_with(required, value, None::<(u16, ())>)
+}
+
+/// As [`serialize`], perhaps with one extension: its tag and its value.
+pub(super) fn serialize_with(
+    required: Features,
+    value: &impl Serialize,
+    extension: Option<(u16, impl Serialize)>,
+) -> Vec<u8> {
+    fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+        postcard::to_stdvec(value).expect("a vector takes any bytes")
+    }
+    let by_tag = BTreeMap::from_iter(extension.map(|(tag, value)| (tag, to_bytes(&value))));
+    to_bytes(&(required, value, by_tag))
 }
 
 /// The value that was packed into the envelope at the start of `bytes`.
@@ -139,6 +170,14 @@ pub(super) fn deserialize<T: DeserializeOwned>(key: ObjectKey, plain: &[u8]) -> 
     let (required, rest) = postcard::take_from_bytes::<Features>(plain).map_err(malformed)?;
     required.check_known(key)?;
     postcard::from_bytes(rest).map_err(malformed)
+}
+
+/// As [`deserialize`], with the extensions.
+pub(super) fn deserialize_extended<T: DeserializeOwned>(
+    key: ObjectKey,
+    plain: &[u8],
+) -> Result<(T, Extensions)> {
+    deserialize(key, plain).map(|(value, by_tag)| (value, Extensions { key, by_tag }))
 }
 
 pub(crate) fn checksum(bytes: &[u8], salt: u32) -> u32 {

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::TideId;
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload, World};
+use tidemark_sim::{
+    Effect, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload, World,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{all_ready, millis, regions, run_scenario, secs};
@@ -213,4 +215,31 @@ fn no_answer_is_fresh_for_long_without_a_write_that_was_saved_while_nobody_gathe
         assert!(!world.client().read(sydney, Vec::new(), Pull::Recent).await.unwrap().stale);
         Ok(())
     });
+}
+
+/// No process can read the logs, so no takeover helps, and empty tides keep coming.
+#[test]
+fn no_answer_is_fresh_for_long_without_a_write_whose_log_cannot_be_read() {
+    for effect in [Effect::Denied, Effect::Lost, Effect::Late(secs(3))] {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            let all_reads = PartialFault::denying(RequestKind::Get, "logs/");
+            world.nodes().for_each(|node| node.impair(PartialFault { effect, ..all_reads }));
+            sleep(millis(500)).await;
+            world.client().write(london, crate::set("S1", "booked")).await.unwrap();
+            let saved = Instant::now();
+            while saved.elapsed() < secs(15) {
+                let row = vec![crate::key("S1")];
+                let read = world.client().read(us_east, row, Pull::None).await.unwrap();
+                let is_wrong = !read.stale && read.value[0].is_none() && saved.elapsed() > secs(3);
+                assert!(!is_wrong, "{effect:?}: fresh after {:?}", saved.elapsed());
+                sleep(millis(50)).await;
+            }
+            world.nodes().for_each(Node::reconnect);
+            sleep(secs(10)).await;
+            assert!(!world.client().read(us_east, Vec::new(), Pull::Recent).await.unwrap().stale);
+            Ok(())
+        });
+    }
 }
