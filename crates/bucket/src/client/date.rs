@@ -99,6 +99,13 @@ impl StoreClock {
             state = State::believing(jumped);
         }
         let (earliest_ms, latest_ms) = state.range_ms(now).into_inner();
+        // A tide cannot come from the future. If the wall clock agrees with its date, then this
+        // machine's answers are the ones with wrong dates, as behind a gateway with a clock of its own.
+        let by_tide =
+            with_either_rounding(date_in_tide_ms..=date_in_tide_ms.saturating_add(MAX_WIDTH_MS));
+        if latest_ms < *by_tide.start() && by_tide.contains(&wall_ms) {
+            return Some(wall_ms);
+        }
         // While the dates have jumped, the lower bound may be old although answers are recent.
         let reached_ms = earliest_ms.max(state.during_jump_ms(now, wall_ms).unwrap_or(0));
         let possible = with_either_rounding(earliest_ms..=latest_ms.min(reached_ms + MAX_WIDTH_MS));
@@ -358,6 +365,14 @@ mod tests {
                 assert_eq!(clock.correct(0, date_ms), Some(date_ms));
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tide_and_the_wall_clock_together_overrule_dates_that_are_always_behind() {
+        let clock = StoreClock::new(Env::system(0));
+        clock.observe(Instant::now(), 940);
+        let corrected = [1_000_700, 2_000_000].map(|ms| clock.correct(ms, 1_000_000).unwrap());
+        assert_eq!(corrected, [1_000_700, 940_000]);
     }
 
     #[tokio::test(start_paused = true)]
