@@ -13,6 +13,12 @@ A tide now counts from its send time.
 
 **Cost.** During a takeover of over 2 s every replica is stale, so the libraries repeat those reads at other replicas. Nothing waits.
 
-**Left.** A gatherer that stores tides but cannot read the logs looks healthy until it gives way. Its tides would have to say so, which changes the format.
-
 **Found by** an independent test of the engine.
+
+## Tides without the logs
+
+While no process could read the logs, empty tides kept every answer fresh. A tide now says how far its gatherer is behind, in an extension that earlier versions ignore (`gatherer/src/unread.rs`).
+That is the time since each log was last found at its end, or since the tide of its floor was cut. A count of failed reads would have missed a backlog.
+
+The test is the scenario `no_answer_is_fresh_for_long_without_a_write_whose_log_cannot_be_read`. It costs no request. One log that cannot be read makes every replica's answers stale.
+A log that waits for `repair` does not: it has an alarm, and would keep all answers stale until an operator came.

@@ -46,3 +46,17 @@ What is left is one of these:
 To close it for values and adds too, every write would have to wait like that.
 
 **Found by** a test.
+
+## With a wrong clock
+
+A review of the project's own records found that a delete from a replica whose time was a minute behind passed for an earlier one, so its row came back.
+A delete now counts as earlier only if nothing contradicts its timestamp:
+
+- It has seen no tide that was stored after the write arrived. That needs no clock.
+- Its timestamp is not before the date of the last tide that it has seen.
+- The write's own time is not after the date of the tide that ended its pull.
+
+The tests are the scenario `no_clock_lets_a_strong_write_undo_a_delete_that_has_seen_a_later_tide`, and the script `wrong_clock_lets_a_strong_write_revive_a_row`. A wrong clock now causes more needless refusals.
+
+**Open.** A delete can still be undone if it has seen no later tide, and the clock's error is too small for the tides' dates to show. These are the two runs above, with the same timestamps too.
+To refuse both would refuse every strong write that follows a delete at another replica, which is what strong writes are for. `no_clock_lets_a_strong_write_undo_a_delete_that_comes_just_after_it` is expected to fail.

@@ -11,3 +11,9 @@ A third object before each answer would only move the limit from two losses to t
 **Test.** `a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier` in `testing/sim/tests/scenarios/lost_segments.rs` is expected to fail.
 
 **Found by** the check of the promises.
+
+## A strong read while the replica is paused
+
+If the replica is only paused, a strong read misses the write until it resumes. The script `strong_read_misses_a_live_replicas_lost_write` is expected to fail.
+Every running process sees the same as if that replica had died without writing. So the read could only wait for a segment from every owner. Each death would then fail all strong reads until `retire-after`,
+and a pause that is longer than that would give the same wrong answer.

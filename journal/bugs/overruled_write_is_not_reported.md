@@ -18,3 +18,14 @@ and `overruled_writes_are_reported_although_more_have_come_since_than_memory_hol
 **The cost.** One more insertion into a tree for each operation, and up to 32 MiB in place of 8, and half as much again for the filter. Neither was measured.
 
 **Found by** the independent review of `cd17eb4`.
+
+## Open: the replica stops before it sees the delete
+
+Only the writer's replica counts, from its memory. A tide has joined rows, in which an overruled write leaves no trace, so no other replica can count it. Two designs were considered, and neither was built.
+
+| Design | What it lacks |
+|---|---|
+| The gatherer counts | It needs every write and delete above the tidemark, so each takeover would have to read all those segments again, and some are swept by then. |
+| A restarted replica reads its former log again | It cannot know which were counted already, and a replica that never returns counts nothing. |
+
+`an_overruled_write_is_counted_although_its_replica_restarts_before_it_sees_the_delete` is expected to fail.

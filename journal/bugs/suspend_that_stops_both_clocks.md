@@ -11,8 +11,8 @@ And after any suspend, it would answer "saved" without looking whether `repair` 
 
 **Cost.** A store whose clock is set forward has writes refused for 0.75 s.
 
-**Left.** For one round trip after such a suspend nothing can show it, unless every read waited for the store.
-On a store with no latency, the first answer can also bring a delete before the second has confirmed the suspend. An independent test of the fix showed that, in `suspend_of_both_clocks_still_revives_rows`.
+**Left.** For one round trip after such a suspend nothing can show it, unless every read waited for the store. A write that is taken then has the past from before the suspend, so later deletes overrule it.
+Nor does an answer show it that the store gave in the suspend's first 2 s.
 
 **Found by** a review of the project's own records.
 
@@ -20,3 +20,12 @@ On a store with no latency, the first answer can also bring a delete before the 
 
 The first rule for a clock that was set back took any two early dates in a row, and believed the second. An overtaken answer, followed by one date that was years early, then made the right dates look like a suspend, and the replica refused writes.
 `single_dates_that_are_years_early_lower_no_timestamp` showed it. Now the later of the two dates counts.
+
+## The first answer brought the delete
+
+An independent test of the fix found that the first answer's tide was applied before the second answer had confirmed the suspend. The waiting writes saw its delete, and brought the rows back.
+
+After one such `Date`, the replica now asks that place once more before it applies any tide (`pull/suspend.rs`). If no answer comes in a second, it believes the first. An answer that was already on its way refutes nothing,
+and a local mirror's dates count too. To refuse writes at the first `Date` was simpler, but every single wrong one would then cost writes.
+
+The tests are `only_a_later_request_refutes_a_suspend` and the scenario `no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause`. A single `Date` that is ahead now delays one tide by a round trip.

@@ -1,12 +1,13 @@
 """One wrong timestamp lets half of an old write beat two later ones (D9, D22).
 
 The first write sets x and y, and is gathered late. The second sets both too. The third has seen the
-second and sets x, at a replica whose gateway has a `Date` that is a minute behind. So y ends with
-the second write's value, and x with the first's. CONTROL=1 has a right `Date`."""
+second and sets x, at a replica whose clock and gateway's `Date` are a minute behind. So y ends
+with the second write's value, and x with the first's. CONTROL=1 has only the wrong `Date`."""
 
 import time
 
 from _faults import CONTROL, gateway_with_clock, settle, start_gatherer
+from launcher import clock_variables
 from losing import BUSY, is_in_log, puts_segment, rows_at, send
 from proxy import Proxy
 from rig import Rig, op, premise, until, verdict
@@ -35,7 +36,8 @@ def write(node, value, *fields):
 start_gatherer(rig, env=gatherer.env)
 a = rig.replica("a", env=Proxy(rig, note_log).env).ready(60)
 b = rig.replica("b").ready(60)
-wrong = rig.replica("wrong", env=gateway_with_clock(rig, 0 if CONTROL else -60).env).ready(60)
+clock = clock_variables(FAKETIME="+0" if CONTROL else "-60")
+wrong = rig.replica("wrong", env=gateway_with_clock(rig, -60).env | clock).ready(60)
 settle(a)
 time.sleep(5)
 

@@ -15,7 +15,6 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use metrics::Gauge;
 use parking_lot::{Mutex, MutexGuard};
@@ -235,6 +234,8 @@ impl Bounds {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
     use tokio::time::sleep;
 

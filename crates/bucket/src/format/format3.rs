@@ -4,7 +4,7 @@
 //! swept, and are converted whenever they are read. The layouts here must never change. The
 //! metadata in old rows is converted by [`tidemark_crdt::metadata`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 

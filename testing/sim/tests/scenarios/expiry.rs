@@ -819,7 +819,7 @@ fn the_only_correct_clock_outlasts_its_log_if_all_others_have_jumped_ahead() {
         run_scenario(expiring(), async |world| {
             all_ready(world).await?;
             let [us_east, _, sydney] = regions(world);
-            let rows = [expires_in(world, "S1", 120), expires_in(world, "S2", 280)];
+            let rows = [expires_in(world, "S1", 120), expires_in(world, "S2", 450)];
             world.client().write(us_east, rows.concat()).await.unwrap();
             let pause = async {
                 sleep(secs(pause_at)).await;
@@ -833,12 +833,13 @@ fn the_only_correct_clock_outlasts_its_log_if_all_others_have_jumped_ahead() {
                 world.skew_store_clock(lead_ms);
             };
             let takeovers = async {
-                for _ in 0..3 {
-                    sleep(secs(50)).await;
+                for _ in 0..2 {
+                    sleep(secs(30)).await;
                     crate::gatherer(world).restart();
+                    sleep(secs(140)).await;
                 }
             };
-            tokio::join!(pause, jump, takeovers, sleep(secs(200)));
+            tokio::join!(pause, jump, takeovers);
             assert!(shows(world, us_east, "S2").await, "a row has expired early");
             assert!(!shows(world, us_east, "S1").await, "expiry has stopped");
             Ok(())

@@ -171,6 +171,26 @@ fn a_write_is_refused_just_after_a_pause_that_only_the_stores_clock_shows() {
     });
 }
 
+/// A write that had waited in a socket would see that tide's deletes.
+#[test]
+fn no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause() {
+    for round in 0..10 {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, ..] = regions(world);
+            all_ready(world).await?;
+            sleep(millis(17 * round)).await;
+            let before = world.newest_tide().tide;
+            world.skew_store_clock(60_000);
+            while us_east.replica_status().unwrap().tide <= before {
+                sleep(millis(1)).await;
+            }
+            let result = world.client().write(us_east, set("S1", "late")).await;
+            assert_eq!(result.map_err(|failure| failure.error), Err(Error::NotReady));
+            Ok(())
+        });
+    }
+}
+
 /// A key as a client library makes it, from the hints of `home`.
 fn library_key(home: &Node, name: &str) -> WriteKey {
     let name = format!("{name}@{}", home.home().unwrap());

@@ -1,11 +1,7 @@
-"""`expire` still sets an early deadline while one clock that counts is right, by up to 10 s.
+"""`expire` sets no early deadline while the only right clock is that of an idle replica (E4).
 
-The store, the compactor and one replica are 14 s behind, and an idle replica is right. Breaks the
-new promise in docs/promises.md, Clocks: "`expire` sets no early deadline while one clock that
-counts is right. It counts from the latest of them."
-
-Cause: `Times::for_expiry` in crates/replica/src/state/times.rs takes each machine's last reading
-for its time now. An idle replica gives one every 10 s. CONTROL=1 has right clocks.
+The store, the compactor and one replica are 14 s behind. The idle replica gives a reading only
+every 10 s. CONTROL=1 has right clocks.
 """
 
 import os

@@ -1,17 +1,10 @@
-"""After a suspend that stops both clocks, writes that waited in the sockets are still saved, and
-bring back rows that were deleted during the suspend.
+"""After a suspend that stops both clocks, no write that waited in a socket brings back a row that
+was deleted during the suspend (B8).
 
-Promise (docs/promises.md, "A write that was delayed"): "a replica that was paused or suspended for
-more than 2 s refuses whatever waited in its sockets".
-
-Likely cause: `MissedTime::record` in crates/bucket/src/client/missed_time.rs reports a suspend only
-at the second answer. The first answer can be a tide with the delete, which `run_pull` then applies,
-and the waiting writes are stamped on top of it. One answer could hold writes back until the second
-decides.
-
-The suspend is SIGSTOP, with libfaketime taking its length off both clocks. It is a race, so there
-are up to 12 rounds, on a store without latency. CONTROL=1 lets the clocks run. LATER=1 sends the
-delete 2 s into the suspend, so that it is not in the first tide.
+The suspend is SIGSTOP, with libfaketime taking its length off both clocks. The first answer after
+it can be a tide with the delete. That is a race, so there are 12 rounds, on a store without
+latency. CONTROL=1 lets the clocks run. LATER=1 sends the delete 2 s into the suspend, so that it is
+not in the first tide.
 """
 
 import json

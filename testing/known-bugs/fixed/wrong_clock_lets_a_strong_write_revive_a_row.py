@@ -1,18 +1,21 @@
-"""With a wrong clock, a strong write brings back a row that was deleted during its pull (B8, D18).
+"""A strong write brings back no row that a replica with a wrong time deleted during its pull (B8).
 
-The deleting replica reaches the store through a gateway whose `Date` is a minute behind. So the
-delete seems older than the write (replica/src/write/strong.rs). CONTROL=1 has a right `Date`."""
+The deleting replica's clock is a minute behind, and so is the `Date` of its gateway to the store.
+So the delete seems older than the write. CONTROL=1 has right clocks."""
 
 import time
 
 from _faults import CONTROL, gateway_with_clock, settle, start_gatherer, stop_gathering, strong_rows
+from launcher import clock_variables
 from losing import create, in_background, send
 from rig import Rig, op, premise, verdict
 
 rig = Rig("none", limit=240)
 rig.init()
 start_gatherer(rig)
-deleter = rig.replica("deleter", env=gateway_with_clock(rig, 0 if CONTROL else -60).env).ready(60)
+offset = 0 if CONTROL else -60
+clocks = gateway_with_clock(rig, offset).env | clock_variables(FAKETIME=f"{offset:+}")
+deleter = rig.replica("deleter", env=clocks).ready(60)
 writer = rig.replica("writer").ready(60)
 settle(deleter)
 premise(strong_rows(writer) == {"before"}, "both replicas have the row")

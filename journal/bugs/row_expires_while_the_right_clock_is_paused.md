@@ -1,0 +1,24 @@
+# A row expired early while the only right clock was paused
+
+**How it showed.** One replica was paused, and all other clocks jumped two hours ahead. A row with an hour to live was deleted within a minute.
+
+**Cause.** A log's clock stopped counting 20 s after the log had ended, although it had never confirmed the jump.
+
+**Fix.** If the store's clock and the gatherer's have jumped ahead of such a reading, the gatherer's timer continues it for a day (rule T3b). It stays in the header, so it survives takeovers, and rows go on expiring by it.
+Each process tells a jump from an outage by its own timer, from its start on.
+
+| Other option | Why not |
+|---|---|
+| Count every ended log for longer | Each restart would stop expiry for that long. |
+| Judge by the headers alone | After an outage of an hour, rows would be an hour late. |
+| Continue the clock for ever | If the jump was a correction, nothing could end the delay. |
+
+**Tests.** The scenarios `the_only_correct_clock_outlasts_its_log_if_all_others_have_jumped_ahead` and `a_jump_that_every_clock_has_confirmed_gives_a_dead_replica_no_more_time`.
+
+**Cost.** If all clocks are set forward, or all machines are suspended, and a replica stops before its next reading, then rows and dated keys are late by that jump for a day. There is an alert.
+
+**Found by** the design of [the clocks](../no-clock.md), which accepted it.
+
+## What no rule fixes
+
+Clocks and timers that creep ahead together look like one slow replica, which must stop delaying expiry once it is stopped. A jump that no running process has seen looks like an outage.
