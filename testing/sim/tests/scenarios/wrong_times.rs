@@ -3,7 +3,7 @@
 
 use tidemark_crdt::{Batch, CheckedOp, GATHERER_LOG, WriteKey};
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Node, Plan, World};
+use tidemark_sim::{Node, Plan, Workload, World};
 use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, key, millis, regions, run_scenario, secs, set};
@@ -178,9 +178,18 @@ fn no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause() {
         run_scenario(Plan::default(), async |world| {
             let [us_east, ..] = regions(world);
             all_ready(world).await?;
-            sleep(millis(17 * round)).await;
+            let _clients = Workload::default().start(world);
+            sleep(secs(3) + millis(17 * round)).await;
+            // The replica has every tide and no request in flight, so its next answer is a new tide.
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(300)).await;
+            us_east.pause();
+            sleep(millis(400)).await;
             let before = world.newest_tide().tide;
             world.skew_store_clock(60_000);
+            world.compactors.iter().for_each(Node::resume);
+            sleep(millis(300)).await;
+            us_east.resume();
             while us_east.replica_status().unwrap().tide <= before {
                 sleep(millis(1)).await;
             }
