@@ -22,3 +22,6 @@ Each process tells a jump from an outage by its own timer, from its start on.
 ## What no rule fixes
 
 Clocks and timers that creep ahead together look like one slow replica, which must stop delaying expiry once it is stopped. A jump that no running process has seen looks like an outage.
+
+The first version continued any clock after any jump of 5 s. In a random run, clocks that had been set back were corrected while a replica died, and rows then stayed. So a clock that was set back is not continued.
+Nor is one that is under a minute behind, since a continued clock misses the time of takeovers, and could then not tell that the others were back.

@@ -25,7 +25,7 @@ The first rule for a clock that was set back took any two early dates in a row, 
 
 An independent test of the fix found that the first answer's tide was applied before the second answer had confirmed the suspend. The waiting writes saw its delete, and brought the rows back.
 
-After one such `Date`, the replica now asks that place once more before it applies any tide (`pull/suspend.rs`). If no answer comes in a second, it believes the first. An answer that was already on its way refutes nothing,
-and a local mirror's dates count too. To refuse writes at the first `Date` was simpler, but every single wrong one would then cost writes.
+After one such `Date`, the replica now asks that place once more before it applies any tide (`pull/suspend.rs`). If no answer comes in a second, it believes the first. An answer that was already on its way refutes nothing.
+A mirror's dates do not count, so a tide from a mirror can still come first. When they did, a mirror's wrong clock got writes refused, in `failing_mirrors_change_no_answer_and_are_filled_again`. To refuse writes at the first `Date` was simpler, but every single wrong one would then cost writes.
 
 The tests are `only_a_later_request_refutes_a_suspend` and the scenario `no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause`. A single `Date` that is ahead now delays one tide by a round trip.

@@ -12,14 +12,22 @@ use crate::timing::DATE_ROUNDING_MS;
 /// This machine's timer, and its wall clock in milliseconds.
 type Clocks = (Instant, u64);
 
+/// An answer that has shown missed time.
+#[derive(Clone, Copy)]
+struct Suspicion {
+    date_ms: u64,
+    missed_ms: u64,
+    came: Clocks,
+}
+
 #[derive(Default)]
 pub(super) struct MissedTime {
     /// The newest date that is believed, and when it was asked for.
     reference: Option<(u64, Clocks)>,
     /// What the last answer showed to be missed. One answer alone may have a wrong date.
     suspected_ms: u64,
-    /// That answer's date, and when it came.
-    last: Option<(u64, Clocks)>,
+    /// The last such answer, until it is confirmed, or the answer to a later request refutes it.
+    open: Option<Suspicion>,
     /// The last answer, if its date was before the reference. After two in a row, the later date
     /// replaces the reference, since the clock may have been set back and one date may be wrong.
     early: Option<(u64, Clocks)>,
@@ -33,15 +41,13 @@ impl MissedTime {
         let passed_ms = ((now.0 - then.0).as_millis() as u64).max(now.1.saturating_sub(then.1));
         // One date may be rounded down and the other up.
         let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
-        // The store may have given this answer before the suspend.
-        if missed_ms == 0
-            && self.is_suspected()
-            && self.last.is_some_and(|(_, came)| sent.0 < came.0)
-        {
-            return;
+        // An answer that was on its way already may be from before the suspend, and decides nothing.
+        let decided_ms = self.open.take_if(|it| sent.0 >= it.came.0).map_or(0, |it| it.missed_ms);
+        let before_ms = std::mem::replace(&mut self.suspected_ms, missed_ms).max(decided_ms);
+        let by_both_ms = missed_ms.min(before_ms);
+        if missed_ms > 0 {
+            self.open = (by_both_ms == 0).then_some(Suspicion { date_ms, missed_ms, came: now });
         }
-        self.last = Some((date_ms, now));
-        let by_both_ms = missed_ms.min(std::mem::replace(&mut self.suspected_ms, missed_ms));
         let answer = (date_ms, sent);
         let early = std::mem::replace(&mut self.early, (date_ms < known_ms).then_some(answer));
         if by_both_ms > 0 {
@@ -55,12 +61,12 @@ impl MissedTime {
 
     /// Whether one answer has shown missed time, and no other has confirmed or refuted that.
     pub fn is_suspected(&self) -> bool {
-        self.suspected_ms > 0
+        self.open.is_some()
     }
 
     /// Takes such an answer as its own confirmation.
     pub fn believe(&mut self) {
-        if let Some((date_ms, came)) = self.last.filter(|_| self.is_suspected()) {
+        if let Some(Suspicion { date_ms, came, .. }) = self.open {
             self.record(date_ms, came, came);
         }
     }

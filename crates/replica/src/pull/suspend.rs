@@ -5,16 +5,14 @@
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::timing::SLOW_READ;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::shared::Shared;
 
 /// Records any suspend that the answers so far have shown. If one `Date` suggests one, this asks
 /// for another. Without an answer, the first is believed.
 pub(super) async fn settle_suspend(shared: &Shared) {
-    let mirror = shared.places.local_mirror();
-    let mirror = mirror.as_ref().and_then(|it| it.bucket().ok());
-    for place in Vec::from_iter(shared.places.deciding_places().chain(mirror)) {
+    for place in Vec::from_iter(shared.places.deciding_places()) {
         if !place.suspects_missed_time() {
             continue;
         }
@@ -22,10 +20,6 @@ pub(super) async fn settle_suspend(shared: &Shared) {
         if !matches!(second_date.await, Ok(Ok(_))) {
             place.believe_suspected_time();
         }
-    }
-    if let Some(mirror) = mirror {
-        let missed = mirror.take_missed_time();
-        shared.lock().record_suspend(Instant::now(), missed);
     }
     shared.check_for_suspend();
 }
