@@ -153,9 +153,8 @@ fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as
 
 const REPLICA_FIRST_SEED: u64 = 28;
 
-/// Still open. A replica gathers after 2.9 s, and must then hand over.
+/// Still open, although this seed does not show it: a replica can gather first, and must then hand over.
 #[test]
-#[should_panic(expected = "NoCrash: a compactor gathers")]
 fn a_compactor_with_a_slow_download_takes_over_before_any_replica() {
     gatherers_die_during_a_long_upload(REPLICA_FIRST_SEED..REPLICA_FIRST_SEED + 1, 1_500);
 }
