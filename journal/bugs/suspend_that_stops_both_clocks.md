@@ -29,3 +29,5 @@ After one such `Date`, the replica now asks that place once more before it appli
 A mirror's dates do not count, so a tide from a mirror can still come first. When they did, a mirror's wrong clock got writes refused, in `failing_mirrors_change_no_answer_and_are_filled_again`. To refuse writes at the first `Date` was simpler, but every single wrong one would then cost writes.
 
 The tests are `only_a_later_request_refutes_a_suspend` and the scenario `no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause`. A single `Date` that is ahead now delays one tide by a round trip.
+
+That delay exposed another false suspend: two overtaken answers with the dates from before the store's clock was set back. Such answers are now ignored.

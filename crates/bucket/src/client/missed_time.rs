@@ -31,12 +31,17 @@ pub(super) struct MissedTime {
     /// The last answer, if its date was before the reference. After two in a row, the later date
     /// replaces the reference, since the clock may have been set back and one date may be wrong.
     early: Option<(u64, Clocks)>,
+    /// When the store's clock was found to be set back. Earlier requests may still get its old dates.
+    set_back_at: Option<Instant>,
     confirmed: Duration,
 }
 
 impl MissedTime {
     /// Records the date of an answer, with the clocks when its request was `sent`, and `now`.
     pub fn record(&mut self, date_ms: u64, sent: Clocks, now: Clocks) {
+        if Some(sent.0) < self.set_back_at {
+            return;
+        }
         let (known_ms, then) = *self.reference.get_or_insert((date_ms, sent));
         let passed_ms = ((now.0 - then.0).as_millis() as u64).max(now.1.saturating_sub(then.1));
         // One date may be rounded down and the other up.
@@ -56,6 +61,9 @@ impl MissedTime {
             (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
         } else if missed_ms == 0 && (early.is_some() || date_ms >= known_ms) {
             self.reference = early.into_iter().chain([answer]).max_by_key(|it| it.0);
+            if self.reference.is_some_and(|it| it.0 + 2 * DATE_ROUNDING_MS < known_ms) {
+                self.set_back_at = Some(now.0);
+            }
         }
     }
 
@@ -109,6 +117,16 @@ mod tests {
         missed.record(120_000, at(60), at(70));
         missed.believe();
         assert_eq!((missed.is_suspected(), missed.take().as_secs()), (false, 19));
+    }
+
+    #[test]
+    fn answers_from_before_the_clock_was_set_back_are_no_suspend() {
+        let (mut missed, start) = (MissedTime::default(), Instant::now());
+        let at = |ms| (start + Duration::from_millis(ms), ms);
+        for (ms, date_s) in (0..).zip([900, 100, 100, 900, 900]) {
+            missed.record(date_s * 1000, at(ms), at(200 + ms));
+        }
+        assert_eq!(missed.take(), Duration::ZERO);
     }
 
     #[test]
