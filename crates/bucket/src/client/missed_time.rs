@@ -12,26 +12,47 @@ use crate::timing::DATE_ROUNDING_MS;
 /// This machine's timer, and its wall clock in milliseconds.
 type Clocks = (Instant, u64);
 
+/// An answer that has shown missed time.
+#[derive(Clone, Copy)]
+struct Suspicion {
+    date_ms: u64,
+    missed_ms: u64,
+    came: Clocks,
+}
+
 #[derive(Default)]
 pub(super) struct MissedTime {
     /// The newest date that is believed, and when it was asked for.
     reference: Option<(u64, Clocks)>,
     /// What the last answer showed to be missed. One answer alone may have a wrong date.
     suspected_ms: u64,
+    /// The last such answer, until it is confirmed, or the answer to a later request refutes it.
+    open: Option<Suspicion>,
     /// The last answer, if its date was before the reference. After two in a row, the later date
     /// replaces the reference, since the clock may have been set back and one date may be wrong.
     early: Option<(u64, Clocks)>,
+    /// When the store's clock was found to be set back. Earlier requests may still get its old dates.
+    set_back_at: Option<Instant>,
     confirmed: Duration,
 }
 
 impl MissedTime {
     /// Records the date of an answer, with the clocks when its request was `sent`, and `now`.
     pub fn record(&mut self, date_ms: u64, sent: Clocks, now: Clocks) {
+        if Some(sent.0) < self.set_back_at {
+            return;
+        }
         let (known_ms, then) = *self.reference.get_or_insert((date_ms, sent));
         let passed_ms = ((now.0 - then.0).as_millis() as u64).max(now.1.saturating_sub(then.1));
         // One date may be rounded down and the other up.
         let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
-        let by_both_ms = missed_ms.min(std::mem::replace(&mut self.suspected_ms, missed_ms));
+        // An answer that was on its way already may be from before the suspend, and decides nothing.
+        let decided_ms = self.open.take_if(|it| sent.0 >= it.came.0).map_or(0, |it| it.missed_ms);
+        let before_ms = std::mem::replace(&mut self.suspected_ms, missed_ms).max(decided_ms);
+        let by_both_ms = missed_ms.min(before_ms);
+        if missed_ms > 0 {
+            self.open = (by_both_ms == 0).then_some(Suspicion { date_ms, missed_ms, came: now });
+        }
         let answer = (date_ms, sent);
         let early = std::mem::replace(&mut self.early, (date_ms < known_ms).then_some(answer));
         if by_both_ms > 0 {
@@ -40,6 +61,21 @@ impl MissedTime {
             (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
         } else if missed_ms == 0 && (early.is_some() || date_ms >= known_ms) {
             self.reference = early.into_iter().chain([answer]).max_by_key(|it| it.0);
+            if self.reference.is_some_and(|it| it.0 + 2 * DATE_ROUNDING_MS < known_ms) {
+                self.set_back_at = Some(now.0);
+            }
+        }
+    }
+
+    /// Whether one answer has shown missed time, and no other has confirmed or refuted that.
+    pub fn is_suspected(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// Takes such an answer as its own confirmation.
+    pub fn believe(&mut self) {
+        if let Some(Suspicion { date_ms, came, .. }) = self.open {
+            self.record(date_ms, came, came);
         }
     }
 
@@ -66,6 +102,31 @@ mod tests {
     fn a_pause_that_stopped_both_clocks_is_reported_once() {
         assert_eq!(missed_s(&[(100, 100), (120, 100), (120, 100), (120, 100), (121, 101)]), 20);
         assert_eq!(missed_s(&[(900, 100), (100, 100), (100, 100), (120, 100), (120, 100)]), 20);
+    }
+
+    #[test]
+    fn only_a_later_request_refutes_a_suspend() {
+        let (mut missed, start) = (MissedTime::default(), Instant::now());
+        let at = |ms| (start + Duration::from_millis(ms), ms);
+        missed.record(100_000, at(0), at(10));
+        missed.record(120_000, at(30), at(40));
+        missed.record(100_000, at(20), at(50));
+        assert!(missed.is_suspected());
+        missed.record(100_000, at(50), at(60));
+        assert_eq!((missed.is_suspected(), missed.take()), (false, Duration::ZERO));
+        missed.record(120_000, at(60), at(70));
+        missed.believe();
+        assert_eq!((missed.is_suspected(), missed.take().as_secs()), (false, 19));
+    }
+
+    #[test]
+    fn answers_from_before_the_clock_was_set_back_are_no_suspend() {
+        let (mut missed, start) = (MissedTime::default(), Instant::now());
+        let at = |ms| (start + Duration::from_millis(ms), ms);
+        for (ms, date_s) in (0..).zip([900, 100, 100, 900, 900]) {
+            missed.record(date_s * 1000, at(ms), at(200 + ms));
+        }
+        assert_eq!(missed.take(), Duration::ZERO);
     }
 
     #[test]
