@@ -19,3 +19,10 @@ By the code, an idle far replica sends about six HEADs of copies a second instea
 A replica that limits its reads sends none, so more of its answers are `stale`.
 
 **What is left.** Two lost objects can still make an age too low. A copy that has been swept counts as one, if its tide was stored, folded and lost within 1.3 s.
+
+## Open: a tide that is lost with its copy
+
+`lost_tide_and_copy_lower_the_age.py` is expected to fail. From the moment of that loss until the next tide, a second later in an idle database, the bucket is exactly that of a gatherer which had nothing to send. No request can tell the two apart.
+
+So an age that is never too low there cannot count any 404, and would be the time since the last tide was cut. In an idle database that passes a second before each tide, so a healthy replica's answers would be `stale` again and again.
+Tides at every tick would avoid that, at 20 times the PUTs of an idle database. A third object for each tide would only move the limit to three losses. Neither was built.

@@ -24,3 +24,16 @@ What is left looks like the loss of a file and its twin. There is an alarm, but 
 One seed of the quiet scenario met this by chance. That scenario now begins after a snapshot, and `running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_overtakes` shows the case as an expected failure.
 
 **Found by** the check of the promises.
+
+## An attempt at what is left
+
+Three changes were built together. The scenario of each failed without it and passed with it.
+
+- **A swap just after the rollback.** After the swap and before the sweep, the compactor looks for the manifest's new files. If one is gone with its twin, it puts the previous manifest back and exits. The readers' usual rules then stop them.
+- **A very short rollback.** With up to eight logs, a reader looks again at every tide that has gathered segments.
+- **Writes that are saved afterwards.** A recheck runs beside each PUT of writes, and the answer waits for it. To delay only the acknowledgement of the PUT did nothing, since a tide of the old gatherer also completes the write.
+
+They were not kept. Their extra requests shift every simulated run, and five older scenarios then failed, whose causes were not found in time. So a fix is possible, and these bugs are still open.
+
+A smaller attempt kept the recheck on while the store throttles, marked every backlog after 2 s, and let only a takeover's own swap count. It was not kept either, since eight of about 140 older scenarios failed.
+That build also had [a change to throttling](random_503s_prolong_a_shortage.md). With 10% of 503s, one replica had still not stopped 10 s after a rollback.
