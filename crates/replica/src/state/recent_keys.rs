@@ -121,7 +121,7 @@ mod tests {
                 let times = Times {
                     wall_ms: (1000 + second) * 1000,
                     store_ms: store_s * 1000,
-                    others_ms: 0,
+                    ..Times::default()
                 };
                 keys.close_old_keys(times, &header, began + Duration::from_secs(second));
                 keys.open_from()
