@@ -20,3 +20,5 @@
 - A gatherer that has touched 800,000 rows since a proposal's `checked` may drop it for lack of memory. `repair` would keep it, if nothing has touched its guards.
 
 **Found by** a review of the documented limits, which gave each a script.
+
+An independent test of the fix found that a kept keyed delete overruled a later write, and a keyed `add` outlived a later `remove`: in one tide they are concurrent. Such a proposal is now left out and named, as it was before (`fixed/repair_lets_a_keyed_delete_overrule_later_writes.py`). Only the lost tides and the next one are searched for later writes.

@@ -14,3 +14,5 @@ That key is stored before any change. A withdrawn report is overwritten, and del
 **Left.** A repair that was interrupted after that key leaves its plan, which says `Plan` and not `Done`. An owner can put its segment over an empty one that a tide has taken, so a later repair cannot tell from the log what happened.
 
 **Found by** a review of the documented limits, which gave each a script.
+
+An independent test of the fix found that it withdrew the report of a real loss, if that loss's other report was gone. A report with an outcome is now never withdrawn (`fixed/repair_erases_the_report_of_a_real_loss.py`).

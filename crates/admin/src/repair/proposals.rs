@@ -4,13 +4,13 @@
 //! its guards since its `checked` (rule K2 in `docs/protocol.md`). The kept tides and the logs show
 //! every such write, but not in which of the lost tides it was. So a proposal is *undecided* if a
 //! write of those tides may have come before it or after it. It is then left out, since its client
-//! may have been told that it was refused.
+//! may have been told that it was refused. So is a proposal that would overrule a later write.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::{Tide, TideId};
-use tidemark_crdt::{LogId, RowKey, TideNo, Write};
+use tidemark_crdt::{Change, LogId, RowKey, TideNo, Write};
 
 use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
 use crate::walk::Walk;
@@ -40,11 +40,27 @@ pub(super) async fn retain_accepted<'a>(
         let mut others = guards(writes[at].1).filter_map(|row| writers.get(row)).flatten();
         others.any(|&other| may_have_beaten(writes, other, at))
     };
+    // A write sees a proposal only through its tide, so in one tide the two would be concurrent.
+    let in_next = decode_rows(next)?;
+    let would_overrule = |proposal: &Write| {
+        proposal.ops.iter().any(|op| {
+            let others = writers[&op.row].iter().map(|&at| writes[at].1);
+            let later = others.filter(|it| it.past.seen > proposal.checked);
+            let mut later = later.flat_map(|it| &it.ops).filter(|it| it.row == op.row);
+            match &op.change {
+                Change::Delete => in_next.contains_key(&op.row) || later.next().is_some(),
+                Change::Add { .. } => later.any(|it| matches!(it.change, Change::Remove { .. })),
+                _ => false,
+            }
+        })
+    };
     let (mut kept, mut receipts, mut undecided) = (Vec::new(), BTreeSet::new(), Vec::new());
     for (at, &(log, write)) in writes.iter().enumerate() {
         if !write.is_proposal() {
             kept.push((log, write));
-        } else if !is_shown(write) && (write.checked < before.known_after || has_rival(at)) {
+        } else if !is_shown(write)
+            && (write.checked < before.known_after || has_rival(at) || would_overrule(write))
+        {
             undecided.push(write);
         } else if receipt_row(write).is_none_or(|row| receipts.insert(row)) {
             kept.push((log, write));

@@ -12,6 +12,7 @@ use super::{Finding, LostWrites, Remedy};
 use crate::{Progress, Result, Store};
 
 const MAX_CONCURRENT_REPORTS: usize = 32;
+const AFTER_OUTCOME: &str = "\nThis was announced:\n";
 const WITHDRAWN: &str = "A repair has withdrawn this plan. It has cost nothing.\n";
 
 /// Tells the operator what is about to be lost. The text is stored in the bucket too, since the output
@@ -72,7 +73,7 @@ fn final_text(plan: &Finding, findings: &[Finding]) -> Option<String> {
     let losses = about().filter(|it| it.remedy.loses_anything());
     let lost = Vec::from_iter(losses.map(|it| format!("{it}\n"))).concat();
     let outcome = if lost.is_empty() { WITHDRAWN } else { &lost };
-    Some(format!("{outcome}\nThis was announced:\n{plan}\n"))
+    Some(format!("{outcome}{AFTER_OUTCOME}{plan}\n"))
 }
 
 /// The slots of one log are judged together.
@@ -101,9 +102,9 @@ async fn withdraw_unless_begun(store: &Store, report: ObjectKey) -> Result<()> {
     Ok(())
 }
 
-/// The log of a report that plans [`Remedy::Skip`] or [`Remedy::Retire`].
+/// The log of a report that plans [`Remedy::Skip`] or [`Remedy::Retire`], and has no outcome.
 fn planned_log(report: &str) -> Option<LogId> {
-    let (loss, _) = report.split_once("\n  Plan: ")?;
+    let (loss, _) = report.split_once("\n  Plan: ").filter(|_| !report.contains(AFTER_OUTCOME))?;
     let line = loss.lines().find(|line| line.starts_with("  Lost: "))?;
     line.split_once(" of log ")?.1.split_once(", from ")?.0.parse().ok()
 }

@@ -152,8 +152,8 @@ impl Bucket {
     async fn lacks_tides_at(&self, manifest: &Manifest) -> Result<bool> {
         let last = manifest.header.id();
         let is_tide = |size| !may_be_seal(size);
-        // Tide 1 is never stored.
-        if last.tide == 1
+        // The tide with which `init` or `restore` begins a database is never stored.
+        if manifest.header.lineage.is_empty()
             || manifest.places.is_quorum()
             || self.head(last.key()).await?.is_some_and(is_tide)
         {

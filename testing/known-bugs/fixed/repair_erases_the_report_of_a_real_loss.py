@@ -1,7 +1,6 @@
-"""`repair` deletes the last report of a real loss, if that loss's other report is gone (O4).
+"""`repair` keeps the last report of a real loss, although its other report is gone (O4).
 
-`withdraw_unless_begun` (admin/src/repair/reports.rs) takes the missing object for proof that
-the plan was never begun, even if the report says `Done`. CONTROL=1 keeps both objects."""
+CONTROL=1 keeps both objects."""
 
 from _faults import CONTROL, save, segments, settle, start_gatherer, stop_gathering
 from losing import lose, repair

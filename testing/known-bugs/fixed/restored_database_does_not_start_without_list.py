@@ -1,8 +1,6 @@
-"""No replica starts on a database that `restore` has just made, while LIST fails. Breaks L4.
+"""A replica starts on a database that `restore` has just made, while LIST fails (L4).
 
-Such a database goes on with the original's numbers, and its manifest's tide was never stored
-in it. `lacks_tides_at` (bucket/src/client/copy_listing.rs) takes that for a swept tide, unless
-it is tide 1. CONTROL=1 starts the replica on the original."""
+CONTROL=1 starts the replica on the original."""
 
 import os
 

@@ -1,9 +1,6 @@
-"""After `repair` of lost tides, a keyed delete wins over a later plain write of the same replica
-(B2).
+"""After `repair` of lost tides, a keyed delete does not win over a later plain write (B2).
 
-A write sees a proposal only through its tide, and admin/src/repair/replay.rs puts both into
-one. A keyed `add` likewise outlives a later `remove`. The plan names the row as one that may
-differ. CONTROL=1 sends the delete without a key."""
+CONTROL=1 sends the delete without a key."""
 
 from _faults import (
     CONTROL,
