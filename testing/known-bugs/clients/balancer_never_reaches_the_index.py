@@ -2,8 +2,8 @@
 replicas has the index. No fault is needed.
 
 Breaks docs/queries.md: "give it to one or two replicas in each region", and "A client tries its
-replicas until one has the index". docs/deploying.md lists the rules for a balancer, and has none for
-queries.
+replicas until one has the index". docs/deploying.md lists the rules for a balancer, and has none
+for queries.
 
 Cause: deploy/haproxy/haproxy.cfg sends a client to one replica by its address. `retry-on 503` with
 `option redispatch` avoids only the server that was tried last, so with a consistent hash the three

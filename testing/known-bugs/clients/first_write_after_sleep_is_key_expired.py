@@ -1,7 +1,7 @@
 """After a laptop has slept for longer than `remember`, the first write of a page fails with
 `KeyExpired`: "do not send this write again; it may have been saved". Every replica is ready, and
-every wall clock is right. The previous release's library saved that write. So does this one in
-Node.js, but not behind NAT or a proxy, in any language.
+every wall clock is right. The previous release's library saved that write. By the code, all three
+libraries do the same behind NAT or a proxy.
 
 Breaks U4, C20 and C8 (docs/clients.md: a write ends as expired if its key "is older than
 `remember`"; this write has just been made). It is not the known issue of a wrong clock while no
@@ -9,13 +9,13 @@ replica is ready.
 
 Cause: `Keys.make` (keys.ts, _keys.py, keys.rs) dates a key by the last `clock` plus the monotonic
 time since, which stands still during sleep. The clock is asked for only while `hasClock` is false
-(fleet.ts), so never again. The libraries used to replace the misdated key, but `Attempts.failed` now
-keeps it whenever the answer is not direct, which in a browser is always.
+(fleet.ts), so never again. The libraries used to replace the misdated key, but `Attempts.failed`
+now keeps it whenever the answer is not direct, which in a browser is always.
 
 The sleep is SIGSTOP, with libfaketime taking its length off the monotonic clock (and off the wall
-clock, which the library does not read by then). The program uses the browser's entry point. It needs
-`scripts/build-typescript`. CONTROL=1 lets the clocks run. LIBRARY names another build's `index.js`.
-"""
+clock, which the library does not read by then). The program uses the browser's entry point. It
+needs `scripts/build-typescript`. CONTROL=1 lets the clocks run. LIBRARY names another build's
+`index.js`."""
 
 import os
 import signal

@@ -1,17 +1,17 @@
 """A new client's first write fails while its own region's six replicas are silent, although the
 next one in its list is healthy, and has just told it so. The previous release's library saved that
-write, and a read of this one gets through.
+write. TypeScript fails too.
 
 Breaks C3 and U4 (docs/clients.md: "A client uses the nearest one that works", "A replica first gets
 1.25 s"). With `retry_for=8`, as in examples/consumer, four silent replicas are enough, and with 5,
 two.
 
-Cause: `_find_clock` (_fleet.py; `#findClock` in fleet.ts; `find_clock` in fleet.rs) waits 1.25 s for
-each silent replica, but records nothing of its health. The attempts then wait for each again, and
-`retry_for` ends before the healthy one's turn.
+Cause: `_find_clock` (_fleet.py; `#findClock` in fleet.ts; `find_clock` in fleet.rs) waits 1.25 s
+for each silent replica, but records nothing of its health. The attempts then wait for each again,
+and `retry_for` ends before the healthy one's turn.
 
-CONTROL=1 gives the write a key, so that no clock is needed. SILENT and RETRY_FOR set those numbers.
-"""
+CONTROL=1 gives the write a key, so that no clock is needed. SILENT and RETRY_FOR set those
+numbers."""
 
 import os
 import time

@@ -1,12 +1,12 @@
 """Two customers with different limits each use the key `order-17` for one increment of a row that
 both may write. Both are told "saved", and only one counts.
 
-Breaks B2 and U4. The previous release promised that tokens share keys only if their limits are equal
-(S12), and docs/access.md still says "two customers can both use `order-17`". The changelog names only
-the harmless direction, that a write to other rows now counts.
+Breaks B2 and U4. The previous release promised that tokens share keys only if their limits are
+equal (S12), and docs/access.md still says "two customers can both use `order-17`". The changelog
+names only the harmless direction, that a write to other rows now counts.
 
-Cause: `Scope::stored_key` in crates/access/src/scope.rs names a limited token's receipt by the key and
-the rows alone, so nothing tells two customers apart. If their amounts differ, the second gets
+Cause: `Scope::stored_key` in crates/access/src/scope.rs names a limited token's receipt by the key
+and the rows alone, so nothing tells two customers apart. If their amounts differ, the second gets
 `key_reused`, so one can also block the other's write.
 
 CONTROL=1 gives them different keys. AMOUNT=2 shows the `key_reused`."""

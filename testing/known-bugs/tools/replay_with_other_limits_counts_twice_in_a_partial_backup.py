@@ -2,14 +2,14 @@
 were made with a limited token and are sent again with an unlimited one, or the other way round.
 
 Breaks K1 and O10, docs/access.md ("a write counts once even if it is sent again with another token,
-or with other limits") and the changelog ("After the import of a backup that lacks rows, a write that
-is sent again gets `key_reused`").
+or with other limits") and the changelog ("After the import of a backup that lacks rows, a write
+that is sent again gets `key_reused`").
 
 Cause: such a backup's receipts are imported with a checksum that matches no write. Under an alias
 only a receipt with the request's own checksum counts (`current_receipt` in
-crates/replica/src/write/keyed/receipt.rs), so these are ignored. By the code, the same holds with an
-unchanged limited token if the backup is from before `tidemark upgrade`, since its receipts are then
-under the hash of the limits, which is an alias in the new database.
+crates/replica/src/write/keyed/receipt.rs), so these are ignored. By the code, the same holds with
+an unchanged limited token if the backup is from before `tidemark upgrade`, since its receipts are
+then under the hash of the limits, which is an alias in the new database.
 
 CONTROL=1 makes a whole backup. SAME=1 replays with the same token. REVERSE=1 swaps the tokens."""
 
