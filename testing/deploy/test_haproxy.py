@@ -168,3 +168,43 @@ def test_a_refusal_that_has_passed_another_proxy_is_not_vouched_for(cluster, spa
     cluster.cut(0)
     with Client(balancer.url, retry_for=0) as db, pytest.raises(WriteUnknown):
         db.write([RowId("t", "k").incr("n")])
+
+
+INDEX = ["--hold=all", "--index=t.by_depot=depot"]
+QUERY = "/v1/query?timeout_ms=60000", json.dumps({"table": "t", "index": "by_depot"})
+
+
+def wait_for_index(url):
+    with Client(url, retry_for=60) as db:
+        db.count("t", "by_depot", ["SYD"])
+
+
+@pytest.mark.parametrize("host", range(3))
+def test_every_query_reaches_the_only_replica_with_the_index(cluster, spawn, host):
+    cluster.flags[f"replica-{host}"] = INDEX
+    balancer = Balancer(cluster, spawn)
+    wait_for_index(cluster.urls[host])
+    with traffic(balancer, QUERY):
+        pass
+    cluster.cut(host)
+    balancer.wait_for("DOWN", "writes", host)
+    with traffic(balancer, QUERY):
+        pass
+
+
+def test_a_replica_that_is_cut_off_gets_no_reads_while_another_is_fresh(cluster, spawn):
+    cluster.flags.update({f"replica-{number}": INDEX for number in range(2)})
+    balancer = Balancer(cluster, spawn)
+    for url in cluster.urls[:2]:
+        wait_for_index(url)
+    cluster.cut(0)
+    balancer.wait_for("DOWN", "writes", 0)
+    with Client(cluster.urls[1]) as first, Client(cluster.urls[2]) as second:
+        first.write([RowId("t", "k").set("depot", "SYD")])
+        for db in first, second:
+            db.get(RowId("t", "k"), pull="strong")
+        assert first.count("t", "by_depot", ["SYD"]).value == 1
+    for source in SOURCES:
+        with balancer.connect(source) as connection:
+            assert call(connection, READ)[1]["row"]
+            assert call(connection, *QUERY)[1]["rows"]
