@@ -147,7 +147,7 @@ export class Sender {
   }
 
   /** The home and the clock of `replica`, if it says before `deadline` that it is ready. */
-  async askReady(replica: Replica, deadline: number): Promise<Hints | undefined> {
+  async askReady(replica: Replica, deadline: number): Promise<Hints | "degraded" | "unresponsive"> {
     const connectTimeoutMs = deadline - performance.now();
     const request = {
       url: `${replica.url}/readyz`,
@@ -159,7 +159,8 @@ export class Sender {
     const answer = await begun.catch(() => undefined);
     const hints = (await answer?.json(deadline).catch(() => null)) as Hints | null | undefined;
     this.hasMetUnready ||= UNREADY.includes(answer?.status ?? 0);
-    return answer?.isSuccess ? (hints ?? {}) : undefined;
+    if (!answer) return "unresponsive";
+    return answer.isSuccess ? { ...hints } : "degraded";
   }
 
   #headers(call: Call<unknown>, { session, key }: Attempt): Record<string, string> {

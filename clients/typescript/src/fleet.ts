@@ -156,13 +156,12 @@ export class Fleet {
     const restEnds = new Map<Replica, number>();
     for (let round = 0; ; round++) {
       let [failure, isMisdated] = [undefined as Failure | undefined, false];
-      for (const replica of order) {
+      for (let at = 0; at < order.length; at++) {
         if (attempts && !attempts.mayBeStored && !this.#keys.hasClock) {
-          this.#clockSearch ??= this.#findClock(deadline).finally(() => {
-            this.#clockSearch = undefined;
-          });
-          await waitFor(this.#clockSearch, this.#spareMs(deadline), call.signal);
+          if (await this.#awaitClock(sending)) [order, at] = [this.replicas.order(), 0];
         }
+        const replica = order[at];
+        if (!replica) break;
         const began = performance.now();
         const result = await this.#attempt(sending, replica, attempts, round);
         if (!(result instanceof Failure)) {
@@ -289,8 +288,8 @@ export class Fleet {
     if (health) {
       replica.setHealth(health);
     } else if (code !== "overloaded" && code !== "contended" && this.replicas.all.length > 1) {
-      const isReady = await this.#isReady(replica, READY_CHECK_TIMEOUT_MS, deadline);
-      if (!isReady) replica.setHealth("degraded");
+      const found = await this.#askReady(replica, READY_CHECK_TIMEOUT_MS, deadline);
+      if (found !== "working") replica.setHealth("degraded");
     }
   }
 
@@ -298,9 +297,18 @@ export class Fleet {
   #probeNearerReplica(): void {
     const replica = this.replicas.takeProbe();
     if (!replica) return;
-    void this.#isReady(replica, READY_CHECK_TIMEOUT_MS, Infinity).then((isReady) => {
-      if (isReady) replica.setHealth("working");
+    void this.#askReady(replica, READY_CHECK_TIMEOUT_MS, Infinity).then((health) => {
+      if (health === "working") replica.setHealth(health);
     });
+  }
+
+  /** Joins or begins a search for the clock. Says whether it was found. */
+  async #awaitClock({ call, deadline }: Sending<unknown>): Promise<boolean> {
+    this.#clockSearch ??= this.#findClock(deadline).finally(() => {
+      this.#clockSearch = undefined;
+    });
+    await waitFor(this.#clockSearch, this.#spareMs(deadline), call.signal);
+    return this.#keys.hasClock;
   }
 
   /**
@@ -313,16 +321,19 @@ export class Fleet {
     for (const replica of this.replicas.order()) {
       if (this.#keys.hasClock || this.#isOver(deadline)) return;
       const shortMs = this.replicas.all.length > 1 ? replica.shortTimeoutMs : Infinity;
-      await this.#isReady(replica, Math.min(this.#sender.timeoutMs / 2, shortMs), end);
+      const timeoutMs = Math.min(this.#sender.timeoutMs / 2, shortMs);
+      const health = await this.#askReady(replica, timeoutMs, end);
+      if (health !== "degraded") replica.setHealth(health);
     }
   }
 
   /** Asks a replica whether it is ready. If so, it also tells its home and clock. */
-  async #isReady(replica: Replica, timeoutMs: number, deadline: number): Promise<boolean> {
+  async #askReady(replica: Replica, timeoutMs: number, deadline: number): Promise<Health> {
     const now = performance.now();
     const end = now + Math.min(timeoutMs, (deadline - now) / 2);
     const hints = await this.#sender.askReady(replica, end);
-    if (hints) this.#keys.learn(replica.home, hints);
-    return hints !== undefined;
+    if (typeof hints === "string") return hints;
+    this.#keys.learn(replica.home, hints);
+    return "working";
   }
 }

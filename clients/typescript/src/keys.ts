@@ -8,6 +8,8 @@
 
 /** The most answers in a row that must agree on a home before it is used. */
 const MAX_CONFIRMATIONS = 64;
+/** The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set. */
+const MAX_DRIFT_MS = 1000;
 
 /** What a replica adds to its answer to a keyed write. */
 export interface Hints {
@@ -51,14 +53,24 @@ export class Keys {
   #counter = 0;
   /** A replica's `clock` minus the monotonic one, in milliseconds. */
   #offsetMs: number | undefined;
+  /** This machine's wall clock minus the monotonic one, at that moment. */
+  #wallOffsetMs = 0;
 
-  /** Whether a replica has told the time. */
+  /** How long the machine seems to have slept. The monotonic clock stands still meanwhile. */
+  get #sleptMs(): number {
+    const gainMs = Date.now() - performance.now() - this.#wallOffsetMs;
+    return gainMs > MAX_DRIFT_MS ? gainMs : 0;
+  }
+
+  /** Whether a replica has told the time since this machine last slept. */
   get hasClock(): boolean {
-    return this.#offsetMs !== undefined;
+    return this.#offsetMs !== undefined && this.#sleptMs === 0;
   }
 
   make(home: Home | undefined): string {
-    const nowMs = this.#offsetMs === undefined ? Date.now() : performance.now() + this.#offsetMs;
+    const offsetMs = this.#offsetMs;
+    const nowMs =
+      offsetMs === undefined ? Date.now() : performance.now() + offsetMs + this.#sleptMs;
     const name = this.#nonce + (++this.#counter).toString(16);
     return `tidemark:${Math.max(Math.floor(nowMs / 1000), 0)}.${name}${home?.suffix() ?? ""}`;
   }
@@ -71,6 +83,7 @@ export class Keys {
       return;
     }
     this.#offsetMs = 1000 * hints.clock - performance.now();
+    this.#wallOffsetMs = Date.now() - performance.now();
     home.observe(hints.home);
   }
 }

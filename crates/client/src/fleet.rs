@@ -134,6 +134,9 @@ impl Fleet {
             if makes_key() && !self.keys.has_clock() {
                 // Boxed, so that this rare step does not enlarge the future of every call.
                 Box::pin(self.find_clock()).await;
+                if self.keys.has_clock() {
+                    rounds.restart_round();
+                }
             }
             let (replica, timeout) = rounds.next_attempt();
             let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
@@ -186,7 +189,13 @@ impl Fleet {
             }
             let url = format!("{}/readyz", self.replicas[replica]);
             let request = self.connections.shared().get(url).timeout(limit);
-            let Ok(answer) = request.send().await else { continue };
+            let Ok(answer) = request.send().await else {
+                self.demote(replica, Condition::Unresponsive);
+                continue;
+            };
+            if answer.status().is_success() {
+                self.retries.health.set(replica, Condition::Healthy);
+            }
             self.has_met_unready.fetch_or(matches!(answer.status().as_u16(), 502..=504), Relaxed);
             if let Ok(hints) = answer.json().await {
                 self.record_first_hints(replica, hints);

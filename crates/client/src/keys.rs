@@ -13,6 +13,8 @@ use tokio::time::Instant;
 
 /// The most answers in a row that must agree on a home before it is used.
 const MAX_CONFIRMATIONS: u32 = 64;
+/// The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set.
+const MAX_DRIFT: Duration = Duration::from_secs(1);
 
 /// What a replica adds to its answer to a keyed write.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -28,9 +30,28 @@ pub(crate) struct Keys(Mutex<State>);
 struct State {
     nonce: u64,
     counter: u64,
-    /// A replica's `clock`, and when that reading arrived.
-    clock: Option<(Duration, Instant)>,
+    clock: Option<Reading>,
     homes: Vec<Home>,
+}
+
+/// A replica's `clock`, and when it arrived by each of this machine's clocks.
+#[derive(Clone, Copy, Debug)]
+struct Reading {
+    clock: Duration,
+    monotonic: Instant,
+    wall: SystemTime,
+}
+
+impl Reading {
+    /// How long the machine seems to have slept since. The monotonic clock stands still meanwhile.
+    fn slept(self) -> Option<Duration> {
+        let gain = self.wall.elapsed().ok()?.checked_sub(self.monotonic.elapsed())?;
+        (gain > MAX_DRIFT).then_some(gain)
+    }
+
+    fn now(self) -> Duration {
+        self.clock.saturating_add(self.monotonic.elapsed() + self.slept().unwrap_or_default())
+    }
 }
 
 /// What is known of the log behind one URL. Behind a load balancer the log keeps changing, and
@@ -70,9 +91,9 @@ impl Keys {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Whether a replica has told the time.
+    /// Whether a replica has told the time since this machine last slept.
     pub fn has_clock(&self) -> bool {
-        self.state().clock.is_some()
+        self.state().clock.is_some_and(|reading| reading.slept().is_none())
     }
 
     /// A new key, whose first attempt will go to `replica`.
@@ -89,7 +110,7 @@ impl Keys {
         let mut state = self.state();
         state.counter += 1;
         let now = match state.clock {
-            Some((clock, at)) => clock.saturating_add(at.elapsed()),
+            Some(reading) => reading.now(),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
         format!("tidemark:{}.{:012x}{:x}", now.as_secs(), state.nonce, state.counter)
@@ -101,7 +122,8 @@ impl Keys {
         let clock = hints.clock.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         if let (Some(clock), Some(home)) = (clock, hints.home) {
             let mut state = self.state();
-            state.clock = Some((clock, Instant::now()));
+            state.clock =
+                Some(Reading { clock, monotonic: Instant::now(), wall: SystemTime::now() });
             state.homes[replica].observe(home);
         } else if clock.is_some() {
             // The replica is starting or stopping.

@@ -102,6 +102,11 @@ impl Rounds<'_> {
         self.window.take() || !self.client.limits.fail_fast && self.pause(MAX_BACKOFF).await
     }
 
+    /// Begins the round again at the best replica, since more is now known of their health.
+    pub fn restart_round(&mut self) {
+        (self.order, self.tried) = (self.client.health.order(), 0);
+    }
+
     /// The replica to ask now, and the time to give it.
     pub fn next_attempt(&mut self) -> (usize, Duration) {
         let Retries { health, replicas, limits, .. } = self.client;

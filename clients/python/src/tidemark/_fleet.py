@@ -200,6 +200,8 @@ class Fleet:
         while True:
             if attempts and not attempts.may_be_stored and not self._keys.has_clock:
                 yield from self._find_clock(deadline)
+                if self._keys.has_clock:
+                    order, made = self._health.order(), 0
             index, sent, timeout = order[made], time.monotonic(), self._timeout
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
@@ -335,7 +337,11 @@ class Fleet:
             if self._keys.has_clock or time.monotonic() >= end:
                 return
             short = self._health.short_timeout(index) if len(self.origins) > 1 else math.inf
-            yield from self._is_ready(index, min(self._timeout / 2, short), end)
+            reply = yield from self._ask_ready(index, min(self._timeout / 2, short), end)
+            if not isinstance(reply, Response):
+                self._avoid(index, Condition.UNRESPONSIVE)
+            elif reply.is_success:
+                self._health.set(index, Condition.WORKING)
 
     def _send_empty_write(
         self, index: int, call: Call[Any], timeout: float, deadline: float
@@ -358,16 +364,20 @@ class Fleet:
         return None if isinstance(reply, Response) and reply.is_success else reply
 
     def _is_ready(self, index: int, timeout: float, deadline: float) -> Plan[bool]:
+        reply = yield from self._ask_ready(index, timeout, deadline)
+        return isinstance(reply, Response) and reply.is_success
+
+    def _ask_ready(self, index: int, timeout: float, deadline: float) -> Plan[Reply | None]:
         """Asks a replica whether it is ready. If so, it also tells its home and clock."""
         origin, now = self.origins[index], time.monotonic()
         end = now + min(timeout, (deadline - now) / 2)
         reply = yield Request(origin, origin.encode("/readyz", {}, None), end, end, end)
         if not (isinstance(reply, Response) and reply.is_success):
             self._has_met_unready |= isinstance(reply, Response) and reply.status in UNREADY
-            return False
+            return reply
         with suppress(*MALFORMED):
             self._keys.learn(index, reply.json)
-        return True
+        return reply
 
     def _request(
         self,

@@ -12,6 +12,8 @@ from typing import Any
 
 # The most answers in a row that must agree on a home before it is used.
 MAX_CONFIRMATIONS = 64
+# The wall clock gains more seconds on the monotonic one only if the machine sleeps, or it is set.
+MAX_DRIFT = 1.0
 
 
 @dataclass
@@ -46,15 +48,23 @@ class Keys:
         self._homes = [_Home() for _ in range(replicas)]
         # A replica's `clock` minus the monotonic one.
         self._offset: float | None = None
+        # This machine's wall clock minus the monotonic one, at that moment.
+        self._wall_offset = 0.0
+
+    def _slept(self) -> float:
+        """How long the machine seems to have slept. The monotonic clock stands still meanwhile."""
+        gain = time.time() - time.monotonic() - self._wall_offset
+        return gain if gain > MAX_DRIFT else 0.0
 
     @property
     def has_clock(self) -> bool:
-        """Whether a replica has told the time."""
-        return self._offset is not None
+        """Whether a replica has told the time since this machine last slept."""
+        return self._offset is not None and not self._slept()
 
     def make(self, replica: int | None) -> str:
         """A new key, whose home is at `replica`, if there is one."""
-        now = time.time() if self._offset is None else time.monotonic() + self._offset
+        offset = self._offset
+        now = time.time() if offset is None else time.monotonic() + offset + self._slept()
         # Drawn each time, since a fork or a copy of the client would repeat a counter.
         name = secrets.token_urlsafe(12)
         home = "" if replica is None else self._homes[replica].suffix()
@@ -64,6 +74,7 @@ class Keys:
         """Notes an answer from `replica`. A replica with no log yet may not know the time."""
         if "clock" in answer and "home" in answer:
             self._offset = float(answer["clock"]) - time.monotonic()
+            self._wall_offset = time.time() - time.monotonic()
             self._homes[replica].observe(int(answer["home"]))
         elif "clock" in answer:
             # The replica is starting or stopping.
