@@ -38,7 +38,7 @@ At first only a key kept two runs apart, and `key_reused` was taken for a receip
 
 | Option | What goes wrong |
 |---|---|
-| Every run uses up the keys, also with `--keep-counters` | A corrected file has other keys. And a limited token's key belongs to its rows, of which a probe can name only 16. |
+| Every run uses up the keys, also with `--keep-counters` | A corrected file has other keys. |
 | `unchanged_since` the read | Each run sends another request, so a later one cannot tell a saved write from a refused one. |
 | **A key, and the condition that the counters are at zero** | A write has only 16 rows, and a busy row needs `--add`. |
 

@@ -1322,7 +1322,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `testing/upgrade` | A token of format 3 that names a segment must now get `invalid`. | Weaker, as the change of behaviour is. At first any token could be `invalid`; each is now decoded and must get its own answer. |
 | The unit tests of `date.rs` and of the gatherer's clock | They allow for a store that rounds up. | One helper had become looser by a second. It checks the inner bound again. |
 | `a_bad_token_file_leaves_the_old_tokens…`, and the unit tests of tokens and redirects | They demanded that old tokens stay, and that a redirect drop its signature. | Reversed on purpose. |
-| `tokens_share_idempotency_keys_exactly…` | It demanded that a key count again under other limits. | Weaker for `key_reused`, which a limited token now gets only for the same rows. |
+| `tokens_share_idempotency_keys_exactly…` | It demanded that a key count again under other limits. | `equal_limits_share_a_key_and_other_customers_do_not` is as strict for different limited tokens. Between a limited and an unlimited one it demands `key_reused`. |
 | The tests of CSV | Spaces in a padded file are all dropped, and `kg (net)` is a valid name. | As strict otherwise. |
 | The clients' tests, and both checkers | They read 409 `no_such_row` with `deleted` as `row_deleted`. The stand-in replica names its connection. | As strict. |
 | The claims' `model`, and `difference.rs` | `load` onto counters needs `--add`. "Deleted" is an input. | A killed plain load was no longer tested. It is again. |

@@ -3,6 +3,7 @@
 //! - `scope` is the part of the database that a token may name.
 //! - `file` parses the token file.
 //! - `tokens` finds a request's [`Grant`], and withdraws grants when the file changes.
+//! - `keys` decides which requests share idempotency keys.
 //! - `audit` records which token wrote which rows, and `audit_writer` stores that.
 //!   `audit_space` keeps one token from filling its disk.
 //!
@@ -12,6 +13,7 @@ mod audit;
 mod audit_space;
 mod audit_writer;
 mod file;
+mod keys;
 mod scope;
 mod tokens;
 

@@ -11,7 +11,6 @@ use anyhow::{Context, Result};
 use http::HeaderMap;
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use tidemark_api::Code;
-use tidemark_crdt::{RowKey, WriteKey};
 use tidemark_http::{Problem, Role, TokenUsage, bearer};
 use tokio::sync::SetOnce;
 
@@ -31,6 +30,8 @@ pub struct Grant {
     pub scope: Scope,
     /// How much of the server it is using.
     pub usage: TokenUsage,
+    /// Whether the file gives the name.
+    pub(crate) is_named: bool,
     has_token: bool,
     withdrawal: Arc<SetOnce<()>>,
 }
@@ -43,18 +44,16 @@ impl Grant {
 
     fn new(name: String, role: Role, scope: Scope) -> Self {
         let (usage, withdrawal) = Default::default();
-        Self { id: rand::random(), name, role, scope, usage, has_token: true, withdrawal }
-    }
-
-    /// The key that the database stores for an idempotency `key` whose write names `rows`.
-    /// `has_keys_by_rows` says whether the database has that format feature.
-    pub fn stored_key<'a>(
-        &self,
-        key: WriteKey,
-        rows: impl Iterator<Item = &'a RowKey>,
-        has_keys_by_rows: impl FnOnce() -> bool,
-    ) -> WriteKey {
-        if self.has_token { self.scope.stored_key(key, rows, has_keys_by_rows) } else { key }
+        Self {
+            id: rand::random(),
+            name,
+            role,
+            scope,
+            usage,
+            is_named: false,
+            has_token: true,
+            withdrawal,
+        }
     }
 
     /// Whether the server asks for tokens.
@@ -111,7 +110,8 @@ impl Tokens {
         let old = self.grants.upgradable_read();
         let (mut grants, mut withdrawn) = (HashMap::new(), old.clone());
         for (token, (line, Entry { role, name, scope })) in entries {
-            let mut grant = Grant::new(name.unwrap_or_else(|| format!("line {line}")), role, scope);
+            let (is_named, name) = (name.is_some(), name.unwrap_or_else(|| format!("line {line}")));
+            let mut grant = Grant { is_named, ..Grant::new(name, role, scope) };
             // Calls under the earlier grant go on, until this one is withdrawn.
             if let Some(earlier) = old.get(&token).filter(|earlier| grant.includes(earlier)) {
                 (grant.id, grant.usage) = (earlier.id, earlier.usage.clone());

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::{Invalid, LogId, RowKey, limits};
+use crate::{Invalid, LogId, Receipt, RowKey, limits};
 
 /// For this long after a key's `BORN`, its home stores the write without a proposal (rule K4 in
 /// `docs/protocol.md`).
@@ -24,7 +24,29 @@ pub struct WriteKey {
     born: Option<u64>,
     home: Option<LogId>,
     receipt_row: RowKey,
-    aliases: Vec<RowKey>,
+    aliases: Vec<(RowKey, AliasKind)>,
+}
+
+/// Whose receipts are stored under an alias of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AliasKind {
+    /// Only this client's. One counts as if it were under the key itself.
+    Own,
+    /// Those of other clients, whose very same write is known to be this one.
+    Trusted,
+    /// Those of clients that may or may not be this one. The very same write is then refused.
+    Foreign,
+    /// As [`Self::Foreign`], and this client's too.
+    Shared,
+    /// This client's, for those to whom the alias is foreign. It ignores what it finds there.
+    ForOthers,
+}
+
+impl AliasKind {
+    /// Whether this client's receipt is stored under the alias.
+    pub fn gets_copy(self) -> bool {
+        !matches!(self, Self::Trusted | Self::Foreign)
+    }
 }
 
 fn malformed(why: &str) -> Invalid {
@@ -113,15 +135,43 @@ impl WriteKey {
     /// Adds a key under which an earlier attempt of the same write may have been stored. It must have
     /// the same time and home.
     #[must_use]
-    pub fn with_alias(mut self, alias: Self) -> Self {
+    pub fn with_alias(mut self, alias: Self, kind: AliasKind) -> Self {
         assert_eq!((self.born, self.home), (alias.born, alias.home), "one wait covers all aliases");
-        self.aliases.push(alias.receipt_row);
+        self.aliases.push((alias.receipt_row, kind));
         self
     }
 
-    /// The receipts' rows of the aliases. Only a receipt of the very same request counts there.
-    pub fn aliases(&self) -> &[RowKey] {
-        &self.aliases
+    /// The receipt's row, and then those of the aliases.
+    pub fn receipt_rows(&self) -> impl Iterator<Item = (&RowKey, AliasKind)> {
+        let aliases = self.aliases.iter().map(|(row, kind)| (row, *kind));
+        std::iter::once((&self.receipt_row, AliasKind::Own)).chain(aliases)
+    }
+
+    /// Of the receipts `found` in [`Self::receipt_rows`], the one that answers a request whose
+    /// checksum `is_same`, and its index. One that may be another client's matches no write.
+    pub fn choose_receipt(
+        &self,
+        found: impl Iterator<Item = Option<Receipt>>,
+        is_same: impl Fn(u64) -> bool,
+    ) -> Option<(usize, Receipt)> {
+        let mut refusal = None;
+        for (index, ((_, kind), receipt)) in self.receipt_rows().zip(found).enumerate() {
+            let Some(receipt) = receipt else { continue };
+            let refuses = match kind {
+                AliasKind::Own | AliasKind::Trusted if is_same(receipt.checksum) => {
+                    return Some((index, receipt));
+                }
+                AliasKind::Own => true,
+                AliasKind::Trusted | AliasKind::Foreign | AliasKind::Shared => {
+                    is_same(receipt.checksum) || receipt.checksum == Receipt::NO_WRITE
+                }
+                AliasKind::ForOthers => false,
+            };
+            if refuses {
+                refusal.get_or_insert((index, Receipt { checksum: Receipt::NO_WRITE, ..receipt }));
+            }
+        }
+        refusal
     }
 
     /// Sorts after the receipts of the dated keys that were born before `born`, and before those

@@ -46,7 +46,9 @@ pub enum Error {
     )]
     KeyExpired,
     /// A different write has this idempotency key.
-    #[error("a different write has used this idempotency key; give each write a key of its own")]
+    #[error(
+        "another write or client has used this idempotency key; give each write a key of its own"
+    )]
     KeyReused,
     /// Too many writes are waiting, the memory for answers or the CPU is used up, or the store is
     /// throttling and the rows would have to be fetched.

@@ -16,8 +16,6 @@ use tidemark_crdt::{Decision, KeyWindow, LogId, Receipt, Row, RowKey, TideNo, Wr
 const LINE_START: &[u8] = br#"{"tidemark_receipt":"#;
 /// The tide that stands for all that was imported.
 const IMPORTED_TIDE: TideNo = 1;
-/// A checksum that matches no write.
-const NO_WRITE: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -106,7 +104,7 @@ impl Parser {
             condition_failed.map(|index| Decision::ConditionFailed { index, tide: IMPORTED_TIDE });
         let decision = refusal.or(failed).unwrap_or(Decision::SavedInTide(IMPORTED_TIDE));
         let is_known = self.has_all_rows || refusal.or(failed).is_some();
-        let checksum = if is_known { checksum } else { NO_WRITE };
+        let checksum = if is_known { checksum } else { Receipt::NO_WRITE };
         let receipt = Receipt { decision, checksum, proposal: None, until };
         Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
     }

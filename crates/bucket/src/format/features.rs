@@ -25,15 +25,16 @@ impl Features {
     pub const FORMAT_4: Self = Self(1 << 1);
     /// The database's places are a quorum, and none of them is the home.
     pub const QUORUM: Self = Self(1 << 2);
-    /// The receipts of limited tokens are stored by the rows of their writes, and not by the limits.
-    pub const KEYS_BY_ROWS: Self = Self(1 << 3);
+    /// A write may store copies of its receipt, under aliases of its key.
+    pub const RECEIPT_COPIES: Self = Self(1 << 3);
     /// A receipt's checksum covers the value of each decimal number, and not its text.
     pub const DECIMALS_BY_VALUE: Self = Self(1 << 6);
     /// Changes nothing in the format. Only tests of upgrades switch it on.
     pub const TEST: Self = Self(1 << 63);
     /// The features that this version of the program implements.
-    const IMPLEMENTED: Self =
-        Self(Self::FORMAT_4.0 | Self::QUORUM.0 | Self::KEYS_BY_ROWS.0 | Self::DECIMALS_BY_VALUE.0);
+    const IMPLEMENTED: Self = Self(
+        Self::FORMAT_4.0 | Self::QUORUM.0 | Self::RECEIPT_COPIES.0 | Self::DECIMALS_BY_VALUE.0,
+    );
 
     /// The features that this process understands.
     pub fn known() -> Self {
@@ -84,7 +85,7 @@ impl fmt::Display for Features {
         let name = |bit: u32| match Self(1 << bit) {
             Self::FORMAT_4 => "format 4".into(),
             Self::QUORUM => "quorum".into(),
-            Self::KEYS_BY_ROWS => "keys by rows".into(),
+            Self::RECEIPT_COPIES => "receipt copies".into(),
             Self::DECIMALS_BY_VALUE => "decimals by value".into(),
             _ => format!("feature {bit}"),
         };

@@ -70,7 +70,7 @@ async fn send(client: &mut Client, ops: &Ops, key: &str) -> Result<First, Error>
 }
 
 /// Sends a write whose conditions contradict each other. Returns whether another request has used
-/// `key`. A limited token's key belongs to the `rows`, so they must be those of that request.
+/// `key`.
 pub(super) async fn probe(
     client: &mut Client,
     rows: &[RowId],

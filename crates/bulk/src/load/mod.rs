@@ -108,6 +108,7 @@ pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Resul
     }
 }
 
+/// A replica recognises this form, and lets a limited and an unlimited token share such a key.
 fn plain_key(digest: u128, number: u64) -> String {
     format!("load/{digest:032x}/{number}")
 }

@@ -48,17 +48,30 @@ impl RecentKeys {
         self.open_from
     }
 
-    /// How `key` took the fast path, if it did and that path is still open. Under an alias, only a
-    /// request whose checksum `is_same` counts.
+    /// How `key` took the fast path, if it did and that path is still open. `is_same` knows the
+    /// request's checksums.
     pub fn in_own_log(&self, key: &WriteKey, is_same: impl Fn(u64) -> bool) -> Option<FastWrite> {
         let keys = self.fast.get(&key.born())?;
-        let mut by_alias = key.aliases().iter().filter_map(|row| keys.get(row));
-        keys.get(key.receipt_row()).or_else(|| by_alias.find(|it| is_same(it.1.checksum))).copied()
+        let found = || key.receipt_rows().map(|(row, _)| keys.get(row));
+        let (index, receipt) = key.choose_receipt(found().map(|it| Some(it?.1)), is_same)?;
+        found().nth(index)?.map(|&(position, _, at)| (position, receipt, at))
     }
 
-    pub fn add_to_own_log(&mut self, key: &WriteKey, position: Position, receipt: Receipt) {
-        let keys = self.fast.entry(key.born()).or_default();
-        keys.insert(key.receipt_row().clone(), (position, receipt, Instant::now()));
+    /// Whether the fast path has stored a receipt in `row`, which is one of the open `key`'s.
+    pub fn has_receipt(&self, key: &WriteKey, row: &RowKey) -> bool {
+        self.fast.get(&key.born()).is_some_and(|keys| keys.contains_key(row))
+    }
+
+    pub fn add_to_own_log(
+        &mut self,
+        key: &WriteKey,
+        copies: Vec<RowKey>,
+        position: Position,
+        receipt: Receipt,
+    ) {
+        let rows = copies.into_iter().chain([key.receipt_row().clone()]);
+        let write = (position, receipt, Instant::now());
+        self.fast.entry(key.born()).or_default().extend(rows.map(|row| (row, write)));
     }
 
     /// The log for the next segment to name, because a write waits for `home`, unless that was done

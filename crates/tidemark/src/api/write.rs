@@ -6,10 +6,10 @@ use tidemark_api::{
     Code, FalseCondition, IfExists, JsonCondition, JsonOp, JsonRow, Outcome, parse_batch,
     parse_conditions, present,
 };
-use tidemark_bucket::format::Features;
 use tidemark_crdt::{Batch, Invalid, Position, WriteKey, limits};
 use tidemark_replica::{
     Arrival, Error, KeyedAnswer, Replica, RequestKind, RequestOptions, Session, WriteError,
+    write_checksum,
 };
 use tokio::time::timeout_at;
 use utoipa::ToSchema;
@@ -119,8 +119,8 @@ pub async fn write(
         }
         timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
         let options = input.admit(replica, RequestKind::Write, &params).await?;
-        let by_rows = || replica.features().contains(Features::KEYS_BY_ROWS);
-        let key = key.map(|key| input.grant.stored_key(key, batch.named_rows(), by_rows));
+        let checksum = || write_checksum(&batch);
+        let key = key.map(|key| input.grant.stored_key(key, &input.head.headers, checksum));
         let write = Admitted { batch, key, options, arrival, may_be_old };
         save(replica, input, write, shutdown).await
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tidemark_lab::cluster::{Cluster, Extras, Node};
 
@@ -15,6 +16,7 @@ const TOKENS: &str = "
     admin acme       table=t,u prefix=acme/ name=acme-app
     write acme-again prefix=acme/ table=u,t # the same limits
     write acme-in-t  table=t prefix=acme/
+    write namesake   table=t,v name=acme-app
     write only-t     table=t
     write only-acme  prefix=acme/
 ";
@@ -222,33 +224,38 @@ async fn a_watch_that_resumes_from_a_wider_one_shows_only_its_own_rows() {
 }
 
 #[tokio::test]
-async fn a_key_counts_once_whatever_the_limits_and_hinders_no_write_to_other_rows() {
+async fn equal_limits_share_a_key_and_other_customers_do_not() {
     let (cluster, first) = start_with_two_customers().await;
     let second = Client::of(&cluster, SECOND);
-    let mut tokens = ["acme", "root", "acme-in-t", "only-t", "only-acme"];
-    for round in 0..tokens.len() {
-        let hints = first.get("/readyz").await.ok();
-        let dated = format!("tidemark:{}.order-{round}", hints["clock"].as_f64().unwrap() as u64);
-        let (homed, long) = (format!("{dated}@{}", hints["home"]), round.to_string().repeat(255));
-        for key in [&homed, &dated, &format!("order-{round}"), &long] {
-            let send = async |replica: &Client, token, row: &str, by: u32| {
-                let op = json!({"op": "incr", "table": "t", "key": row, "field": "n", "by": by});
-                replica.with_token(token).with("Idempotency-Key", key).write(&[op]).await
-            };
-            assert_eq!(send(&first, tokens[0], "acme/1", 1).await.ok()["replayed"], Value::Null);
-            for token in tokens {
-                assert_eq!(
-                    send(&first, token, "acme/1", 1).await.ok()["replayed"],
-                    true,
-                    "{token}"
-                );
+    let hints = first.get("/readyz").await.ok();
+    let dated = format!("tidemark:{}.order-?", hints["clock"].as_f64().unwrap() as u64);
+    let homed = format!("{dated}@{}", hints["home"]);
+    for form in [&homed, &dated, "order-?", &"?".repeat(255)] {
+        let send = async |replica: &Client, token, order: &str, by: u32| {
+            let op = json!({"op": "incr", "table": "t", "key": "acme/1", "field": "n", "by": by});
+            let key = form.replace('?', order);
+            replica.with_token(token).with("Idempotency-Key", &key).write(&[op]).await
+        };
+        let customers = ["acme", "acme-in-t", "only-t", "only-acme"];
+        for replayed in [Value::Null, json!(true)] {
+            for answer in join_all(customers.map(|token| send(&first, token, "1", 1))).await {
+                assert_eq!(answer.ok()["replayed"], replayed);
             }
-            assert_eq!(send(&second, "acme-again", "acme/1", 1).await.ok()["replayed"], true);
-            send(&second, tokens[0], "acme/1", 2).await.refused(422, "key_reused");
-            assert_eq!(send(&first, "only-t", "globex/1", 1).await.ok()["replayed"], Value::Null);
         }
-        tokens.rotate_left(1);
+        assert_eq!(send(&first, "root", "2", 1).await.ok()["replayed"], Value::Null);
+        for replica in [&first, &second] {
+            assert_eq!(send(replica, "acme-again", "1", 1).await.ok()["replayed"], true);
+            send(replica, "acme-again", "1", 2).await.refused(422, "key_reused");
+            // Each of these may be a repeat, or somebody else's write.
+            for (token, order) in [("root", "1"), ("namesake", "1"), ("acme", "2")] {
+                send(replica, token, order, 1).await.refused(422, "key_reused");
+            }
+        }
+        for (token, order) in [("root", "1"), ("namesake", "1"), ("acme", "2")] {
+            let by = if token == "root" { 100 } else { 1000 };
+            assert_eq!(send(&first, token, order, by).await.ok()["replayed"], Value::Null);
+        }
     }
     let target = "/v1/tables/t/rows/acme/1?pull=strong&timeout_ms=60000";
-    assert_eq!(first.with_token("acme").get(target).await.ok()["row"]["counters"]["n"], 20);
+    assert_eq!(first.with_token("acme").get(target).await.ok()["row"]["counters"]["n"], 4 * 2105);
 }

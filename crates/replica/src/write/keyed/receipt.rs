@@ -1,6 +1,7 @@
 //! Finding the receipt of an attempt's key, and keeping that knowledge current as tides arrive.
 
-use tidemark_crdt::{Dot, ElementRange, LogId, Receipt, RowKey};
+use tidemark_bucket::format::Features;
+use tidemark_crdt::{Dot, ElementRange, KeyWindow, LogId, Receipt, Row, RowKey};
 use tokio::time::Instant;
 
 use super::KeyedAttempt;
@@ -18,9 +19,29 @@ pub(super) enum ReceiptLookup {
     Found(Receipt),
 }
 
+fn unexpired(row: &Row, window: &KeyWindow) -> Option<Receipt> {
+    Receipt::from_row(row).filter(|receipt| !receipt.has_expired(window))
+}
+
 impl KeyedAttempt<'_> {
     fn receipt_rows(&self) -> impl Iterator<Item = &RowKey> {
-        std::iter::once(self.key.receipt_row()).chain(self.key.aliases())
+        self.key.receipt_rows().map(|(row, _)| row)
+    }
+
+    /// The aliases that get a copy of a new receipt. Those that have one are left out, since two
+    /// receipts of a dated key would be added up.
+    pub(super) fn rows_for_copies(&self, state: &State, is_fast: bool) -> Vec<RowKey> {
+        if !state.manifest().features.contains(Features::RECEIPT_COPIES) {
+            return Vec::new();
+        }
+        let is_taken = |index: usize, row| match &self.looked_up {
+            Some((rows, _)) if !is_fast => unexpired(&rows[index], &state.header().keys).is_some(),
+            _ => state.recent_keys().has_receipt(self.key, row),
+        };
+        (self.key.receipt_rows().enumerate().skip(1))
+            .filter(|&(index, (row, kind))| kind.gets_copy() && !is_taken(index, row))
+            .map(|(_, (row, _))| row.clone())
+            .collect()
     }
 
     /// Fetches the receipt's row, and those of the aliases.
@@ -60,14 +81,10 @@ impl KeyedAttempt<'_> {
             self.receipt_rows().zip(rows).map(catch_up).collect::<Option<Vec<_>>>()
         });
         let Some(rows) = current else { return ReceiptLookup::NeedsFetch };
-        let mut receipts = rows
-            .iter()
-            .map(|row| Receipt::from_row(row).filter(|it| !it.has_expired(&header.keys)));
-        let own = receipts.next().flatten();
-        let receipt =
-            own.or_else(|| receipts.flatten().find(|it| self.checksums.contains(it.checksum)));
+        let found = rows.iter().map(|row| unexpired(row, &header.keys));
+        let chosen = self.key.choose_receipt(found, |it| self.checksums.contains(it));
         self.looked_up = Some((rows, header.tide));
-        receipt.map_or(ReceiptLookup::Absent, ReceiptLookup::Found)
+        chosen.map_or(ReceiptLookup::Absent, |(_, receipt)| ReceiptLookup::Found(receipt))
     }
 
     /// Waits for the tide that decides the proposal at `dot`, and returns the key's receipt. If

@@ -41,6 +41,11 @@ impl Checksums {
     }
 }
 
+/// A checksum that every attempt of the write `batch` has, whatever the database's features.
+pub fn write_checksum(batch: &Batch) -> u64 {
+    request_hash(batch, &mut decimal_hash)
+}
+
 fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u64 {
     let start = match batch.precondition() {
         Precondition::None => 0,
