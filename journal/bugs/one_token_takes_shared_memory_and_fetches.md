@@ -4,14 +4,14 @@
 
 **Cause.** Each of these limits had one count and one queue for all tokens.
 
-**Fix.** A read-only or limited token gets half of each pool for answers, of the bytes of bodies, and of the HTTP/2 streams. Its further reads wait in a queue of its own.
+**Fix.** A read-only or limited token gets half of each pool for answers, and five eighths of the bytes of bodies and of the HTTP/2 streams. Its further reads wait in a queue of its own.
 Tokens take turns at fetching. While the store throttles, one read of each may wait, for up to 2 s: twice what one read can delay the next.
 
 Two designs were rejected. Dropping the unread answers of the largest holder would let any token end another's slow download. Lending memory beyond the budget would break `--max-bytes`.
 
 **Tests.** `testing/known-bugs/fixed/one_token_takes_the_memory_for_answers.py`, the unit tests of `fair_pool.rs` and `fetches`, `the_watches_of_one_token_leave_streams_for_another`, and `the_unfinished_bodies_of_a_limited_token_leave_room_for_those_of_another`.
 
-**Cost.** Such a token gets only half even if it is alone. A connection's streams count against its first token, which is imprecise behind a proxy.
+**Cost.** Such a token gets only half even if it is alone. Once an eighth of the streams are open, a request's token is checked twice. Counting by a connection's first token was tried, and refused other tokens' writes behind a proxy.
 
 **What is left.**
 
