@@ -321,9 +321,12 @@ export class Fleet {
     for (const replica of this.replicas.order()) {
       if (this.#keys.hasClock || this.#isOver(deadline)) return;
       const shortMs = this.replicas.all.length > 1 ? replica.shortTimeoutMs : Infinity;
-      const timeoutMs = Math.min(this.#sender.timeoutMs / 2, shortMs);
+      const sent = performance.now();
+      const timeoutMs = Math.min(this.#sender.timeoutMs / 2, shortMs, (end - sent) / 2);
       const health = await this.#askReady(replica, timeoutMs, end);
-      if (health !== "degraded") replica.setHealth(health);
+      // One that fails at once costs the write no time, and may yet take it.
+      const wasSilent = health === "unresponsive" && performance.now() - sent >= timeoutMs / 2;
+      if (wasSilent || health === "working") replica.setHealth(health);
     }
   }
 

@@ -189,8 +189,12 @@ impl Fleet {
             }
             let url = format!("{}/readyz", self.replicas[replica]);
             let request = self.connections.shared().get(url).timeout(limit);
+            let sent = Instant::now();
             let Ok(answer) = request.send().await else {
-                self.demote(replica, Condition::Unresponsive);
+                // One that fails at once costs the write no time, and may yet take it.
+                if sent.elapsed() >= limit / 2 {
+                    self.demote(replica, Condition::Unresponsive);
+                }
                 continue;
             };
             if answer.status().is_success() {

@@ -337,9 +337,13 @@ class Fleet:
             if self._keys.has_clock or time.monotonic() >= end:
                 return
             short = self._health.short_timeout(index) if len(self.origins) > 1 else math.inf
-            reply = yield from self._ask_ready(index, min(self._timeout / 2, short), end)
+            sent = time.monotonic()
+            timeout = min(self._timeout / 2, short, (end - sent) / 2)
+            reply = yield from self._ask_ready(index, timeout, end)
             if not isinstance(reply, Response):
-                self._avoid(index, Condition.UNRESPONSIVE)
+                # One that fails at once costs the write no time, and may yet take it.
+                if time.monotonic() - sent >= timeout / 2:
+                    self._avoid(index, Condition.UNRESPONSIVE)
             elif reply.is_success:
                 self._health.set(index, Condition.WORKING)
 
