@@ -12,7 +12,7 @@ use crate::names::field_name;
 use crate::records::{Record, Records};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
-const LAST_LINE: u64 = 20;
+pub(crate) const LAST_LINE: u64 = 20;
 
 #[derive(Clone)]
 pub(crate) struct Header {

@@ -5,9 +5,9 @@
 use std::io::{self, BufRead};
 
 use crate::bad_line;
-use crate::header::{Header, names_in, trimmed};
+use crate::header::{Header, LAST_LINE, names_in, trimmed};
 use crate::layout::Layout;
-use crate::records::{Record, Records};
+use crate::records::{Cell, Record, Records};
 
 pub(crate) struct Table<R> {
     records: Records<R>,
@@ -85,6 +85,14 @@ impl Columns {
                 (found.iter().filter_map(column).collect(), record.cells.len());
             return Ok(true);
         }
+        if self.may_follow_title(record, index, cell, written) {
+            return Err(format!(
+                "it looks like a second header, so line {} may be a title; remove that line. If this \
+                 is a row, put only its `{}` in quotes, and the header in none",
+                self.header.line,
+                cell.text.trim()
+            ));
+        }
         // A cell may be the key's name by chance, as `ID` is for Indonesia.
         let filled = Vec::from_iter(record.filled_cells().map(|(index, cell)| (index, cell.text)));
         if names.len() == 1
@@ -113,6 +121,32 @@ impl Columns {
         Ok(false)
     }
 
+    /// Whether `record` may be the real header, below a title such as `Sorted by,id`. Its `cell` at
+    /// `index` names the key, which that title has `written` so.
+    fn may_follow_title(
+        &self,
+        record: &Record<'_>,
+        index: usize,
+        cell: Cell<'_>,
+        written: &str,
+    ) -> bool {
+        let (names, is_spelt_alike) = (&self.header.names, cell.text.trim() == written);
+        let is_marked_as_row = cell.is_quoted
+            && !self.header.has_quotes
+            && record.filled_cells().any(|it| !it.1.is_quoted);
+        let has_number = record.filled_cells().any(|it| is_numeric(it.1.text));
+        if record.line > LAST_LINE || is_marked_as_row || has_number && !is_spelt_alike {
+            return false;
+        }
+        let is_first = self.has_numbers.iter().all(Option::is_none);
+        let has_label = names[0] != self.layout.key[0];
+        match names.len() {
+            1 => false,
+            2 => has_label || is_first && index > 0,
+            _ => is_first && (has_label || is_spelt_alike && index > 0),
+        }
+    }
+
     fn check_cells(&self, record: &Record<'_>) -> Result<(), String> {
         let (count, delimiter) = (record.cells.len(), char::from(self.header.delimiter));
         if let Some(&column) = self.order.get(count) {
@@ -127,7 +161,11 @@ impl Columns {
                 index + 1
             ));
         }
-        match record.filled_cells().find(|it| holds_rows(it.1.text, it.0, count, &self.header)) {
+        let is_padded = || self.header.is_padded || record.is_padded() == Some(true);
+        match record
+            .filled_cells()
+            .find(|it| holds_rows(it.1.text, it.0, count, delimiter, is_padded))
+        {
             Some((index, _)) => Err(format!(
                 "the quote of cell {} is closed only on a later line, and each line in it is a whole \
                  row; close it, or if that is one value, give the file as JSON Lines",
@@ -144,16 +182,25 @@ fn is_numeric(cell: &str) -> bool {
 
 /// Whether the lines of `text`, which is the cell `index` of `count`, would each be a whole row without
 /// its quotes. A stray quote does that if a later cell of its column ends with one, as in `5"`.
-fn holds_rows(text: &str, index: usize, count: usize, header: &Header) -> bool {
-    let (delimiter, is_padded) = (char::from(header.delimiter), header.is_padded);
+fn holds_rows(
+    text: &str,
+    index: usize,
+    count: usize,
+    delimiter: char,
+    is_padded: impl Fn() -> bool,
+) -> bool {
     let Some((first, rest)) = text.split_once(['\r', '\n']) else { return false };
     let (between, last) = rest.rsplit_once(['\r', '\n']).unwrap_or(("", rest));
     let between = Vec::from_iter(between.split(['\r', '\n']).filter(|it| !it.is_empty()));
-    let cells = |line: &str| line.split(delimiter).count();
+    let are_rows = |cells: &dyn Fn(&str) -> usize| {
+        count > 1
+            && (cells(first), cells(last)) == (count - index, index + 1)
+            && between.iter().all(|line| cells(line) == count)
+    };
     // In ordinary text, a space follows a comma.
-    let is_text = !is_padded && text.contains(&format!("{delimiter} "));
-    !is_text
-        && count > 1
-        && (cells(first), cells(last)) == (count - index, index + 1)
-        && between.iter().all(|line| cells(line) == count)
+    let spaced = format!("{delimiter} ");
+    let all_cells = |line: &str| line.split(delimiter).count();
+    let unspaced_cells = |line: &str| all_cells(line) - line.matches(&spaced).count();
+    let is_text = unspaced_cells(text) == 1 && !is_padded();
+    !is_text && (are_rows(&all_cells) || are_rows(&unspaced_cells))
 }

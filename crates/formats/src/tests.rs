@@ -123,6 +123,38 @@ fn a_row_with_the_names_of_columns_or_an_address_of_two_lines_is_a_row() {
 }
 
 #[test]
+fn a_title_that_names_the_key_is_not_taken_for_the_header() {
+    for (text, line) in [
+        ("Sorted by,id\nid,name\na,Jo\n", 2),
+        ("Sorted by,id\n\nID,Name\na,Jo\n", 3),
+        ("Sorted by,id\n\"id\",\"name\"\na,Jo\n", 2),
+        ("Sorted by,id\nid,2026\na,7\n", 2),
+        ("Sorted by,id\nMade by,Al\nid,name\na,Jo\n", 3),
+        ("id,ascending\nName,ID\nJo,a\n", 2),
+        ("Stock,sorted by,id\nid,name,city\na,Jo,Kent\n", 2),
+    ] {
+        let said = convert(text, &csv()).expect_err(text);
+        assert!(said.starts_with(&format!("line {line}: it looks like a second header")), "{said}");
+    }
+    assert_eq!(rows("state,id\n\"ID\",a\n", &csv()).len(), 1);
+}
+
+#[test]
+fn stray_quotes_are_refused_also_around_rows_with_a_space_after_a_comma() {
+    for text in [
+        "id,a,b\n1,\"x, 2\n2,y,3\n3,5\",4\n",
+        "id,a,b\n1, \"x, 2\n2, y, 3\n3, 5\", 4\n",
+        "id,a,b\n1,\"Smith, Jo,2\n2,y,3\n3,5\",4\n",
+    ] {
+        let said = convert(text, &csv()).expect_err(text);
+        assert!(
+            said.starts_with("line 2: the quote of cell 2 is closed only on a later"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn the_last_cell_of_a_column_decides_its_type_as_the_first_does() {
     let filler = String::from_iter((0..20_000).map(|it| format!("{it};{:60};;7\n", "x")));
     let text = format!("id;a;kg;zip\n{filler}S1;x;6,5;02134\n");
