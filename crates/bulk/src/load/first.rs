@@ -2,10 +2,14 @@
 //!
 //! Its key, its conditions and its operations follow from the file alone. So every run sends the very
 //! same request, and the replica repeats the answer that the first one got.
+//!
+//! A refusal uses up a key, so a write has a sequence of them. Each is used only once all before it have
+//! been. So every write leaves a receipt, and a search for that ends at the first key that was unused.
 
 use tidemark_client::{Client, Code, Condition, Pull, Row, RowId, WriteError, WriteOptions};
 use tidemark_crdt::{Change, TideNo, limits};
 
+use super::unexplained;
 use crate::ops::{Ops, addend, encode};
 use crate::{Error, live};
 
@@ -13,32 +17,83 @@ use crate::{Error, live};
 pub(super) enum First {
     /// It is saved in this tide.
     Saved(TideNo),
-    /// It was not saved, and its key is used up.
-    Refused,
+    /// It was not saved, and its key is used up. If by this request, that was judged on this tide.
+    Refused(Option<TideNo>),
     /// Its rows changed too often for it to be judged.
     Contended,
 }
 
-/// Makes a write of at most 16 rows, unless one of its counters exists.
-pub(super) async fn write_first(client: &mut Client, ops: &Ops, key: &str) -> Result<First, Error> {
-    let (found, _) = live::read(client, &ops.ids()).await?;
-    match existing_counter(&ops.rows, &found) {
-        Some(_) => ask(client, ops, key, &found).await,
-        None => send(client, ops, key).await,
+impl First {
+    /// Whether a later key may have been used by the end of `tide`.
+    fn may_have_successor(&self, tide: TideNo) -> bool {
+        matches!(self, Self::Refused(judged_on) if judged_on.is_none_or(|it| it < tide))
+    }
+}
+
+/// The keys of one write, in the order in which they are used.
+struct Keys<'a> {
+    first: &'a str,
+    used: u64,
+}
+
+impl<'a> Keys<'a> {
+    fn new(first: &'a str) -> Self {
+        Self { first, used: 0 }
+    }
+
+    fn take(&mut self) -> String {
+        self.used += 1;
+        if self.used == 1 { self.first.into() } else { format!("{}/{}", self.first, self.used) }
+    }
+}
+
+/// Makes a write of at most 16 rows, and returns its tide, or `None` if it is contended. Fails if one of
+/// its counters exists without a receipt.
+pub(super) async fn write_first(
+    client: &mut Client,
+    ops: &Ops,
+    key: &str,
+) -> Result<Option<TideNo>, Error> {
+    let mut keys = Keys::new(key);
+    loop {
+        let (found, tide) = live::read(client, &ops.ids()).await?;
+        let existing = existing_counter(&ops.rows, &found);
+        let answer = match existing {
+            Some(_) => ask(client, ops, key, &found, tide).await?,
+            None => send(client, ops, &keys.take()).await?,
+        };
+        match (answer, existing) {
+            (First::Saved(tide), _) => return Ok(Some(tide)),
+            (First::Contended, _) => return Ok(None),
+            (First::Refused(_), Some((row, field))) => return Err(unexplained(row, field)),
+            (First::Refused(_), None) => {}
+        }
     }
 }
 
 /// Uses up the write's key, if this run is about to give one of its counters a value in another way.
 /// The write may still be on its way, and no condition tells a counter that is back at zero from none.
 pub(super) async fn cancel_first(client: &mut Client, ops: &Ops, key: String) -> Result<(), Error> {
-    let (found, _) = live::read(client, &ops.ids()).await?;
+    let (found, tide) = live::read(client, &ops.ids()).await?;
     let lacks_counter = ops.rows.iter().zip(&found).any(|((_, changes), row)| {
         let mut fields = changes.iter().filter_map(addend);
         fields.any(|(field, _)| row.as_ref().is_none_or(|row| !row.counters.contains_key(field)))
     });
     if lacks_counter {
-        probe(client, &ops.ids(), Some(key)).await?;
+        use_up(client, ops, &key, tide).await?;
     }
+    Ok(())
+}
+
+/// Uses up every key under which the write may have been sent by the end of `tide`.
+pub(super) async fn use_up(
+    client: &mut Client,
+    ops: &Ops,
+    key: &str,
+    tide: TideNo,
+) -> Result<(), Error> {
+    let mut keys = Keys::new(key);
+    while probe(client, &ops.ids(), Some(keys.take())).await?.may_have_successor(tide) {}
     Ok(())
 }
 
@@ -54,20 +109,30 @@ pub(super) fn existing_counter<'a>(
     })
 }
 
-/// Asks for the answer to a write whose rows were `found` with a counter.
+/// Asks for the answer to a write whose rows were `found` with a counter at `tide`.
 pub(super) async fn ask(
     client: &mut Client,
     ops: &Ops,
     key: &str,
     found: &[Option<Row>],
+    tide: TideNo,
 ) -> Result<First, Error> {
-    // Counters at zero would let the write through, so it is then sent only if its key is used. That
-    // alone shows nothing, since a refusal uses up a key too.
+    // Counters at zero would let the write through, so it is then sent only if another request has used
+    // its key. That alone shows nothing, since a refusal uses up a key too.
     let would_pass = bounds(ops).all(|bound| bound.holds(found));
-    if would_pass && !probe(client, &ops.ids(), Some(key.into())).await? {
-        return Ok(First::Refused);
+    let mut keys = Keys::new(key);
+    loop {
+        let (key, mut answer) = (keys.take(), First::Refused(None));
+        if would_pass {
+            answer = probe(client, &ops.ids(), Some(key.clone())).await?;
+        }
+        if let First::Refused(None) = answer {
+            answer = send(client, ops, &key).await?;
+        }
+        if !answer.may_have_successor(tide) {
+            return Ok(answer);
+        }
     }
-    send(client, ops, key).await
 }
 
 async fn send(client: &mut Client, ops: &Ops, key: &str) -> Result<First, Error> {
@@ -75,21 +140,17 @@ async fn send(client: &mut Client, ops: &Ops, key: &str) -> Result<First, Error>
     let how = WriteOptions { key: Some(key.into()), only_if, ..WriteOptions::default() };
     match client.write_with(encode(&ops.rows), how).await {
         Ok(saved) => Ok(First::Saved(saved.seq)),
-        Err(failure) => match cause(&failure).and_then(|it| it.code()) {
-            Some(Code::ConditionFailed | Code::KeyReused) => Ok(First::Refused),
-            Some(Code::Contended) => Ok(First::Contended),
-            _ => Err(failure.into()),
-        },
+        Err(failure) => refusal(&failure).ok_or_else(|| failure.into()),
     }
 }
 
-/// Sends a write whose conditions contradict each other. Returns whether another request has used
+/// Sends a write whose conditions contradict each other, which shows whether another request has used
 /// `key`. A limited token's key belongs to the `rows`, so they must be those of that request.
 pub(super) async fn probe(
     client: &mut Client,
     rows: &[RowId],
     key: Option<String>,
-) -> Result<bool, Error> {
+) -> Result<First, Error> {
     let only_if = Some(vec![rows[0].exists(), rows[0].is_missing()]);
     let how = WriteOptions { key, only_if, pull: Pull::None, ..WriteOptions::default() };
     let failure = match client.write_with(rows.iter().map(|row| row.unset("none")), how).await {
@@ -97,11 +158,18 @@ pub(super) async fn probe(
         Err(failure) => failure,
     };
     let Some(why) = cause(&failure) else { return Err(failure.into()) };
-    match why.code() {
-        Some(Code::KeyReused) => Ok(true),
-        // A replica tests the token and looks for a receipt before it tests conditions.
-        Some(Code::ConditionFailed | Code::Contended) => Ok(false),
-        _ => Err(why.clone().into()),
+    refusal(&failure).ok_or_else(|| why.clone().into())
+}
+
+/// A replica tests the token and looks for a receipt before it tests conditions.
+fn refusal(failure: &WriteError) -> Option<First> {
+    match cause(failure)? {
+        tidemark_client::Error::ConditionFailed { tide, .. } => Some(First::Refused(Some(*tide))),
+        other => match other.code()? {
+            Code::KeyReused => Some(First::Refused(None)),
+            Code::Contended => Some(First::Contended),
+            _ => None,
+        },
     }
 }
 

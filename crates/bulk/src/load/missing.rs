@@ -4,8 +4,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Row, RowId};
 use tidemark_crdt::{Change, limits};
 
-use super::first::existing_counter;
-use super::unexplained;
 use crate::conditional::{MAX_ATTEMPTS, Verdict, unchanged, write_if};
 use crate::ops::{encode, is_increment};
 use crate::{Error, live};
@@ -14,19 +12,15 @@ use crate::{Error, live};
 const WRITE_CONCURRENCY: usize = 8;
 
 /// Makes the changes that do not show. A counter is incremented only if it does not exist. Returns how
-/// many of the others differ from their increment. Unless `may_exist`, any other is an error.
+/// many of the others differ from their increment.
 pub(super) async fn write_missing(
     mut client: Client,
     mut rows: Vec<(RowId, Vec<Change>)>,
-    may_exist: bool,
 ) -> Result<u64, Error> {
     let mut other_counters = 0;
     for attempt in 0..MAX_ATTEMPTS {
         let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.clone()));
         let (found, tide) = live::read(&mut client, &ids).await?;
-        if !may_exist && let Some((row, field)) = existing_counter(&rows, &found) {
-            return Err(unexplained(row, field));
-        }
         for ((_, changes), row) in rows.iter_mut().zip(found) {
             let Some(row) = row else { continue };
             other_counters += changes.iter().filter(|it| has_other_count(&row, it)).count() as u64;

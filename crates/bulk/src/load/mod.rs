@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 
 use self::file::batches;
 pub use self::file::{Checked, check};
-use self::first::{First, cancel_first, probe, write_first};
+use self::first::{cancel_first, probe, write_first};
 use self::missing::write_missing;
 pub use self::survey::{Surveyed, survey};
 use crate::Error;
@@ -135,9 +135,8 @@ async fn write(
         }
         Existing::Refuse if is_made => None,
         Existing::Refuse => match write_first(&mut client, &ops, &key).await? {
-            First::Saved(tide) => Some(tide),
-            First::Refused => return write_missing(client, ops.rows, false).await.map(|_| None),
-            First::Contended => {
+            Some(tide) => Some(tide),
+            None => {
                 let RowId { table, key } = &ops.rows[0].0;
                 return Err(Error::InDoubt(format!(
                     "the row {key:?} of {table}, or one of the next in the file, changes too often \
@@ -151,7 +150,7 @@ async fn write(
     if saved_in.is_some_and(|tide| tide > began) {
         return Ok(None);
     }
-    write_missing(client, ops.rows, true).await.map(Some)
+    write_missing(client, ops.rows).await.map(Some)
 }
 
 /// Makes a write once under the dated `key`, and returns its tide. There is none if a run without

@@ -9,7 +9,7 @@ use tidemark_crdt::{Change, DEADLINE_FIELD, Json, TideNo};
 use tidemark_formats::Spool;
 
 use super::file::batches;
-use super::first::{First, ask, existing_counter, probe};
+use super::first::{First, ask, existing_counter, probe, use_up};
 use super::{Checked, Existing, plain_key, unexplained};
 use crate::ops::{Ops, is_due};
 use crate::{Error, live};
@@ -75,7 +75,7 @@ async fn survey_write(
     if !counts && !changes.any(|it| passed_deadline(it, now_ms).is_some()) {
         return Ok((false, 0));
     }
-    let ((found, _), mut overdue) = (live::read(&mut client, &ops.ids()).await?, 0);
+    let ((found, tide), mut overdue) = (live::read(&mut client, &ops.ids()).await?, 0);
     for ((id, changes), row) in ops.rows.iter().zip(&found) {
         let deadline = changes.iter().find_map(|change| passed_deadline(change, now_ms));
         overdue += u64::from(deadline.is_some());
@@ -94,11 +94,11 @@ async fn survey_write(
     let Some((row, field)) = existing_counter(&ops.rows, &found) else {
         if existing != Existing::Refuse {
             // `--add` writes under another key, so nothing may be saved under this one any more.
-            probe(&mut client, &ops.ids(), Some(key)).await?;
+            use_up(&mut client, &ops, &key, tide).await?;
         }
         return Ok((false, overdue));
     };
-    let is_made = matches!(ask(&mut client, &ops, &key, &found).await?, First::Saved(_));
+    let is_made = matches!(ask(&mut client, &ops, &key, &found, tide).await?, First::Saved(_));
     if !is_made && existing == Existing::Refuse {
         return Err(unexplained(row, field));
     }
