@@ -189,7 +189,9 @@ fn report(Changed { before, after }: &Changed, is_copy: bool) {
         if is_copy {
             say!("The mirror {old} stays with the original. Leave it as it is.");
         } else {
-            say!("The mirror {old} was removed. You can delete its `manifest` and `snapshots/`.");
+            say!(
+                "The mirror {old} was removed. It keeps its rows; you can delete its whole prefix."
+            );
         }
     }
     if !after.mirrors.is_empty() {
