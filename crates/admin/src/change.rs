@@ -13,7 +13,31 @@ pub(crate) const MAX_ATTEMPTS: usize = 20;
 pub(crate) const TOO_SLOW: Error =
     Error::TooSlow("the manifest changes faster than it can be swapped; run this near the bucket");
 
+/// The manifest that a command begins with.
+///
+/// An interrupted command's swap may be delayed, or chosen by a quorum and not published. Any later swap
+/// ends that doubt, but a command makes none if the manifest `is_as_wanted`. So this makes one then,
+/// which changes nothing and ends no epoch.
+pub(crate) async fn read_before_change(
+    places: &Places,
+    is_as_wanted: impl Fn(&Manifest) -> bool,
+) -> Result<Arc<Manifest>> {
+    let mut is_settled = false;
+    for _ in 0..MAX_ATTEMPTS {
+        let manifest = places.home().manifest().await?.value;
+        if is_settled || !is_as_wanted(&manifest) {
+            return Ok(manifest);
+        }
+        is_settled = match places.quorum() {
+            Some(quorum) => Box::pin(quorum.amend(|_| None)).await?.is_some(),
+            None => places.home().cancel_swaps().await?,
+        };
+    }
+    Err(TOO_SLOW)
+}
+
 /// Publishes the manifest as `change` leaves it, unless that is as it was. Returns the result.
+/// A command whose change another can undo must begin with [`read_before_change`].
 pub(crate) async fn change_manifest(
     places: &Places,
     change: impl Fn(&mut Manifest),

@@ -10,7 +10,7 @@ use tidemark_crdt::TideNo;
 use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
 
-use crate::change::change_manifest;
+use crate::change::{change_manifest, read_before_change};
 use crate::export::read_saved;
 use crate::newest_tide::NewestTide;
 use crate::{Error, Result};
@@ -34,7 +34,8 @@ pub struct Configured {
 pub async fn set_remember(places: impl Into<Places>, remember: Duration) -> Result<Configured> {
     let places = &places.into();
     let set = |value| change_manifest(places, move |manifest| manifest.settings.remember = value);
-    let before = places.home().manifest().await?.value.settings.remember;
+    let before =
+        read_before_change(places, |it| it.settings.remember == remember).await?.settings.remember;
     let mut newest = NewestTide::find(places).await?;
     let mut is_gathering = true;
     // If the tides have the value already, the gatherer may still be about to adopt the manifest's other

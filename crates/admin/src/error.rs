@@ -32,6 +32,13 @@ pub enum Error {
     /// The database cannot take an import.
     #[error("{0}. Nothing was imported; create a new database with `tidemark init` and use that")]
     NotEmpty(&'static str),
+    /// The database has all the rows of an earlier import.
+    #[error(
+        "this database already has imported rows: an earlier import is complete, even if it was \
+         interrupted. This one added nothing. For other rows, create a new database with `tidemark \
+         init` and use that"
+    )]
+    AlreadyImported,
     /// An import needs the time, and the two clocks that it can read are this far apart.
     #[error(
         "this machine's clock and the store's are about {} s apart, so the import cannot tell which \

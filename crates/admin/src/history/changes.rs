@@ -12,9 +12,10 @@ use tidemark_places::Places;
 
 use super::ahead::{Ahead, extra_tide};
 use super::gathered::{Gathered, TAKEOVER_TIMEOUT, wait_for_saved};
-use super::moment::last_tide;
+use super::moment::{Moment, last_tide, read_numbered};
 use super::tides::Tides;
 use super::{At, format_time};
+use crate::import::traces::follows_import;
 use crate::walk::Walk;
 use crate::{Error, Result, Selection, Store};
 
@@ -40,6 +41,13 @@ pub async fn print(
     mut out: impl Write,
 ) -> Result<u64> {
     let (after, _) = last_tide(places, from).await?;
+    if after == 1 && matches!(from, At::Time(_)) && Box::pin(is_before_import(places, from)).await?
+    {
+        return Err(Error::NotKept(format!(
+            "{from} may be before the import, whose rows are in no tide; give tide:1 for the \
+             changes since the import"
+        )));
+    }
     let mut ahead = Ahead::default();
     if let Some(extra) = extra_tide(places, from).await? {
         let mut deltas = Vec::new();
@@ -82,6 +90,20 @@ pub async fn print(
     }
     out.flush().map_err(Error::Output)?;
     is_whole.map(|()| lines)
+}
+
+/// Whether `from`, which is before tide 2, is also before the history of a database that began with rows.
+async fn is_before_import(places: &Places, from: &At) -> Result<bool> {
+    match Moment::find(places, from).await {
+        Err(Error::NotKept(_)) => {}
+        found => return found.map(|_| false),
+    }
+    match Moment::find(places, &At::Tide(1)).await {
+        Err(Error::NotKept(_)) => {}
+        first => return Ok(first?.base.files().next().is_some()),
+    }
+    let (second, head) = last_tide(places, &At::Tide(2)).await?;
+    Ok(read_numbered(places, &head, second).await?.is_some_and(|it| follows_import(&it.header)))
 }
 
 /// Those of `rows` that have been deleted since the tide `after`, whether or not they exist again.

@@ -29,13 +29,12 @@ pub use self::at::{At, format_time};
 pub use self::cost::HistoryStatus;
 pub(crate) use self::moment::Moment;
 use crate::Result;
-use crate::change::change_manifest;
+use crate::change::{change_manifest, read_before_change};
 
 /// Changes the setting `history`, and returns its earlier value.
 pub async fn set_window(places: &Places, window: Duration) -> Result<Duration> {
     let bucket = places.home();
-    let manifest = bucket.manifest().await?.value;
-
+    let manifest = read_before_change(places, |it| it.history.window == window).await?;
     let before = manifest.history.window;
     let set = |manifest: &mut Manifest| {
         rules::set_window(&mut manifest.history, window, now_ms(bucket));
@@ -58,6 +57,6 @@ pub(crate) async fn hold_pins(places: &Places, manifest: &Manifest) -> Result<Ve
 }
 
 /// The store's time, once it has answered a request.
-fn now_ms(bucket: &Bucket) -> u64 {
+pub(crate) fn now_ms(bucket: &Bucket) -> u64 {
     bucket.corrected_time_ms(bucket.env().wall_clock_ms(), 0)
 }

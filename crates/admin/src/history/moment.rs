@@ -129,7 +129,7 @@ async fn search_slots(
     Ok((!is_low_swept || at_high.is_some_and(|next_ms| next_ms <= time_ms)).then_some(low))
 }
 
-async fn read_numbered(
+pub(super) async fn read_numbered(
     places: &Places,
     head: &Arc<TideHeader>,
     tide: TideNo,

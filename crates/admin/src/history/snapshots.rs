@@ -19,7 +19,7 @@ use super::at::is_name;
 use super::gathered::{Gathered, wait_for_saved};
 use super::moment::named;
 use super::{format_time, now_ms};
-use crate::change::{MAX_ATTEMPTS, TOO_SLOW, change_manifest, request_turn};
+use crate::change::{MAX_ATTEMPTS, TOO_SLOW, change_manifest, read_before_change, request_turn};
 use crate::export::{Ungathered, read_saved};
 use crate::walk::Visitor;
 use crate::{Error, Result, Store};
@@ -53,7 +53,8 @@ pub async fn list(bucket: &Bucket) -> Result<Vec<Snapshot>> {
 
 /// Drops a snapshot for good. The sweeper then deletes the files that nothing else needs.
 pub async fn drop(places: &Places, name: &str) -> Result<()> {
-    let file = named(&places.home().manifest().await?.value, name)?.file.name;
+    let manifest = read_before_change(places, |it| it.history.named(name).is_none()).await?;
+    let file = named(&manifest, name)?.file.name;
     let unlist = |manifest: &mut Manifest| manifest.history.pins.retain(|it| it.file.name != file);
     change_manifest(places, unlist).await.map(|_| ())
 }

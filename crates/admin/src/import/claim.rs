@@ -11,6 +11,7 @@ use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
 
 use crate::backup::KeySettings;
+use crate::history::now_ms;
 use crate::{Error, Result};
 
 const ALREADY_OPENED: &str = "a replica or compactor has already run on this database";
@@ -23,8 +24,9 @@ pub(super) struct Claim<'a> {
 }
 
 impl<'a> Claim<'a> {
-    /// Takes a new epoch, if the database is still untouched.
-    pub async fn make(bucket: &'a Bucket) -> Result<Self> {
+    /// Takes a new epoch, if the database is still untouched. Returns `None` if only an import has
+    /// changed it.
+    pub async fn make(bucket: &'a Bucket) -> Result<Option<Self>> {
         let nonce = Some(Nonce(bucket.env().random()));
         for _ in 0..MAX_ATTEMPTS {
             let old = bucket.manifest().await?;
@@ -32,16 +34,16 @@ impl<'a> Claim<'a> {
                 return Err(Error::NotEmpty(ALREADY_OPENED));
             }
             if old.value.files().next().is_some() {
-                return Err(Error::NotEmpty("this database already has imported rows"));
+                return Ok(None);
             }
             // The answer to a claim may be lost, or be the rejection of its own hedge.
             if old.value.claim == nonce && old.value.compactor == Manifest::IMPORTER {
-                return Self::begin(bucket, old).await;
+                return Self::begin(bucket, old).await.map(Some);
             }
             let (epoch, compactor) = (old.value.epoch + 1, Manifest::IMPORTER.into());
             let new = Manifest { epoch, compactor, claim: nonce, ..Manifest::clone(&old.value) };
             match bucket.swap_manifest(&old, new).await {
-                Ok(Some(manifest)) => return Self::begin(bucket, manifest).await,
+                Ok(Some(manifest)) => return Self::begin(bucket, manifest).await.map(Some),
                 Ok(None) | Err(tidemark_bucket::Error::Unreachable(_)) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -74,13 +76,16 @@ impl<'a> Claim<'a> {
 
     /// Makes `files` the bottom run. They may hold the effects of dated keys that were created
     /// before the horizon, so those keys are rejected from now on. A backup's `remember` replaces
-    /// the one given to `init`.
+    /// the one given to `init`. The history begins again, since no earlier time had these rows.
     pub async fn publish(&self, files: Vec<File>, backup: KeySettings) -> Result<()> {
         self.check().await?;
         let mut new = Manifest::clone(&self.manifest.value);
         new.runs[0].files = files;
         let keys = backup.window(new.settings.remember);
         new.settings.remember = keys.remember;
+        if !new.history.window.is_zero() {
+            new.history.since_ms = now_ms(self.bucket);
+        }
         let header = Arc::make_mut(&mut new.header);
         (header.keys, header.vector) = (keys, backup.vector());
         for _ in 0..MAX_ATTEMPTS {
@@ -95,12 +100,6 @@ impl<'a> Claim<'a> {
             }
         }
         Err(Error::Unknown("the bucket gave no clear answer".into()))
-    }
-
-    /// Stores the copy from which `repair` can put the published manifest back.
-    pub async fn store_manifest_copy(&self) -> Result<()> {
-        let published = self.bucket.manifest().await?.value;
-        Ok(self.bucket.store_manifest_copy(&published).await?)
     }
 
     /// Deletes this import's files. Only for when it is certain that they were not published.

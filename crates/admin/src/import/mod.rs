@@ -15,6 +15,7 @@
 //! - `horizon` decides which dated keys the database rejects.
 //! - `claim` makes the import atomic. No reader knows of a file until one swap of the manifest
 //!   names them all, and that swap fails if anyone has opened the database meanwhile.
+//! - `traces` tells other commands whether there has been an import.
 
 mod batch;
 mod claim;
@@ -24,6 +25,7 @@ mod long_line;
 mod merge;
 mod parse;
 mod spill;
+pub(crate) mod traces;
 mod warnings;
 
 use std::io::Read;
@@ -37,6 +39,7 @@ use self::claim::Claim;
 pub use self::parse::parse_row;
 pub use self::warnings::Lines;
 use self::warnings::Warnings;
+use crate::places::fill_all;
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result, backup};
 
@@ -82,6 +85,8 @@ pub struct Imported {
     pub incomplete: bool,
     /// Whether the manifest's copy could not be stored. The rows are imported all the same.
     pub lacks_manifest_copy: bool,
+    /// Whether the rows could not be copied to every other place. They are imported all the same.
+    pub has_unfilled_place: bool,
 }
 
 /// Loads the rows in `input`, which has `size` bytes if that is known, into a database on which
@@ -98,7 +103,12 @@ pub async fn import(
     let places = &places.into();
     let bucket = places.home();
     let scratch = Arc::new(Scratch::new(&options.temp)?);
-    let claim = Claim::make(bucket).await?;
+    let Some(claim) = Claim::make(bucket).await? else {
+        // That import may have been interrupted after its swap.
+        store_manifest_copy(places).await?;
+        Box::pin(fill_all(places, &*progress)).await?;
+        return Err(Error::AlreadyImported);
+    };
 
     progress.begin("sorting", size);
     let warnings = Arc::new(Warnings::default());
@@ -119,7 +129,8 @@ pub async fn import(
     }
 
     let stored = async {
-        let files = merge::store(places, claim.epoch(), spills, scratch, options, progress).await?;
+        let files =
+            merge::store(places, claim.epoch(), spills, scratch, options, progress.clone()).await?;
         let imported = Imported {
             rows: files.iter().map(|file| u64::from(file.meta.data_rows())).sum(),
             receipts: files.iter().map(|file| u64::from(file.meta.receipts)).sum(),
@@ -130,6 +141,7 @@ pub async fn import(
             remember: keys.remember(),
             incomplete: keys.incomplete,
             lacks_manifest_copy: false,
+            has_unfilled_place: false,
         };
         horizon::wait_for(bucket, keys.horizon()).await;
         claim.publish(files, keys).await.map(|()| imported)
@@ -141,9 +153,16 @@ pub async fn import(
             Err(error)
         }
         Ok(imported) => {
-            let lacks_manifest_copy = claim.store_manifest_copy().await.is_err();
-            Ok(Imported { lacks_manifest_copy, ..imported })
+            let lacks_manifest_copy = store_manifest_copy(places).await.is_err();
+            let has_unfilled_place = Box::pin(fill_all(places, &*progress)).await.is_err();
+            Ok(Imported { lacks_manifest_copy, has_unfilled_place, ..imported })
         }
         unknown => unknown,
     }
+}
+
+/// Stores the copy from which `repair` can put the published manifest back.
+async fn store_manifest_copy(places: &Places) -> Result<()> {
+    let published = places.home().manifest().await?.value;
+    Ok(places.home().store_manifest_copy(&published).await?)
 }

@@ -29,7 +29,7 @@ pub(crate) use self::examine::enclosing_place;
 use self::examine::{Examined, examine, unfit};
 pub use self::moves::make_quorum;
 pub use self::promote::{Given, Promoted, Salvage, promote};
-use crate::change::change_manifest;
+use crate::change::{change_manifest, read_before_change};
 use crate::{Progress, Result};
 
 /// The list of places before and after a change.
@@ -48,7 +48,10 @@ pub async fn set(
     wanted: &[PlaceInfo],
     progress: &dyn Progress,
 ) -> Result<Changed> {
-    let old = places.home().manifest().await?.value;
+    let is_as_wanted = |it: &Manifest| {
+        it.places.iter().count() == wanted.len() && it.places.iter().all(|it| wanted.contains(it))
+    };
+    let old = read_before_change(places, is_as_wanted).await?;
     if old.places.is_quorum() {
         return moves::replace(places, old.places.clone(), wanted, progress).await;
     }
@@ -78,4 +81,17 @@ pub async fn set(
     }
     fill::fill(places, published, !old.is_vacant(), progress).await?;
     Ok(Changed { before: old.places.clone(), after: list })
+}
+
+/// Gives the snapshot to every mirror, or to every place of a quorum that answers.
+pub(crate) async fn fill_all(places: &Places, progress: &dyn Progress) -> Result<()> {
+    let manifest = places.home().manifest().await?.value;
+    let list = &manifest.places;
+    if list.is_quorum() {
+        moves::copy_files(places, &manifest, list, &list.quorum, progress).await
+    } else if list.mirrors.is_empty() {
+        Ok(())
+    } else {
+        fill::fill(places, manifest.clone(), !manifest.is_vacant(), progress).await
+    }
 }

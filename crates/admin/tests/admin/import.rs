@@ -189,10 +189,13 @@ async fn a_database_that_is_in_use_or_has_rows_is_refused() {
     let (used, loaded) = (TestDb::new().await, TestDb::new().await);
     used.bucket.open_manifest().await.unwrap();
     loaded.import(&lines(10).concat(), &low_memory()).await.unwrap();
-    for db in [used, loaded] {
+    for (db, has_rows) in [(used, false), (loaded, true)] {
         let before = db.bytes(ObjectKey::Manifest).await;
         let refused = db.import(&lines(20).concat(), &low_memory()).await;
-        assert!(matches!(refused, Err(Error::NotEmpty(_))));
+        assert!(matches!(
+            (refused, has_rows),
+            (Err(Error::NotEmpty(_)), false) | (Err(Error::AlreadyImported), true)
+        ));
         assert_eq!(db.bytes(ObjectKey::Manifest).await, before);
     }
 }

@@ -174,6 +174,15 @@ impl Bucket {
         self.mark(&self.checked_manifest().await?, Nonce(self.env().random())).await.map(drop)
     }
 
+    /// Tries to make every swap of a home's manifest fail that has been sent and has not taken effect.
+    /// Returns whether the revision has changed during this call, which shows that.
+    pub async fn cancel_swaps(&self) -> Result<bool> {
+        let old = self.manifest().await?;
+        self.rehearse_takeover().await?;
+        let new = self.manifest().await?;
+        Ok(new.revision != old.revision && !new.value.places.is_quorum())
+    }
+
     /// Swaps `old` for the same manifest in other bytes. `false` does not prove failure.
     async fn mark(&self, old: &Versioned<Arc<Manifest>>, term: Nonce) -> Result<bool> {
         if old.value.places.is_quorum() {

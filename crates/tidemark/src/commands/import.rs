@@ -62,6 +62,12 @@ impl Args {
                      --accept-loss`, or start a compactor."
                 );
             }
+            if done.has_unfilled_place {
+                note!(
+                    "The rows could not be copied to every place. Copy them with `tidemark places \
+                     set`, or start a compactor."
+                );
+            }
             if done.incomplete {
                 note!(
                     "This backup is incomplete: its export left out what was damaged. Rows may be \

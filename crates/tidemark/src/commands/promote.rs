@@ -58,11 +58,12 @@ impl Args {
 }
 
 fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
-    let describe = |Salvage { why, tide, time_s }| {
+    let describe = |Salvage { why, tide, time_s, may_lack_import }| {
+        let imported = if may_lack_import { "any rows that were imported, and " } else { "" };
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time_s));
         format!(
             "{why}. The places that are left have the tides up to {tide}, which was cut at {time}. \
-             They lack the writes that were saved later, or in the second before"
+             They lack {imported}the writes that were saved later, or in the second before"
         )
     };
     match promoted {

@@ -50,7 +50,7 @@ fn require_majority<T>(reached: &[T]) -> Result<()> {
 
 /// Gives each place of `to` that answers every file that `manifest` names. Two must answer. The files
 /// come from those places, or from the `old` ones.
-pub(super) async fn copy_files(
+pub(in crate::places) async fn copy_files(
     places: &Places,
     manifest: &Manifest,
     old: &PlaceList,

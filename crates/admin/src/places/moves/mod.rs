@@ -17,7 +17,7 @@ use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
 use tidemark_places::Places;
 
-use self::copy::copy_files;
+pub(super) use self::copy::copy_files;
 use self::end::end_move;
 use super::examine::{Candidate, check_separate, unfit};
 use super::{Changed, fill};

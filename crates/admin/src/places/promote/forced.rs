@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::files::{copy_missing, put_slot, sizes_in};
 use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
+use crate::import::traces::{follows_import, may_precede_import};
 use crate::places::examine::unfit;
 use crate::{Progress, Result};
 
@@ -46,9 +47,16 @@ pub(super) async fn promote(
     let base = base.ok_or_else(|| {
         unfit(target.place, format!("{why}, and no place that is left has a whole snapshot"))
     })?;
-    let tides = proven_tides(&base.header, &read_tides(survivors, &base.header).await?);
+    let found = read_tides(survivors, &base.header).await?;
+    let may_lack_import = may_precede_import(base);
+    if may_lack_import && found.iter().any(|(tide, _)| follows_import(tide)) {
+        let why = format!("{why}, and no place that is left has all the rows that were imported");
+        return Err(unfit(target.place, why));
+    }
+    let tides = proven_tides(&base.header, &found);
     let last = tides.last().map_or(&base.header, |(header, _)| header);
-    let salvage = Salvage { why, tide: last.tide, time_s: last.clocks.store.time_s };
+    let salvage =
+        Salvage { why, tide: last.tide, time_s: last.clocks.store.time_s, may_lack_import };
     if !accept_loss {
         return Ok(Promoted::WouldLose(salvage));
     }

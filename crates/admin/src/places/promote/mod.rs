@@ -63,6 +63,8 @@ pub struct Salvage {
     pub tide: TideNo,
     /// When that tide was cut, by the old home's clock, in seconds since 1970.
     pub time_s: u64,
+    /// Whether the snapshot is from before the first start, and so lacks any rows that were imported.
+    pub may_lack_import: bool,
 }
 
 /// The mirror that is to become the home.
