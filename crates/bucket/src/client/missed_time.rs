@@ -2,6 +2,9 @@
 //!
 //! A virtual machine that is suspended can have its timer and its wall clock stopped together. Only
 //! the store's `Date` then shows the pause. A store whose clock is set forward looks the same.
+//!
+//! The store's servers may have different clocks. So a clock that the dates have gone back from is
+//! remembered, and a return to it is no suspend.
 
 use std::time::Duration;
 
@@ -11,6 +14,12 @@ use crate::timing::DATE_ROUNDING_MS;
 
 /// This machine's timer, and its wall clock in milliseconds.
 type Clocks = (Instant, u64);
+
+/// A server's clock is forgotten once no answer has shown it for this long. It may have been corrected,
+/// and would hide a suspend that is as long as its lead.
+const CLOCK_TTL: Duration = Duration::from_secs(60);
+/// One date may be rounded down and another up.
+const TOLERANCE_MS: u64 = 2 * DATE_ROUNDING_MS;
 
 /// An answer that has shown missed time.
 #[derive(Clone, Copy)]
@@ -31,6 +40,8 @@ pub(super) struct MissedTime {
     /// The last answer, if its date was before the reference. After two in a row, the later date
     /// replaces the reference, since the clock may have been set back and one date may be wrong.
     early: Option<(u64, Clocks)>,
+    /// The last date of each clock that is ahead of the reference, and a moment after it came.
+    ahead: Vec<(u64, Clocks)>,
     /// When the store's clock was found to be set back. Earlier requests may still get its old dates.
     set_back_at: Option<Instant>,
     confirmed: Duration,
@@ -43,9 +54,11 @@ impl MissedTime {
             return;
         }
         let (known_ms, then) = *self.reference.get_or_insert((date_ms, sent));
-        let passed_ms = ((now.0 - then.0).as_millis() as u64).max(now.1.saturating_sub(then.1));
-        // One date may be rounded down and the other up.
-        let missed_ms = date_ms.saturating_sub(known_ms + passed_ms + 2 * DATE_ROUNDING_MS);
+        let expected_ms = known_ms + passed_ms(then, now);
+        let gained_ms = date_ms.saturating_sub(expected_ms + TOLERANCE_MS);
+        let is_other_clock = gained_ms > 0 && self.take_clock(date_ms, sent, now);
+        self.ahead.extend(is_other_clock.then_some((date_ms, now)));
+        let missed_ms = if is_other_clock { 0 } else { gained_ms };
         // An answer that was on its way already may be from before the suspend, and decides nothing.
         let decided_ms = self.open.take_if(|it| sent.0 >= it.came.0).map_or(0, |it| it.missed_ms);
         let before_ms = std::mem::replace(&mut self.suspected_ms, missed_ms).max(decided_ms);
@@ -56,15 +69,34 @@ impl MissedTime {
         let answer = (date_ms, sent);
         let early = std::mem::replace(&mut self.early, (date_ms < known_ms).then_some(answer));
         if by_both_ms > 0 {
-            let jump_ms = by_both_ms + 2 * DATE_ROUNDING_MS;
+            let jump_ms = by_both_ms + TOLERANCE_MS;
             self.confirmed += Duration::from_millis(jump_ms);
-            (self.reference, self.suspected_ms) = (Some((known_ms + passed_ms + jump_ms, now)), 0);
+            (self.reference, self.suspected_ms) = (Some((expected_ms + jump_ms, now)), 0);
+        } else if is_other_clock {
+            // The reference stays with the earliest clock, so that every server can show a suspend.
+            if now.0 - then.0 > CLOCK_TTL {
+                self.reference = Some(answer);
+            }
         } else if missed_ms == 0 && (early.is_some() || date_ms >= known_ms) {
             self.reference = early.into_iter().chain([answer]).max_by_key(|it| it.0);
+            if date_ms + DATE_ROUNDING_MS < known_ms {
+                self.take_clock(known_ms, now, now);
+                self.ahead.push((known_ms, now));
+            }
             if self.reference.is_some_and(|it| it.0 + 2 * DATE_ROUNDING_MS < known_ms) {
                 self.set_back_at = Some(now.0);
             }
         }
+    }
+
+    /// Forgets the clocks that are old, and those that could give this answer. Says whether any could.
+    fn take_clock(&mut self, date_ms: u64, sent: Clocks, now: Clocks) -> bool {
+        self.ahead.retain(|(_, then)| now.0 - then.0 <= CLOCK_TTL);
+        let agrees = |&mut (last_ms, then): &mut (u64, Clocks)| {
+            date_ms + TOLERANCE_MS >= last_ms + passed_ms(then, sent)
+                && date_ms <= last_ms + passed_ms(then, now) + TOLERANCE_MS
+        };
+        self.ahead.extract_if(.., agrees).count() > 0
     }
 
     /// Whether one answer has shown missed time, and no other has confirmed or refuted that.
@@ -83,6 +115,10 @@ impl MissedTime {
     pub fn take(&mut self) -> Duration {
         std::mem::take(&mut self.confirmed)
     }
+}
+
+fn passed_ms(from: Clocks, to: Clocks) -> u64 {
+    ((to.0 - from.0).as_millis() as u64).max(to.1.saturating_sub(from.1))
 }
 
 #[cfg(test)]
@@ -136,5 +172,21 @@ mod tests {
         assert_eq!(missed_s(&[(100, 100), (5, 100), (100, 100), (100, 100)]), 0);
         assert_eq!(missed_s(&[(100, 100), (99, 100), (5, 100), (100, 100), (100, 100)]), 0);
         assert_eq!(missed_s(&[(100, 100), (120, 120), (120, 120)]), 0);
+    }
+
+    #[test]
+    fn a_wrong_server_looks_like_one_suspend_at_most_and_a_real_one_still_shows() {
+        for error_s in [-3600, -10, -3, 3, 10, 3600] {
+            let (mut missed, start) = (MissedTime::default(), Instant::now());
+            let mut shows_suspend = |step: u64, suspended_s: u64| {
+                let now = (start + Duration::from_millis(130 * step), 130 * step);
+                let date_s = 10_000 + now.1 / 1000 + suspended_s;
+                let error_s = if step % 8 >= 6 { error_s } else { 0 };
+                missed.record(date_s.saturating_add_signed(error_s) * 1000, now, now);
+                !missed.take().is_zero()
+            };
+            assert!((0..2004).filter(|&it| shows_suspend(it, 0)).count() <= 1, "{error_s}");
+            assert!((2004..2006).any(|it| shows_suspend(it, 7)), "{error_s}");
+        }
     }
 }

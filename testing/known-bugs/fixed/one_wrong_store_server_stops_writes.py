@@ -1,10 +1,5 @@
-"""If one of the store's four servers has a clock that is 10 s off, a healthy replica refuses
-most writes, for as long as that lasts (L2, L6, D18; promises.md, Clocks, allows a second after a
-jump).
-
-`MissedTime::record` (bucket/src/client/missed_time.rs) follows any two early dates in a row
-back, and takes any two late ones in a row for a suspend of this machine. Each such suspend has
-writes refused for 750 ms, and their connections closed. Mixed answers give one after another.
+"""A replica keeps taking writes while one of the store's four servers has a clock that is 10 s off
+(L2, L6, D18).
 
 SHARE is the fraction of answers with the wrong `Date`, and OFFSET its error in seconds, which
 may be negative. CONTROL=1 sends the answers through the same proxy with the right date."""
