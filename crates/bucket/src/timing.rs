@@ -54,6 +54,8 @@ pub const MAX_FRESH_AGE: Duration = Duration::from_secs(1);
 /// A replica takes writes only while its age, and the wait for its oldest unanswered push, are
 /// within this (rule W7 in `docs/protocol.md`).
 pub const MAX_AGE_FOR_WRITES: Duration = Duration::from_secs(3);
+/// A replica that has not pulled for this long may have missed the end of its own log (rule L7).
+pub const MAX_PULL_GAP: Duration = MAX_AGE_FOR_WRITES.saturating_mul(2);
 /// A write is refused if it has not been stamped this long after its arrival, since it holds the
 /// tidemark back meanwhile (rule W4).
 pub const MAX_WRITE_WAIT: Duration = Duration::from_secs(30);

@@ -5,12 +5,9 @@ use std::time::Duration;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Announcements, TideHeader};
-use tidemark_bucket::timing::HEARTBEAT_TIDE_INTERVAL;
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE};
+use tidemark_crdt::TideNo;
 use tokio::time::Instant;
-
-/// The time between two tides' sending counts this many times, so that an earlier delay, or a slow
-/// timer of the gatherer, is soon made up.
-const CATCH_UP_SPEED: u32 = 3;
 
 pub(super) struct Gathering {
     /// When the last tide would have come without an unusual delay. A tide counts only if its gatherer
@@ -18,27 +15,63 @@ pub(super) struct Gathering {
     last_at: Instant,
     /// The term and the send time of that tide.
     last_sent: Option<(Nonce, Duration)>,
-    /// How far the gatherer was behind some log when it cut that tide.
+    /// A tide of that term that no later one has acknowledged yet.
+    unacknowledged: Option<Arrival>,
+    /// How far the gatherer was behind some log when it cut the last tide.
     unread: Duration,
+}
+
+/// Relates the gatherer's timer to this one.
+struct Arrival {
+    tide: TideNo,
+    sent: Duration,
+    /// When the tide came, if the replica was waiting for it. Otherwise, when it last did not exist.
+    at: Instant,
 }
 
 impl Gathering {
     pub fn new(now: Instant) -> Self {
-        Self { last_at: now, last_sent: None, unread: Duration::ZERO }
+        Self { last_at: now, last_sent: None, unacknowledged: None, unread: Duration::ZERO }
     }
 
-    /// Notes a tide that is applied `now`. It counts from its sending, since a dead
-    /// gatherer's last tides can come seconds late, when its successor stores them from their copies.
-    pub fn on_tide(&mut self, header: &TideHeader, announcements: &Announcements, now: Instant) {
+    /// Notes a tide that is applied `now`, when the last pull is `pull_age` old.
+    ///
+    /// It counts from its sending, since it may be part of a backlog. Its arrival counts only once its
+    /// gatherer has acknowledged it, since a dead gatherer's last tides can come seconds late, when
+    /// the successor stores them from their copies.
+    pub fn on_tide(
+        &mut self,
+        header: &TideHeader,
+        announcements: &Announcements,
+        pull_age: Duration,
+        now: Instant,
+    ) {
         if header.lineage.last().is_some_and(|ended| header.caught_up <= ended.tide) {
             return;
         }
         self.unread = Duration::from_millis(announcements.unread_ms.into());
+        let absence = if pull_age > MAX_FRESH_AGE { pull_age } else { Duration::ZERO };
+        let at = now.checked_sub(absence).unwrap_or(self.last_at);
+        let before = self.last_sent.filter(|it| it.0 == header.term).map(|it| it.1);
+        // A tide that `repair` has rebuilt may have a send time of zero.
         let sent = Duration::from_millis(announcements.send_timing.at_ms);
-        let before = self.last_sent.replace((header.term, sent)).filter(|it| it.0 == header.term);
-        let later =
-            before.map(|(_, before)| sent.saturating_sub(before).saturating_mul(CATCH_UP_SPEED));
-        self.last_at += later.unwrap_or(Duration::MAX).min(now - self.last_at);
+        let sent = sent.max(before.unwrap_or_default());
+        let carry = |at: Instant, sent_then: Duration| at + (sent - sent_then).min(now - at);
+        self.last_at = if let Some(before) = before {
+            let known = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
+            known.map_or(self.last_at, |it| carry(it.at, it.sent)).max(carry(self.last_at, before))
+        } else {
+            self.unacknowledged = None;
+            self.last_at.max(at)
+        };
+        self.last_sent = Some((header.term, sent));
+        self.unacknowledged.get_or_insert(Arrival { tide: header.tide, sent, at });
+    }
+
+    /// Makes the last tide older by `missed`, which the timer has not counted.
+    pub fn move_back(&mut self, missed: Duration) {
+        self.last_at = self.last_at.checked_sub(missed).unwrap_or(self.last_at);
+        self.unacknowledged = None;
     }
 
     /// The time by which a tide with the writes of every log is overdue.
@@ -61,12 +94,51 @@ mod tests {
     fn neither_a_dead_gatherers_late_tide_nor_its_successors_first_ends_the_wait() {
         let (start, old) = (Instant::now(), TideHeader { tide: 9, ..TideHeader::first(Nonce(1)) });
         let (mut gathering, later) = (Gathering::new(start), start + Duration::from_secs(4));
-        gathering.on_tide(&old, &sent(1000), start);
-        gathering.on_tide(&old, &sent(1100), later);
+        gathering.on_tide(&old, &sent(1000), Duration::ZERO, start);
+        gathering.on_tide(&old, &sent(1100), Duration::ZERO, later);
         let new = old.succeeded_by(Nonce(2), old.gatherer.clone());
-        gathering.on_tide(&new, &sent(0), later);
+        gathering.on_tide(&new, &sent(0), Duration::ZERO, later);
         assert_eq!(gathering.overdue(later), Duration::from_millis(2700));
-        gathering.on_tide(&TideHeader { caught_up: new.tide, ..new }, &sent(500), later);
+        gathering.on_tide(
+            &TideHeader { caught_up: new.tide, ..new },
+            &sent(500),
+            Duration::ZERO,
+            later,
+        );
         assert_eq!(gathering.overdue(later), Duration::ZERO);
+    }
+
+    /// Applies the tide that an idle gatherer of `term` has sent in this `second`.
+    fn heartbeat(gathering: &mut Gathering, term: u64, second: u64, age_s: u64, now: Instant) {
+        let first = TideHeader::first(Nonce(term));
+        let header = TideHeader { tide: second + 1, acknowledged: second, ..first };
+        gathering.on_tide(&header, &sent(second * 1000), Duration::from_secs(age_s), now);
+    }
+
+    #[test]
+    fn a_backlog_is_not_new_and_two_timely_tides_end_the_wait() {
+        // The whole backlog, its end after a resync, and one with a takeover.
+        for (first, last_term) in [(1, 1), (11, 1), (1, 2)] {
+            let start = Instant::now();
+            let (mut gathering, at) = (Gathering::new(start), |s| start + Duration::from_secs(s));
+            heartbeat(&mut gathering, 1, 0, 0, start);
+            for second in first..=12 {
+                let term = if second > 6 { last_term } else { 1 };
+                heartbeat(&mut gathering, term, second, 22, at(22));
+            }
+            assert!(gathering.overdue(at(22)) >= Duration::from_secs(9));
+            (23..=24).for_each(|it| heartbeat(&mut gathering, last_term, it, 0, at(it)));
+            assert_eq!(gathering.overdue(at(25)), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn a_backlog_is_not_new_after_a_suspend_that_stopped_the_timer() {
+        let now = Instant::now() + Duration::from_secs(60);
+        let mut gathering = Gathering::new(now);
+        heartbeat(&mut gathering, 1, 0, 0, now);
+        gathering.move_back(Duration::from_secs(22));
+        (1..=12).for_each(|second| heartbeat(&mut gathering, 1, second, 22, now));
+        assert_eq!(gathering.overdue(now), Duration::from_secs(9));
     }
 }

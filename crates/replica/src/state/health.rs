@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::timing::{CUT_OFF_TIMEOUT, MAX_AGE_FOR_WRITES};
+use tidemark_bucket::timing::{CUT_OFF_TIMEOUT, MAX_AGE_FOR_WRITES, MAX_PULL_GAP};
 use tokio::time::Instant;
 
 /// More than this between two ticks means that the process was paused.
@@ -20,8 +20,10 @@ const SOCKET_BACKLOG_TIME: Duration = Duration::from_millis(750);
 pub(super) struct Health {
     /// The last time at which the tides applied were all that existed.
     current_at: Option<Instant>,
-    /// The same, unless the bucket has just lost the next tide.
-    pub pulled_at: Option<Instant>,
+    /// The same, unless the bucket has just lost the next tide, or a takeover has yet to decide it.
+    pulled_at: Option<Instant>,
+    /// The last such time that follows `current_at` with no gap over [`MAX_PULL_GAP`].
+    followed_until: Option<Instant>,
     started: Instant,
     last_tick: Instant,
     /// The wall clock at the last tick.
@@ -37,6 +39,7 @@ impl Health {
         Self {
             current_at: None,
             pulled_at: None,
+            followed_until: None,
             started: now,
             last_tick: now,
             last_wall_ms: None,
@@ -47,8 +50,16 @@ impl Health {
 
     /// Records that the tides applied were all that existed at `current_at`, which must allow for
     /// [`Self::missed_by_timer`].
-    pub fn record_pull(&mut self, current_at: Option<Instant>) {
-        (self.current_at, self.missed) = (current_at, Duration::ZERO);
+    pub fn record_pull(&mut self, current_at: Option<Instant>, pulled_at: Option<Instant>) {
+        let last = self.followed_until().max(current_at);
+        let next = pulled_at.filter(|&at| last.is_some_and(|last| at - last <= MAX_PULL_GAP));
+        self.followed_until = last.max(next);
+        (self.current_at, self.pulled_at, self.missed) = (current_at, pulled_at, Duration::ZERO);
+    }
+
+    /// Until when the replica has kept looking for the next tide, since it last had the newest.
+    pub fn followed_until(&self) -> Option<Instant> {
+        self.followed_until?.checked_sub(self.missed)
     }
 
     /// For how long the machine has been suspended since the last pull was recorded, if at all.
@@ -112,5 +123,20 @@ impl Health {
             tracing::warn!(paused_for = ?since_last, "this process was paused");
             self.resumed_at = Some(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undecided_pulls_count_as_following_only_while_they_have_no_gap() {
+        let start = Instant::now();
+        let (mut health, at) = (Health::new(start), |s| Some(start + Duration::from_secs(s)));
+        (0..=20).chain(30..=40).for_each(|second| health.record_pull(at(0), at(second)));
+        assert_eq!(health.followed_until(), at(20));
+        health.record_pull(at(41), at(42));
+        assert_eq!(health.followed_until(), at(42));
     }
 }

@@ -1,11 +1,5 @@
-"""A replica that returns from a pause or a cut while nobody gathers answers `stale: false`, with an
-age of under a second, although the last tide is many seconds old and it lacks writes that were
-saved then (D7; promises.md: "stale from 2 s after the last tide until the successor has read every
-log").
-
-`Gathering::on_tide` (replica/src/state/gathering.rs) moves the time of the last tide on by three
-times the gap between two tides, up to the present. So a backlog that spans a third of the absence
-makes its last tide look new.
+"""A replica that returns from a pause or a cut while nobody gathers marks its answers stale,
+although it has just applied a backlog of tides (D7).
 
 FAULT=cut cuts the replica off in place of the pause. CONTROL=1 leaves it running."""
 

@@ -1,12 +1,7 @@
-"""In a quorum, writes without a key wait for the gatherer once a takeover has lasted 6 s, although
-all three places store them at once (K6: such a write "never waits for the gatherer"; L2, L6).
+"""In a quorum, writes without a key do not wait for a long takeover (K6, L2, L6).
 
-The gatherer is killed, and the standby dies just after it has sealed the term. While a slot has a
-seal, the replica counts as pulling, so it takes writes (`has_pulled_lately`). But `unless_retired`
-(replica/src/write/log_lifecycle.rs) judges by `pull_age`, which stands still meanwhile, and holds
-back every answer. After 3 s more, the replica claims `bucket_unreachable`.
-
-The replica's own takeover is held back for HOLD seconds.
+The gatherer is killed, and the standby dies just after it has sealed the term. The replica's own
+takeover is held back for HOLD seconds.
 CONTROL=1 kills the standby before its seal, and has the same wait for a gatherer."""
 
 import os
