@@ -5,10 +5,12 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::FusedFuture;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::{Bucket, ObjectKey, Result, twice_if_corrupt};
+use tidemark_bucket::{Bucket, DownloadWatch, Error, ObjectKey, Result, twice_if_corrupt};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Answers, Kind, Place, Places};
+use tidemark_places::{Answers, Kind, Place, Places, Quorum, patience_for, until_late};
 
 /// A header of the chain of `newest` whose lineage goes back to `tide`, unless that has been swept.
 pub async fn header_for(
@@ -30,21 +32,46 @@ pub async fn header_for(
 /// seal.
 pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
     let Some(quorum) = places.quorum() else { return read_in(places.home(), id, id.key()).await };
-    if !quorum.own().is_silent(Kind::FileRead)
-        && let Ok(Some(tide)) = read_in(places.home(), id, id.key()).await
+    let (own, watch) = (quorum.own(), DownloadWatch::default());
+    if own.is_silent(Kind::FileRead) {
+        return read_anywhere(quorum, id).await;
+    }
+    let mut nearby = Box::pin(watch.watch(read_in(places.home(), id, id.key())).fuse());
+    tokio::select! {
+        biased;
+        found = &mut nearby => if let Ok(Some(_)) = found { return found },
+        () = until_late(patience_for(own.distance()), &watch) => {}
+    }
+    let found = tokio::select! {
+        biased;
+        Ok(Some(tide)) = &mut nearby => return Ok(Some(tide)),
+        found = read_anywhere(quorum, id) => found,
+    };
+    // The slow place may be the only one that still has it.
+    if !matches!(found, Ok(Some(_)))
+        && !nearby.is_terminated()
+        && let Ok(Some(tide)) = nearby.await
     {
         return Ok(Some(tide));
     }
-    // A term has one writer, so any place's bytes will do. An adopted tide may be left only as its copy.
-    for key in [id.key(), id.copy_key()] {
+    found
+}
+
+/// A term has one writer, so any place's bytes will do. An adopted tide may be left only as its copy,
+/// and one whose slots are lost or damaged only as its twin.
+async fn read_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
+    let ([slot, twin], mut damage) = (id.key().with_twin(), None);
+    for key in [slot, id.copy_key(), twin] {
         let ask = |place: Place| async move { read_in(place.bucket(), id, key).await };
         let has_it = |tides: &Answers<Option<Tide>>| tides.count(Option::is_some) > 0;
-        let tides = quorum.ask_until(Kind::FileRead, ask, has_it).await?;
-        if let Some(tide) = tides.into_pairs().find_map(|(_, tide)| tide) {
-            return Ok(Some(tide));
+        match quorum.ask_until(Kind::FileRead, ask, has_it).await {
+            Ok(tides) if has_it(&tides) => return Ok(tides.into_pairs().find_map(|(_, it)| it)),
+            Ok(_) => {}
+            Err(error @ Error::Corrupt { .. }) => damage = Some(error),
+            Err(error) => return Err(error),
         }
     }
-    Ok(None)
+    damage.map_or(Ok(None), Err)
 }
 
 async fn read_in(bucket: &Bucket, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {

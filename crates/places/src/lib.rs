@@ -46,5 +46,5 @@ pub use self::places::Places;
 pub use self::quorum::{
     Answers, Filled, Kind, Place, Promise, Quorum, Rest, Subset, Unfit, Verdict, Votes,
 };
-pub use self::read::{ReadLimits, until_late};
+pub use self::read::{ReadLimits, patience_for, until_late};
 pub use self::root::Root;

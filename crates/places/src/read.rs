@@ -265,7 +265,7 @@ impl Places {
 }
 
 /// How long a place may take to answer, if another would after `round_trip`.
-pub(crate) fn patience_for(round_trip: Duration) -> Duration {
+pub fn patience_for(round_trip: Duration) -> Duration {
     MIN_PATIENCE.max(round_trip + LATE_MARGIN)
 }
 

@@ -1,12 +1,7 @@
-"""In a quorum, a watch that resumes after 20 s needs about as long again to catch up while its
-replica's own place is 2 s slow, although the other two have every tide, and reads there are current
-(Q1, Q3; quorum.md: with one bucket slow, writes are "shown within 6 s").
+"""In a quorum, a watch that resumes after 20 s reads its old tides from the other places while its
+replica's own place is 2 s slow (Q1, Q3).
 
-`unswept::read` (history/src/unswept.rs) asks the own place for each old tide first, and waits for
-it with no hedge, unless it is silent. So every 32 tides cost the whole delay, and new changes wait
-behind them. The wait grows with the backlog.
-
-DELAY is the place's delay in ms. CONTROL=1 cuts the place off, which the watch goes around."""
+DELAY is the place's delay in ms. CONTROL=1 cuts the place off."""
 
 import os
 import re
