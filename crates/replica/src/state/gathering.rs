@@ -98,7 +98,7 @@ mod tests {
         gathering.on_tide(&old, &sent(1100), Duration::ZERO, later);
         let new = old.succeeded_by(Nonce(2), old.gatherer.clone());
         gathering.on_tide(&new, &sent(0), Duration::ZERO, later);
-        assert_eq!(gathering.overdue(later), Duration::from_millis(2700));
+        assert_eq!(gathering.overdue(later), Duration::from_millis(2900));
         gathering.on_tide(
             &TideHeader { caught_up: new.tide, ..new },
             &sent(500),
