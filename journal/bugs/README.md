@@ -6,6 +6,7 @@ script that first showed them on real processes. Such a script gives way to a re
 
 | Bug | What a user saw |
 |---|---|
+| [add_doubles_what_a_second_run_has_loaded](add_doubles_what_a_second_run_has_loaded.md) | `load --add` doubled what a second run had loaded |
 | [age_is_wrong_after_last_tide_is_lost](age_is_wrong_after_last_tide_is_lost.md) | A replica called its answers fresh after a dead gatherer's last tide was lost |
 | [age_is_wrong_after_lost_tide](age_is_wrong_after_lost_tide.md) | A replica that was stuck at a lost tide called its answers fresh |
 | [age_is_wrong_after_swept_copy](age_is_wrong_after_swept_copy.md) | A replica called old answers fresh at a lost tide whose copy was swept |
@@ -16,6 +17,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [async_client_in_threads_raises](async_client_in_threads_raises.md) | An `AsyncClient` that the event loops of several threads shared raised `RuntimeError` |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
 | [backup_of_one_table_drops_replayed_writes](backup_of_one_table_drops_replayed_writes.md) | A backup of one table confirmed replayed writes to the others |
+| [balancer_picks_the_wrong_replica](balancer_picks_the_wrong_replica.md) | The balancer missed the index, and kept readers at a replica that was cut off |
 | [balancer_resends_write](balancer_resends_write.md) | Behind a proxy that repeats a request, a write counted twice, and a refused one appeared |
 | [bare_parameter_is_ignored](bare_parameter_is_ignored.md) | `?strong` gave an ordinary read |
 | [batch_far_below_the_limit_is_too_large](batch_far_below_the_limit_is_too_large.md) | A batch of 33 MiB was too large |
@@ -23,6 +25,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [benchmark_checker_blames_waiting_write](benchmark_checker_blames_waiting_write.md) | The benchmark's checker called right answers wrong |
 | [board_shows_another_depot_or_driver](board_shows_another_depot_or_driver.md) | The board showed another depot's loads, and another driver |
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
+| [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
+| [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
 | [clock_step_refuses_writes](clock_step_refuses_writes.md) | A replica refused writes for seconds after its wall clock was set forward |
@@ -48,7 +52,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [copy_of_a_quorum_opens_the_original](copy_of_a_quorum_opens_the_original.md) | A quorum's copy opened the original |
 | [correct_replica_counts_itself_behind](correct_replica_counts_itself_behind.md) | The only correct replica took itself for behind, and rows were deleted early |
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
+| [corrected_clock_gets_expire_refused](corrected_clock_gets_expire_refused.md) | `expire` was refused after a clock had been corrected |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
+| [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
@@ -62,12 +68,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [database_clock_misleads](database_clock_misleads.md) | With wrong clocks, later writes lost after an outage, and rows and keys expired early |
 | [deaf_standby_locks_out_compactor](deaf_standby_locks_out_compactor.md) | A standby whose writes landed unanswered kept the healthy compactor out |
 | [death_after_cpu_stalls_stalls_fleet](death_after_cpu_stalls_stalls_fleet.md) | A gatherer that died after others had stalled in their computation was replaced late |
+| [delayed_load_refills_counters_at_zero](delayed_load_refills_counters_at_zero.md) | A delayed write of `load` refilled counters that were back at zero |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
+| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | Open: a write that the network delays brings back a deleted row |
 | [delete_prefix_deletes_newer_rows](delete_prefix_deletes_newer_rows.md) | `delete --prefix` deleted rows that were saved after it began |
+| [delete_prefix_erases_a_write_at_its_own_replica](delete_prefix_erases_a_write_at_its_own_replica.md) | `delete --prefix` erased a write at its own replica |
 | [digest_repeats_failed_gets_at_once](digest_repeats_failed_gets_at_once.md) | A digest repeated failed GETs without a pause |
 | [drains_probe_the_next_slot_twice](drains_probe_the_next_slot_twice.md) | Drains probed the next slot twice |
 | [earlier_client_revives_deleted_row](earlier_client_revives_deleted_row.md) | An earlier client brought back a row that was deleted during its strong write |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
+| [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
 | [exact_number_breaks_statistics](exact_number_breaks_statistics.md) | An `ExactNumber` did not work wherever a float did |
 | [expire_sets_early_deadline](expire_sets_early_deadline.md) | `expire` set an early deadline although one clock was right |
@@ -76,6 +86,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
 | [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
+| [export_refuses_during_an_interrupted_move](export_refuses_during_an_interrupted_move.md) | No backup could be made during an interrupted move |
 | [export_trusts_error_as_listing](export_trusts_error_as_listing.md) | An export succeeded with half of the rows |
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
 | [failed_imports_block_the_database](failed_imports_block_the_database.md) | After eight failed imports, no import and no process could start |
@@ -93,7 +104,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fast_joiner_makes_correct_replicas_refuse](fast_joiner_makes_correct_replicas_refuse.md) | Correct replicas refuse writes while another joins a gatherer that is ahead with the store |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
 | [files_are_misread_silently](files_are_misread_silently.md) | CSV and JSON files were misread without a word |
+| [first_write_after_sleep_is_key_expired](first_write_after_sleep_is_key_expired.md) | The first write after a long sleep failed with `KeyExpired` |
+| [first_write_waits_twice_for_silent_replicas](first_write_waits_twice_for_silent_replicas.md) | A first write waited twice for each silent replica |
 | [flowing_download_leaves_mirror](flowing_download_leaves_mirror.md) | A large download left its mirror although its bytes flowed |
+| [forced_promotion_drops_the_imported_rows](forced_promotion_drops_the_imported_rows.md) | A forced promotion dropped the imported rows |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
 | [forked_client_hangs_for_ever](forked_client_hangs_for_ever.md) | The Python client hung for ever in a forked child |
 | [free_slot_beyond_seal_lowers_age](free_slot_beyond_seal_lowers_age.md) | A replica that caught up across a takeover called old answers fresh |
@@ -127,13 +141,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [imported_counter_wraps](imported_counter_wraps.md) | An imported counter could wrap |
 | [init_hides_database_without_manifest](init_hides_database_without_manifest.md) | `init` put an empty database over one that had lost its manifest |
 | [init_misreads_conflict](init_misreads_conflict.md) | `init` called a sound store unsafe after one 409 |
+| [interrupted_configure_overrules_a_later_one](interrupted_configure_overrules_a_later_one.md) | An interrupted command overruled a later one |
 | [interrupted_export_leaves_a_hidden_copy](interrupted_export_leaves_a_hidden_copy.md) | An interrupted export left a hidden copy of the rows |
+| [interrupted_import_has_imported](interrupted_import_has_imported.md) | An interrupted import had imported its rows, and denied it |
 | [interrupted_promotion_keeps_erased_rows_in_the_mirror](interrupted_promotion_keeps_erased_rows_in_the_mirror.md) | An interrupted promotion kept erased rows in the mirror |
 | [interrupted_repair_leaves_one_seal](interrupted_repair_leaves_one_seal.md) | A `repair` that ended between its two seals lost later saved writes |
 | [interrupted_repair_shows_refused_write](interrupted_repair_shows_refused_write.md) | A refused write appeared when `repair` was interrupted and run again |
 | [interrupted_watch_drops_events](interrupted_watch_drops_events.md) | An exception from a signal's handler made a Python watch skip events |
 | [key_counts_twice_after_limits_change](key_counts_twice_after_limits_change.md) | A keyed write counted twice if its token's limits changed between two attempts |
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
+| [large_answer_takes_twice_its_size](large_answer_takes_twice_its_size.md) | A large page was held in memory twice |
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
 | [late_claim_releases_the_winners_load](late_claim_releases_the_winners_load.md) | A late Claim on the board cancelled the winner's claim |
@@ -154,6 +171,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |
 | [lost_gatherer_seal_forks_history](lost_gatherer_seal_forks_history.md) | One lost seal and a paused gatherer forked the history |
 | [lost_last_segment_is_silent](lost_last_segment_is_silent.md) | A saved write was in only one object |
+| [lost_last_tide_drops_a_keyed_write](lost_last_tide_drops_a_keyed_write.md) | A keyed write is gone with a dead gatherer's last tide and its copy (open) |
+| [lost_log_and_its_tides_leave_no_trace](lost_log_and_its_tides_leave_no_trace.md) | A log that is lost with all tides since its admission leaves no trace (open) |
 | [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
 | [lost_old_seal_is_never_put_back](lost_old_seal_is_never_put_back.md) | The lost seal of an old term was never put back |
@@ -193,6 +212,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [one_token_takes_every_connection](one_token_takes_every_connection.md) | One token could take every connection, or every request |
+| [one_token_takes_shared_memory_and_fetches](one_token_takes_shared_memory_and_fetches.md) | One token could take the memory for answers and bodies, the fetches and the streams |
+| [one_wrong_store_server_stops_writes](one_wrong_store_server_stops_writes.md) | One store server with a wrong clock stopped writes |
 | [other_write_is_told_saved](other_write_is_told_saved.md) | A different write under a used key was told "saved" |
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
 | [overtaken_wrong_date](overtaken_wrong_date.md) | A wrong date that was overtaken counted one second twice |
@@ -205,6 +226,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [place_that_takes_no_writes_counts_as_spare](place_that_takes_no_writes_counts_as_spare.md) | A place that refused writes counted as spare |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
+| [plain_writes_wait_for_a_long_takeover](plain_writes_wait_for_a_long_takeover.md) | Plain writes waited for a long takeover |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
 | [promotion_moves_the_prefix_that_a_copy_replaced](promotion_moves_the_prefix_that_a_copy_replaced.md) | A promotion moved the prefix that a copy had replaced |
@@ -213,6 +235,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [python_encodes_writes_slowly](python_encodes_writes_slowly.md) | Python encoded writes about six times slower than the release |
 | [query_misses_text_that_looks_like_a_number](query_misses_text_that_looks_like_a_number.md) | `tidemark query` missed text that looks like a number |
 | [query_never_retries_restarted_index](query_never_retries_restarted_index.md) | A call never asked a restarted replica again |
+| [random_503s_prolong_a_shortage](random_503s_prolong_a_shortage.md) | Open: after a shortage, 1% of random 503s keep the fleet slowed |
 | [read_only_disk_stops_replica](read_only_disk_stops_replica.md) | A replica did not start on a read-only disk |
 | [read_only_export_trusts_a_copy](read_only_export_trusts_a_copy.md) | A read-only export had a write that never counted |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
@@ -220,7 +243,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
 | [redirect_counts_as_saved](redirect_counts_as_saved.md) | Writes were reported saved while a gateway redirected to its maintenance page |
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
+| [refused_writes_fill_the_audit_log](refused_writes_fill_the_audit_log.md) | A limited token could fill the audit log, and so stop every write |
+| [removed_mirror_keeps_rows_in_its_tides](removed_mirror_keeps_rows_in_its_tides.md) | A removed mirror kept rows in its tides |
 | [removed_token_goes_on_working](removed_token_goes_on_working.md) | A token that was removed went on working |
+| [repair_drops_keyed_writes_of_lost_tides](repair_drops_keyed_writes_of_lost_tides.md) | `repair` dropped the keyed writes of lost tides |
 | [repair_drops_new_writes_of_returned_replica](repair_drops_new_writes_of_returned_replica.md) | `repair` gave up writes that a returned replica had just saved |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
 | [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
@@ -229,6 +255,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
 | [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | The mark of an emptied log shows no loss once its id has been given out again |
+| [repair_leaves_a_report_of_no_loss](repair_leaves_a_report_of_no_loss.md) | `repair` left a report of a loss that never happened |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
 | [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |
@@ -247,7 +274,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_takes_late_mend_of_retired_log_for_a_repair](repair_takes_late_mend_of_retired_log_for_a_repair.md) | `repair` called segments repaired that were stored again after their log had been retired |
 | [repair_takes_retirement_for_a_mend](repair_takes_retirement_for_a_mend.md) | `repair` said that lost segments were back, because their log had been retired |
 | [replica_starts_on_a_quorum_that_was_given_up](replica_starts_on_a_quorum_that_was_given_up.md) | A replica started on a quorum that was given up |
+| [replicas_credentials_can_destroy_the_database](replicas_credentials_can_destroy_the_database.md) | A replica's credentials can destroy the database |
 | [rescue_by_scan_fails_at_large_row](rescue_by_scan_fails_at_large_row.md) | The runbook's rescue from a replica failed at a large row |
+| [resend_from_another_client_is_refused](resend_from_another_client_is_refused.md) | A write that was resent from another language got `key_reused` |
 | [resent_key_is_called_misdated](resent_key_is_called_misdated.md) | A resent write was refused as misdated after an outage |
 | [restart_forgets_own_writes](restart_forgets_own_writes.md) | A restarted replica answered without a write that it had saved and shown |
 | [restarts_keep_dead_values](restarts_keep_dead_values.md) | Unset values stayed in the snapshot while the compactor was restarted now and then |
@@ -258,7 +287,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
 | [resumed_watch_on_long_keys_passes_memory](resumed_watch_on_long_keys_passes_memory.md) | Resumed watches of long keys took a replica far past its memory |
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
+| [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
+| [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` sets a counter that did not exist to 0 (open) |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
 | [revert_takes_an_emptied_row_for_a_deleted_one](revert_takes_an_emptied_row_for_a_deleted_one.md) | A revert took an emptied row for a deleted one |
@@ -268,6 +299,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
 | [rollback_under_running_processes_is_silent](rollback_under_running_processes_is_silent.md) | After a rollback, processes went on saving, or stopped without saying what was lost |
+| [row_expires_while_the_right_clock_is_paused](row_expires_while_the_right_clock_is_paused.md) | A row expired early while the only right clock was paused |
 | [row_read_again_is_older_than_event](row_read_again_is_older_than_event.md) | A client's watch missed a change, because it had read the row again |
 | [rust_client_panics_on_stored_value](rust_client_panics_on_stored_value.md) | The Rust client panicked on a value that it had read |
 | [rust_client_reads_other_floats](rust_client_reads_other_floats.md) | The Rust client read back another float than was saved |
@@ -304,6 +336,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_holder_loses_saved_write](slow_holder_loses_saved_write.md) | A quorum lost a saved write to one lost object and a slow place |
 | [slow_listener_stops_resumed_watches](slow_listener_stops_resumed_watches.md) | One slow listener stopped the other resumed watches |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
+| [slow_own_place_stalls_resumed_watch](slow_own_place_stalls_resumed_watch.md) | A slow own place stalled a resumed watch |
 | [slow_reads_delay_writes](slow_reads_delay_writes.md) | While every read took 2.5 s, the connection pool collapsed |
 | [slow_reads_end_gathering](slow_reads_end_gathering.md) | While the bucket took 2.5 s for each read, nobody gathered |
 | [slow_replica_follows_the_store_after_outage](slow_replica_follows_the_store_after_outage.md) | After an outage, a slow replica stamped by a store that was ahead |
@@ -320,6 +353,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
 | [stand_in_starves_the_claim](stand_in_starves_the_claim.md) | A compactor never got its epoch back from a busy replica |
 | [stand_in_stops_at_lost_tide](stand_in_stops_at_lost_tide.md) | With no compactor, one lost tide stopped the folding for good |
+| [standby_has_no_credentials_to_compact](standby_has_no_credentials_to_compact.md) | A standby had no credentials to compact |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [standby_swaps_old_manifest](standby_swaps_old_manifest.md) | A process that never read the newer manifest went on with an old one |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
@@ -413,5 +447,6 @@ script that first showed them on real processes. Such a script gives way to a re
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
+| [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | Partly open: a wrong timestamp lets half of a write win |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
 | [wrong_endpoint_counts_one_store_twice](wrong_endpoint_counts_one_store_twice.md) | A process without a place's endpoint counted its own store twice |

@@ -11,6 +11,8 @@ use tokio::time::Instant;
 
 /// Two counts of the uptime can differ by this much more than the time between them.
 const UPTIME_ROUNDING_S: u64 = 2;
+/// The last reading of a right clock is at most this old, if its replica runs.
+const MAX_IDLE_AGE_S: u64 = 12;
 
 /// This machine's timer, and its wall clock in milliseconds. Either may jump or run fast.
 type Moment = (Instant, u64);
@@ -40,6 +42,8 @@ impl Dated {
 pub(super) struct OtherClocks {
     /// The last reading of each clock, and the one before, since the last may have been gathered late.
     by_log: BTreeMap<LogId, [Dated; 2]>,
+    /// The last readings of ended logs.
+    ended: Vec<Dated>,
     /// The store's reading in the last header that was noted.
     noted: Reading,
 }
@@ -51,10 +55,24 @@ impl OtherClocks {
         if before == self.noted {
             return;
         }
+        // A clock that was once set back has counted less uptime for good. So its own count dates a
+        // reading only in the first header, and only if a right clock cannot have given that reading.
+        let store = self.noted;
+        let usual = store.time_s.saturating_sub(MAX_IDLE_AGE_S)
+            ..=store.time_s.saturating_add(UPTIME_ROUNDING_S);
+        let dated = |reading: Reading| {
+            let is_usual = before == Reading::default() && usual.contains(&reading.time_s);
+            let since = if is_usual { store } else { before };
+            Dated { reading, seen_at: now, uptime_s: reading.uptime_s.max(since.uptime_s) }
+        };
+        let ended = header.clocks.ended.keys().map(|&reading| {
+            let mut known = self.ended.iter().chain(self.by_log.values().flatten());
+            known.find(|it| it.reading == reading).copied().unwrap_or_else(|| dated(reading))
+        });
+        self.ended = ended.collect();
         self.by_log.retain(|log, _| *log == GATHERER_LOG || header.vector.logs.contains_key(log));
         for (log, reading) in live_readings(header) {
-            let uptime_s = reading.uptime_s.max(before.uptime_s);
-            let new = Dated { reading, seen_at: now, uptime_s };
+            let new = dated(reading);
             let known = self.by_log.entry(log).or_insert([new; 2]);
             if known[0].reading != reading {
                 let is_set_back = reading.time_s < known[0].reading.time_s;
@@ -65,11 +83,10 @@ impl OtherClocks {
 
     /// The latest time that some machine's clock, of those that count in `header`, has reached `now`.
     pub fn reached_ms(&self, header: &TideHeader, now: Moment) -> u64 {
-        let ended = header.clocks.ended.keys();
-        let ended =
-            ended.map(|&reading| Dated { reading, seen_at: now, uptime_s: reading.uptime_s });
-        let dated = self.by_log.values().flatten().copied().chain(ended);
-        let shown = live_readings(header).map(|(_, it)| it.time_s.saturating_mul(1000));
+        let dated = self.by_log.values().flatten().chain(&self.ended);
+        let shown =
+            live_readings(header).map(|(_, it)| it).chain(header.clocks.ended.keys().copied());
+        let shown = shown.map(|it| it.time_s.saturating_mul(1000));
         dated
             .map(|it| it.reached_ms(now, header.clocks.store.uptime_s))
             .chain(shown)

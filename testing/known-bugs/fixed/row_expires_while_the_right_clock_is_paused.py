@@ -1,0 +1,19 @@
+"""No row expires early when the other clocks jump while the only right one is paused (E4)."""
+
+from _faults import CONTROL, Clock, start_gatherer, strong_rows
+from rig import Rig, op, premise, until, verdict
+
+rig = Rig("none", limit=240)
+clock = Clock(rig, 0)
+rig.init("--retire-after=3s")
+start_gatherer(rig, "--expire", env=clock.env)
+right = rig.replica("right").ready(60)
+other = rig.replica("other", env=clock.env).ready(60)
+ops = op("set", "hold", "v", value=1), op("expire", "hold", after_s=3600)
+premise(until(lambda: right.write(*ops)[0] == 200, 30), "a row with an hour to live")
+premise(strong_rows(other) == {"hold"}, "it is shown")
+if not CONTROL:
+    right.freeze()
+clock.set(7200)
+is_gone = bool(until(lambda: other.get("hold")[1].get("row", "no answer") is None, 55))
+verdict(is_gone, f"the row was deleted within a minute: {is_gone}")
