@@ -1,14 +1,15 @@
 """One token sends a write twice, and it counts again, if its first attempt was a replay (K1).
 
-docs/access.md: two requests share keys if "they have the same token". A write is saved with an old
-token, and replayed with its replacement, which has equal limits. Then the replacement's limits are
-widened, and it sends the write once more. A replay stores no copy under the hash of its token
-(`Step::Found` in replica/src/write/keyed/step.rs), so nothing is found. CONTROL=1 leaves out the
-old token.
+docs/access.md: two requests share keys if "they have the same token". A write is saved with an
+old token, and replayed with its replacement, which has equal limits. Then the replacement's
+limits are widened, and it sends the write once more. A replay stores no copy under the hash of
+its token (`Step::Found` in replica/src/write/keyed/step.rs), so nothing is found. CONTROL=1
+leaves out the old token.
 
-CASE=expiry: two customers send the same write under one key. Only the first gets a copy under the
-hash of the write (`rows_for_copies`). That expires before the second's receipt, so a repeat of the
-second's by an unlimited token counts, where `key_reused` is promised. CONTROL=1 leaves out the first.
+CASE=expiry: two customers send the same write under one key. Only the first gets a copy under
+the hash of the write (`rows_for_copies`). That expires before the second's receipt, so a repeat
+of the second's by an unlimited token counts, where `key_reused` is promised. CONTROL=1 leaves
+out the first.
 """
 
 import os
@@ -41,7 +42,7 @@ def send(replica, token):
 
 if os.environ.get("CASE") == "expiry":
     premise(CONTROL or send(a, OTHER) == 200, "the first customer's write is saved")
-    time.sleep(REMEMBER - 10)
+    time.sleep(REMEMBER + 30)
     premise(send(a, NEW) == 200, "the second customer's write is saved")
     time.sleep(REMEMBER - 10)
     send(a, ROOT)
