@@ -1337,3 +1337,9 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `it_reports_no_success_after_a_forced_promotion_of_the_same_mirror` | It demanded [the undo that lost writes](bugs/undo_of_a_promotion_loses_writes.md). It now demands a refusal, and then the promotion with `--accept-loss`. | As strict. |
 | `testing/upgrade` | It waits for the old logs to be retired before `upgrade`, and upgrades the quorum too. | Stricter. |
 | `test_a_replica_asks_only_the_mirror_that_it_uses` | A start now checks every place, so requests count from then on. | Slightly weaker: it allows any number of reads at the start. As strict afterwards. |
+| `overtaken.rs`, `judge_archive.py`, the operator's `changes_refuses…`, `no_role_can_do_more` | They demand the fixed behaviour. | As strict, or stricter. |
+| `fixed/old_manifest_without_marks_or_list…` | It waits for a snapshot beyond tide 1. | Weaker: a manifest at tide 1 stays open, with no script. |
+| Three scripts of clocks and freshness | Scenarios replaced them. | Weaker. Two are back, in `fixed`. That of the suspend passed without the fix too. |
+| `test_an_exception_while_a_watch_takes_bytes…` | It accepts rows in any order. | As strict. |
+| `a_key_counts_once_whatever_the_limits…`, `stored_keys_never_change…` | The first demanded that two customers share a key. The second pins the new names. | The first is as strict as the released test for limited tokens. The second is slightly weaker: it pins one dated name. |
+| `neither_a_dead_gatherers_late_tide…`, `a_database_that_is_in_use_or_has_rows_is_refused` | They expect the true age of 2,900 ms, and the error `AlreadyImported`. | As strict. |

@@ -1,13 +1,6 @@
-"""Although every clock is right, `expire` is refused for 20 s after a replica has stopped.
+"""`expire` works after a replica has stopped whose clock was once ahead, and was corrected.
 
-That replica's clock was once ahead, and was corrected in two steps. After one step, deadlines are
-up to 10 s late instead. Promise (docs/promises.md, Clocks): `expire` is refused only while a clock
-is 15 s ahead, "until they are corrected or stopped".
-
-Cause: `OtherClocks` (replica/src/state/other_clocks.rs) takes the store's uptime less a reading's
-for the reading's age. But a clock that was set back has counted less uptime for good
-(`next_reading` in gatherer/src/clock.rs). NEW=1 stops nothing, and writes at a replica that has
-just started. CONTROL=1 has a clock that was always right."""
+NEW=1 stops nothing, and writes at a replica that has just started."""
 
 import os
 import time
