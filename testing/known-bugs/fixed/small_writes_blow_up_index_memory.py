@@ -1,6 +1,7 @@
 """Small writes to rows with large indexed values keep a replica within its `--memory`.
 
-A table has 8,000 rows with an indexed `status` and text of 60 kB. Eight writes change each `status`.
+A table has 8,000 rows with an indexed `status` and text of 60 kB.
+Eight writes change each `status`.
 Promises I9 and L11. CONTROL=1 changes a register that is not indexed.
 """
 
