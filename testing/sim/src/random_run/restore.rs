@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use super::faults::{self, Omit};
-use crate::{Backup, Canary, Node, Promise, Violation, World};
+use crate::{Backup, Canary, Node, Promise, Region, Violation, World};
 
 /// A running process must notice within this time that its database is gone.
 const HALT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,6 +41,7 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
             roll_back_under_live_processes(world, &backup).await?;
         }
         world.restore(&backup).await;
+        give_up_later_snapshots(world);
         resume(world, Vec::new()).await;
     }
 
@@ -53,6 +54,16 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     world.converge().await?;
     world.sweep().await?;
     world.is_intact().await
+}
+
+/// A compactor must exit if a mirror's snapshot has tides that the home has lost (rule M7). So the
+/// operator gives such a snapshot up. Its files and tides stay, and no process may answer from them.
+fn give_up_later_snapshots(world: &World) {
+    for mirror in Region::MIRRORS.map(|region| world.bucket(region)) {
+        if mirror.snapshot().is_some_and(|it| world.newest_tide().rules_out(it.header.id())) {
+            mirror.lose(ObjectKey::Manifest);
+        }
+    }
 }
 
 /// The runbook forbids a rollback under live processes, so it may leave a database that must be

@@ -109,6 +109,11 @@ fn other_kinds_of_random_run_pass_with_mirrors() {
 }
 
 #[test]
+fn a_restored_home_takes_nothing_from_the_lost_history_in_its_mirrors() {
+    assert!(tally_on(true, Kind::Restore, 6..24).saved > 0);
+}
+
+#[test]
 fn a_seed_with_mirrors_replays_exactly() {
     check_each(0..6, |seed| {
         let [first, second] = [(); 2].map(|()| Kind::Mirrors.run(seed, Level::TRACE));
