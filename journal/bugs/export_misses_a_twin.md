@@ -8,7 +8,7 @@
 
 **The test.** `testing/known-bugs/fixed/export_misses_a_segment_that_only_a_twin_has.py`. The change to moves has no test of its own.
 
-**Left.** `verify` still lists only the slots, so it does not name such a segment. With the twins it read more, and its scenario beside a slow place has no time to spare.
+**The same in `verify`.** It did not name such a segment. It now reads the slot of each twin that the snapshot does not cover. Covered twins are left out, since they are swept after their slots, and would only cost reads. The test is `verify_names_a_last_segment_of_which_only_twins_are_left`.
 
 **Cost.** A move lists the copies of each old place once more.
 

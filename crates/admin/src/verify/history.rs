@@ -64,6 +64,14 @@ impl History {
             list(Prefix::Copies),
             list(Prefix::Joins)
         )?;
+        // The twins of covered segments are swept later than their slots, and show no loss.
+        let known = store.home().known_manifest();
+        let is_needed = |it: &Listed| match (it.key.original(), &known) {
+            (ObjectKey::Segment(at), Some((known, _))) => !known.header.vector.includes(at),
+            _ => true,
+        };
+        let needed = Vec::from_iter(copies.iter().copied().filter(is_needed));
+        let logs = store.with_twinned_segments(logs, &needed);
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
         let read_tides = |listed: Vec<Listed>| {

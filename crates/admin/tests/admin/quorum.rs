@@ -360,6 +360,19 @@ async fn verify_names_a_last_segment_that_one_place_has_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn verify_names_a_last_segment_of_which_only_twins_are_left() {
+    let rig = Rig::new().await;
+    let logs = rig.direct(0).list(Prefix::Logs, usize::MAX).await.unwrap();
+    let last = logs.last().unwrap().key;
+    rig.lose(ALL, last).await;
+    let problems = rig.verify().await.problems;
+    assert!(!problems.is_empty() && problems.iter().all(|it| it.key == last), "{problems:?}");
+    rig.repaired().await;
+    assert_eq!(rig.verify().await.problems, []);
+    rig.goes_on_with(WHOLE).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tide_that_is_damaged_in_every_place_is_not_absent() {
     let rig = Rig::new().await;
     let key @ ObjectKey::Tide(term, tide) = rig.tides().await[1] else { unreachable!() };
