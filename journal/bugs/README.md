@@ -6,6 +6,7 @@ script that first showed them on real processes. Such a script gives way to a re
 
 | Bug | What a user saw |
 |---|---|
+| [abandoned_takeover_doubles_the_wait](abandoned_takeover_doubles_the_wait.md) | An abandoned takeover makes a quorum's replicas wait twice (open) |
 | [add_doubles_what_a_second_run_has_loaded](add_doubles_what_a_second_run_has_loaded.md) | `load --add` doubled what a second run had loaded |
 | [age_is_wrong_after_last_tide_is_lost](age_is_wrong_after_last_tide_is_lost.md) | A replica called its answers fresh after a dead gatherer's last tide was lost |
 | [age_is_wrong_after_lost_tide](age_is_wrong_after_lost_tide.md) | A replica that was stuck at a lost tide called its answers fresh |
@@ -281,6 +282,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [restart_forgets_own_writes](restart_forgets_own_writes.md) | A restarted replica answered without a write that it had saved and shown |
 | [restarts_keep_dead_values](restarts_keep_dead_values.md) | Unset values stayed in the snapshot while the compactor was restarted now and then |
 | [restore_reports_a_version_it_did_not_restore](restore_reports_a_version_it_did_not_restore.md) | `restore` reported a version that it had not restored |
+| [restore_runs_kept_mirrors_ahead](restore_runs_kept_mirrors_ahead.md) | Random runs restored a home, and left its mirrors ahead |
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
 | [resumed_watch_leaves_session_behind](resumed_watch_leaves_session_behind.md) | A read after a resumed watch could be older than the bookmark |
@@ -375,6 +377,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [suspended_replica_keeps_expired_token](suspended_replica_keeps_expired_token.md) | After a suspend, a replica kept its expired token for up to 55 minutes |
 | [suspended_replica_says_fresh](suspended_replica_says_fresh.md) | After its machine was suspended, a replica called old data fresh |
 | [suspicions](suspicions.md) | What was seen once, or only suspected |
+| [swap_hides_a_rollback](swap_hides_a_rollback.md) | A swap of the manifest hides a rollback that comes just before it (open) |
 | [sweeper_deletes_forked_tides](sweeper_deletes_forked_tides.md) | The sweeper deleted the evidence that the history had forked |
 | [swept_files_starve_reads](swept_files_starve_reads.md) | A slow scan began again for as long as writes went on |
 | [takeover_has_needless_round_trips](takeover_has_needless_round_trips.md) | Two needless round trips could delay a write during a takeover |
@@ -411,6 +414,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
 | [undo_of_a_promotion_loses_writes](undo_of_a_promotion_loses_writes.md) | Undoing a promotion lost writes, and said that nothing was lost |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
+| [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy (open) |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
 | [upgrade_waits_for_processes_of_format_3](upgrade_waits_for_processes_of_format_3.md) | `upgrade` from format 3 failed because of replicas that could no longer run |
