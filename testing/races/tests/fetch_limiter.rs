@@ -1,6 +1,9 @@
 //! The replica's fetch limiter loses no wake-up when permits are released and waiters cancel at the
 //! same time.
 
+#[path = "../../../crates/replica/src/admission/caller.rs"]
+#[expect(dead_code, reason = "these fetches have no token")]
+mod caller;
 #[path = "../../../crates/replica/src/admission/fetches/concurrency.rs"]
 #[expect(dead_code, reason = "the limit is fixed here")]
 mod source;
@@ -15,6 +18,7 @@ use futures::future::BoxFuture;
 use shuttle::future::block_on;
 use shuttle::{check_random_with_seed, thread};
 
+use self::caller::Caller;
 use self::source::ConcurrencyLimit;
 
 /// The limiter's limit.
