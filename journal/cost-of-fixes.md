@@ -244,3 +244,16 @@ That is a fifth of the peak, with no faults. No request failed, and no answer wa
 | Dollars for a million writes | 1.08, 1.08, 1.08 | 1.07, 1.08, 1.08 | 1.72, 1.69, 1.72 | 2.90, 2.88, 2.85 |
 
 One bucket is unchanged. A quorum costs 68% more, and saves about 9 ms later. The full peak and the failover were not measured.
+
+## The fixes up to `23ec420c`
+
+The same command with one bucket, against `9cd28e54`, in three alternating runs. No request failed, and no answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Visible p99, in ms | 647, 659, 647 | 643, 659, 659 |
+| Visible p99.9, in ms | 684, 692, 684 | 778, 700, 700 |
+| A replica's memory, in MiB | 63, 62, 62 | 65, 65, 65 |
+| Dollars for a million writes | 1.08, 1.08, 1.08 | 1.08, 1.08, 1.08 |
+
+The benchmark uses no tokens, so it does not show the copies of receipts: a keyed write with a token now stores two to four. The quorum and the full peak were not measured again.
