@@ -25,6 +25,7 @@ pub struct Clocks {
     /// The gatherer's wall clock.
     pub gatherer: Reading,
     /// The last readings of the logs that have ended lately, and for how much longer each counts.
+    /// An entry with no time left is no log's, but [the steady time](Self::steady_s).
     pub ended: BTreeMap<Reading, Duration>,
     /// The lowest time of all clocks that count. Rows and dated keys expire by it. It may fall.
     pub slowest_s: u64,
@@ -38,6 +39,25 @@ impl Clocks {
             gatherer: reading,
             ended: BTreeMap::new(),
             slowest_s: reading.time_s,
+        }
+    }
+
+    /// The readings of ended logs that still count.
+    pub fn of_ended_logs(&self) -> impl Iterator<Item = Reading> {
+        self.ended.iter().filter(|(_, left)| !left.is_zero()).map(|(&reading, _)| reading)
+    }
+
+    /// The Unix second without a jump that the store's clock and the gatherer's have made, while some
+    /// other clock has not confirmed that jump.
+    pub fn steady_s(&self) -> Option<u64> {
+        self.ended.iter().find(|(_, left)| left.is_zero()).map(|(reading, _)| reading.time_s)
+    }
+
+    /// Sets [`Self::steady_s`].
+    pub fn set_steady(&mut self, time_s: Option<u64>) {
+        self.ended.retain(|_, left| !left.is_zero());
+        if let Some(time_s) = time_s {
+            self.ended.entry(Reading { time_s, uptime_s: 0 }).or_default();
         }
     }
 

@@ -4,6 +4,7 @@
 //! In the headers, an outage looks like a jump of all clocks. Only the timer of a process that ran
 //! meanwhile tells them apart.
 
+use tidemark_bucket::format::Clocks;
 use tokio::time::Instant;
 
 use super::OwnClocks;
@@ -23,9 +24,23 @@ impl SteadyTime {
         Self { time_ms: clocks.store_ms, at: timer }
     }
 
+    /// Takes on the jump that an earlier gatherer has noted in `last`, its last tide's clocks. This
+    /// process may have started after that jump.
+    pub fn inherit(&mut self, last: &Clocks, clocks: OwnClocks, timer: Instant) {
+        if let Some(steady_s) = last.steady_s() {
+            let since_s = (clocks.store_ms / 1000).saturating_sub(last.store.time_s);
+            let time_ms = steady_s.saturating_add(since_s).saturating_mul(1000);
+            *self = Self { time_ms: time_ms.min(self.by_timer_ms(timer)), at: timer };
+        }
+    }
+
+    fn by_timer_ms(&self, timer: Instant) -> u64 {
+        self.time_ms.saturating_add((timer - self.at).as_millis() as u64)
+    }
+
     /// Returns the Unix second at `timer`. Every clock that counts has shown `slowest_ms`.
     pub fn advance(&mut self, clocks: OwnClocks, slowest_ms: u64, timer: Instant) -> u64 {
-        let by_timer_ms = self.time_ms.saturating_add((timer - self.at).as_millis() as u64);
+        let by_timer_ms = self.by_timer_ms(timer);
         let is_steady = |ms: &u64| ms.abs_diff(by_timer_ms) < MIN_JUMP_S * 1000;
         let is_in_doubt =
             (slowest_ms..clocks.store_ms).contains(&by_timer_ms) || is_steady(&slowest_ms);

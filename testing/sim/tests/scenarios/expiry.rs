@@ -848,6 +848,26 @@ fn the_only_correct_clock_outlasts_its_log_if_all_others_have_jumped_ahead() {
 }
 
 #[test]
+fn the_only_correct_clock_outlasts_its_log_if_all_others_restart_after_their_jump() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let rows = [expires_in(world, "S1", 120), expires_in(world, "S2", 450)];
+        world.client().write(sydney, rows.concat()).await.unwrap();
+        sydney.pause();
+        let others = || world.nodes().filter(|it| it.name() != sydney.name());
+        others().for_each(|node| node.skew_clock(600_000));
+        world.skew_store_clock(600_000);
+        sleep(secs(15)).await;
+        others().for_each(|node| node.restart());
+        sleep(secs(285)).await;
+        assert!(shows(world, us_east, "S2").await, "a row has expired early");
+        assert!(!shows(world, us_east, "S1").await, "expiry has stopped");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_jump_that_every_clock_has_confirmed_gives_a_dead_replica_no_more_time() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;

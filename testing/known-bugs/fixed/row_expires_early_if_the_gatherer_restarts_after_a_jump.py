@@ -1,11 +1,7 @@
-"""A row is deleted an hour early if the compactor restarts just after the clocks have jumped (E4).
+"""No row expires early if the compactor restarts just after the clocks have jumped (E4).
 
-The only replica with a right clock is paused, and all other clocks jump two hours ahead. Promise
-(docs/promises.md, Clocks): the gatherer's timer then continues that replica's clock for a day.
-
-Cause: `SteadyTime` (gatherer/src/standby/mod.rs) begins at a new process's own, jumped time, and
-`age_ended` (gatherer/src/clock.rs) continues no clock from before that. The jump is in no header,
-although the old gatherer and a running replica have both seen it. CONTROL=1 has no restart."""
+The only replica with a right clock is paused, and all other clocks jump two hours ahead. The
+gatherer's timer must continue that replica's clock. CONTROL=1 has no restart."""
 
 import time
 

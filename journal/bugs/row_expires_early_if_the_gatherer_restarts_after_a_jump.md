@@ -1,0 +1,15 @@
+# A row expired early if the gatherer restarted after a jump of the clocks
+
+**How it showed.** The only replica with a right clock was paused, all other clocks jumped two hours ahead, and the compactor restarted. A row with an hour to live was deleted within a minute.
+
+**Cause.** Only the gatherer's memory knew that the clocks [had jumped](row_expires_while_the_right_clock_is_paused.md). A new process took the jumped time for the true one.
+
+**Fix.** While a jump is unconfirmed, each header has the time without it, and a new gatherer takes that on. It is stored as an ended reading with no time left, which earlier programs drop.
+
+**Tests.** `testing/known-bugs/fixed/row_expires_early_if_the_gatherer_restarts_after_a_jump.py`, and the scenario `the_only_correct_clock_outlasts_its_log_if_all_others_restart_after_their_jump`.
+
+**Cost.** A few bytes in those headers. A restart no longer ends the delay of expiry after such a jump.
+
+**Left.** If the gatherer dies before it has cut a tide after the jump, and its successor started after the jump, the jump looks like an outage.
+
+**Found by** an independent test of the earlier fix.
