@@ -10,7 +10,9 @@
 
 **Cost.** Rows of under 2 MiB are encoded on the serving thread, also in a large page.
 
-**Still open.** A batch read of up to 640 MiB of memory holds its rows three times, and one large row is held twice. Reading every large batch [in groups](batch_far_below_the_limit_is_too_large.md) would
+**Batches.** A batch held its rows as stored, as values and as one growing text. It now drops each row once it has the next form: 57 MiB of cold rows take 114 to 140 MiB, and took 207.
+
+**Still open.** That is twice the batch's size, and one large row is held twice. Fetching the blocks in four rounds gained nothing (114 to 130 MiB), nor did the allocator's settings for purging and huge pages. Reading every large batch [in groups](batch_far_below_the_limit_is_too_large.md) would
 bypass the row cache, and take eight times the round trips, so far or cut-off replicas would fail reads that they now answer. `testing/known-bugs/stops/large_batch_takes_several_times_its_size.py` shows it.
 
 **Found by** a measurement of the memory for answers.

@@ -1,7 +1,6 @@
-"""One large batch read takes several times its size in memory, far beyond the limits.
+"""One large batch read of cold rows takes twice its size in memory, far beyond the limits.
 
-It holds its rows as they are stored, as values and as text (`read_rows` in
-replica/src/read/mod.rs). CONTROL=1 reads the same rows in batches of 10."""
+The cause of the second copy is not traced. CONTROL=1 reads the same rows in batches of 10."""
 
 import json
 import random

@@ -1,6 +1,6 @@
-//! Reading a batch whose rows would take too much memory together, although their JSON does not.
+//! Reading a batch as JSON, in groups if its rows would take too much memory together.
 
-use tidemark_crdt::{RowKey, limits};
+use tidemark_crdt::{RowKey, RowValue, limits};
 use tokio::time::Instant;
 
 use super::large::LargeRows;
@@ -12,17 +12,35 @@ use crate::{Error, ReadResult, Replica, RequestOptions};
 const GROUPS: usize = 8;
 
 impl Replica {
-    /// As [`Self::read`], for a batch that is [too large](Error::TooLarge) for that because it has
-    /// millions of short members. It reads and encodes a part at a time, in more round trips.
-    pub async fn read_in_groups(
+    /// As [`Self::read`], with the rows as JSON.
+    pub async fn read_as_json(
         &self,
         keys: &[RowKey],
         options: &RequestOptions,
     ) -> Result<ReadResult<JsonRows>, Error> {
-        if keys.len() > limits::ROWS {
-            return Err(super::too_many_rows());
+        let deadline = options.deadline();
+        let mut answer = match self.read(keys, options).await {
+            Err(Error::TooLarge) => {
+                return Box::pin(self.read_in_groups(keys, options, deadline)).await;
+            }
+            other => other?,
+        };
+        let mut rows = JsonRows::default();
+        for row in std::mem::take(&mut answer.value) {
+            append(&self.shared, &mut rows, row).await;
         }
-        let (shared, deadline) = (&*self.shared, options.deadline());
+        Ok(answer.map(|_| rows))
+    }
+
+    /// Reads a batch that may be too large for [`Self::read`] only because it has millions of short
+    /// members. It reads and encodes a part at a time, in more round trips.
+    async fn read_in_groups(
+        &self,
+        keys: &[RowKey],
+        options: &RequestOptions,
+        deadline: Instant,
+    ) -> Result<ReadResult<JsonRows>, Error> {
+        let shared = &*self.shared;
         let attempt = || async {
             let (groups, answer) = {
                 let state = shared.lock();
@@ -54,17 +72,19 @@ async fn encode(
             }
             let is_repeated = keys[index + 1..].contains(key);
             let row = if is_repeated { found.get(key).cloned() } else { found.remove(key) };
-            match row.expect("each row was read") {
-                Found::TooLarge => return Err(Error::RowTooLarge(key.clone())),
-                Found::Row(None) => rows.add_null(),
-                Found::Row(Some(row)) => {
-                    size += row.json_size();
-                    cooperate(row.size()).await;
-                    rows.add(row, shared.bucket.env()).await;
-                }
-            }
+            let Found::Row(row) = row.expect("each row was read") else {
+                return Err(Error::RowTooLarge(key.clone()));
+            };
+            size += row.as_ref().map_or(0, RowValue::json_size);
+            append(shared, &mut rows, row).await;
         }
         set_charge_or_stop(size).await;
     }
     Ok(Some(rows))
+}
+
+async fn append(shared: &Shared, rows: &mut JsonRows, row: Option<RowValue>) {
+    let Some(row) = row else { return rows.add_null() };
+    cooperate(row.size()).await;
+    rows.add(row, shared.bucket.env()).await;
 }

@@ -2,13 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
-use tidemark_http::{Problem, Response, json};
-use tidemark_replica::{Error, Pull, Replica, RequestKind, RequestOptions};
-use tokio::time::Instant;
+use tidemark_http::{Problem, Response};
+use tidemark_replica::{Pull, Replica, RequestKind, RequestOptions};
 use utoipa::ToSchema;
 
 use super::cached::{CachedRows, MANY_ROWS};
-use super::{ReadMetadata, finish_reply, json_with_rows, reply};
+use super::{ReadMetadata, finish_reply, json_with_rows};
 use crate::api::guarded::Guarded;
 use crate::api::input::{Input, Object};
 use crate::api::params::Vector;
@@ -87,35 +86,15 @@ pub async fn read(replica: Guarded<'_>, input: &mut Input<'_>) -> Result<Respons
 async fn read_uncached(
     replica: &Replica,
     keys: &[RowKey],
-    mut options: RequestOptions,
+    options: RequestOptions,
     vector: Vector,
 ) -> Result<Response, Problem> {
-    let began = Instant::now();
-    let mut error = match replica.read(keys, &options).await {
-        Ok(answer) => {
-            return reply(replica, answer, vector, |rows, metadata| {
-                json(&RowsAnswer { rows, missed: &[], metadata })
-            })
-            .await;
-        }
-        Err(error) => error,
-    };
-    if error == Error::TooLarge {
-        options.timeout = options.timeout.saturating_sub(began.elapsed());
-        match Box::pin(replica.read_in_groups(keys, &options)).await {
-            Ok(mut answer) => {
-                let rows = std::mem::take(&mut answer.value);
-                let metadata = ReadMetadata::of(&answer, vector);
-                let response =
-                    json_with_rows(&RowsAnswer { rows: &[], missed: &[], metadata }, rows);
-                return finish_reply(answer, response);
-            }
-            // It may well be beyond the limit, and a client would repeat it after a timeout.
-            Err(Error::Timeout) => {}
-            Err(other) => error = other,
-        }
-    }
-    Err(problem_in_session(replica, error, &options))
+    let answer = replica.read_as_json(keys, &options).await;
+    let mut answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;
+    let rows = std::mem::take(&mut answer.value);
+    let metadata = ReadMetadata::of(&answer, vector);
+    let response = json_with_rows(&RowsAnswer { rows: &[], missed: &[], metadata }, rows);
+    finish_reply(answer, response)
 }
 
 fn keys(rows: &[Object<RowName>]) -> Result<Vec<RowKey>, Problem> {

@@ -1,8 +1,6 @@
-"""A batch of 61 MiB, which is within the limits, still gets the final error `too_large` (D17).
+"""A batch of 61 MiB, which is within the limits, never gets the final error `too_large` (D17).
 
-Cause: `read_uncached` (tidemark/src/api/read/many.rs) turns a timeout of its second pass into 413,
-which no client repeats. The first pass has used a part of the time. CONTROL=1 uses longer members
-and fewer of them, for an answer of the same size."""
+CONTROL=1 uses longer members and fewer of them, for an answer of the same size."""
 
 import json
 import os
