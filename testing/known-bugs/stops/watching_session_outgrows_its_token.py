@@ -1,10 +1,12 @@
 """The token of a session that only watches grows with each replica that it has met, until the
 libraries reject it (C11, C5). A replica that has restarted counts as another one.
 
-After about 400 it has 16 KiB, and `session()` fails. Here the replicas restart in turn behind one
-address. Cause: `_covering` in Python's _session.py, and `covering` in the other libraries, keep a
-token for every log, however long ago a tide has covered it. Only the answer to a call replaces
-them. CONTROL=1 makes one read now and then.
+After about 400 it has 16 KiB. Then Python's `session()` fails, and in Rust reads and writes do.
+Here the replicas restart in turn behind one address.
+
+Cause: `_covering` in Python's _session.py, and `covering` in the other libraries, keep a token for
+every log, however long ago a tide has covered it. Only the answer to a call replaces them.
+CONTROL=1 makes one read now and then.
 """
 
 import queue
