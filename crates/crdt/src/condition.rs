@@ -78,6 +78,18 @@ impl Condition {
 }
 
 impl Precondition {
+    /// The rows that must not change between the judgement of a write with `ops` and its tide.
+    pub fn guards<'a>(&'a self, ops: &'a [Op]) -> BTreeSet<&'a RowKey> {
+        if self.conditions().is_empty() {
+            return BTreeSet::new();
+        }
+        let rows = BTreeSet::from_iter(self.named_rows(ops));
+        // A delete that such a write has not seen overrules it, so a busy row need not hold it up.
+        let tests_deletes = |it: &Condition| matches!(it.test, Test::NotDeleted { .. });
+        let needs_none = rows.len() == 1 && self.conditions().iter().all(tests_deletes);
+        if needs_none { BTreeSet::new() } else { rows }
+    }
+
     /// The conditions, which only a conditional write has.
     pub fn conditions(&self) -> &[Condition] {
         if let Self::Conditions(conditions) = self { conditions } else { &[] }

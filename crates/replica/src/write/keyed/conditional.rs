@@ -5,10 +5,9 @@
 //! receipt alone, with the same guards, so neither answer can rest on an old tide. A dropped
 //! proposal is judged again, and so is one that is certain to be dropped.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_crdt::{Condition, Dot, Op, Position, Precondition, RowKey, Test, TideNo, WriteKey};
+use tidemark_crdt::{Dot, Op, Position, Precondition, RowKey, TideNo, WriteKey};
 use tokio::time::Instant;
 
 use super::KeyedAnswer;
@@ -41,17 +40,7 @@ pub(super) struct Guards {
 
 impl Guards {
     pub fn of(ops: &[Op], precondition: &Precondition) -> Self {
-        if precondition.conditions().is_empty() {
-            return Self::default();
-        }
-        let rows = BTreeSet::from_iter(precondition.named_rows(ops));
-        // A delete that such a write has not seen overrules it, so a busy row need not hold it up.
-        let tests_deletes = |it: &Condition| matches!(it.test, Test::NotDeleted { .. });
-        if rows.len() == 1 && precondition.conditions().iter().all(tests_deletes) {
-            return Self::default();
-        }
-        let rows = rows.into_iter().cloned().collect();
-        Self { rows, ..Self::default() }
+        Self { rows: precondition.guards(ops).into_iter().cloned().collect(), ..Self::default() }
     }
 
     /// Whether the own log has saved a write to a guard that no tide has yet. That write would be
