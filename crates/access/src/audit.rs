@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
@@ -235,5 +236,17 @@ fn describe(change: &Change) -> String {
 
 fn open_file(path: &Path) -> Result<File> {
     let file = File::options().append(true).create(true).mode(0o600).open(path);
-    file.with_context(|| format!("cannot open the audit log {}", path.display()))
+    let file = file.with_context(|| format!("cannot open the audit log {}", path.display()))?;
+    // The replica may have no right to read the file. If it cannot write, the next line shows that.
+    _ = end_torn_line(&file, path);
+    Ok(file)
+}
+
+/// A killed process can leave a part of a line, to which the next line would be joined.
+fn end_torn_line(mut file: &File, path: &Path) -> io::Result<()> {
+    let (metadata, mut last) = (file.metadata()?, *b"\n");
+    if metadata.is_file() && metadata.len() > 0 {
+        File::open(path)?.read_exact_at(&mut last, metadata.len() - 1)?;
+    }
+    if last == *b"\n" { Ok(()) } else { file.write_all(b"\n") }
 }
