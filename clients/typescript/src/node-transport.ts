@@ -87,14 +87,16 @@ class NodeResponse implements HttpResponse {
 
   /** Events cost less than the iterator, which matters for a small answer. */
   text(): Promise<string> {
-    return new Promise((resolve, reject) => {
-      let text = "";
+    const read = new Promise<string[]>((resolve, reject) => {
+      const pieces: string[] = [];
       if (this.message.destroyed) reject(new Error("the connection has closed"));
-      this.message.on("error", reject).on("data", (piece: string) => (text += piece));
+      this.message.on("error", reject).on("data", (piece: string) => pieces.push(piece));
       this.message.on("end", () => {
-        resolve(text);
+        resolve(pieces);
       });
     });
+    // A text that is too long for a string throws. In a listener that would end the process.
+    return read.then((pieces) => pieces.join(""));
   }
 
   async read(): Promise<string | undefined> {

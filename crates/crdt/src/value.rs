@@ -59,6 +59,23 @@ impl RowValue {
         names.chain(values).chain(members).sum::<usize>() + self.counters.len() * COUNTER_SIZE
     }
 
+    /// The bytes that escapes add to [`Self::json_size`]. Registers are stored with theirs.
+    pub fn escapes_size(&self) -> usize {
+        let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
+        let added = |byte| match byte {
+            b'"' | b'\\' | 0x08 | b'\t' | b'\n' | 0x0c | b'\r' => 1,
+            ..0x20 => 5,
+            _ => 0,
+        };
+        let texts = names.chain(self.sets.values().flatten());
+        texts.map(|text| text.bytes().map(added).sum::<usize>()).sum()
+    }
+
+    /// [`Self::json_size`] with its escapes. This is what [`crate::limits::ANSWER`] limits.
+    pub fn answer_size(&self) -> usize {
+        self.json_size() + self.escapes_size()
+    }
+
     /// Adds `next`, the elements of the same row that follow these. Returns by how much that has
     /// raised [`Self::json_size`].
     pub fn append(&mut self, next: Self) -> usize {

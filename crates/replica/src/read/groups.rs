@@ -75,7 +75,7 @@ async fn encode(
             let Found::Row(row) = row.expect("each row was read") else {
                 return Err(Error::RowTooLarge(key.clone()));
             };
-            size += row.as_ref().map_or(0, RowValue::json_size);
+            size += row.as_ref().map_or(0, RowValue::answer_size);
             append(shared, &mut rows, row).await;
         }
         set_charge_or_stop(size).await;

@@ -153,7 +153,7 @@ impl<'a> LargeRows<'a> {
         let read = |(key, row)| async move { (key, Found::read(key, row, max_size).await) };
         let reads: Vec<_> = rows.into_iter().map(read).collect();
         let mut reads = stream::iter(reads).buffer_unordered(concurrency);
-        let json_size = |found: &Found| found.row().map_or(0, RowValue::json_size);
+        let json_size = |found: &Found| found.row().map_or(0, RowValue::answer_size);
         let mut total: usize = found.values().map(json_size).sum();
         while let Some((key, result)) = reads.next().await {
             match result {
@@ -163,7 +163,8 @@ impl<'a> LargeRows<'a> {
                 }
                 Err(error) => outcome = Err(error),
             }
-            if total > max_total {
+            // One row's limit does not count its escapes.
+            if total > max_total && found.len() > 1 {
                 return Ok(false);
             }
         }

@@ -63,7 +63,7 @@ impl<R: RowList> Visitor for Collector<R> {
             },
             None => Box::pin(Found::read(key, joined, self.max_row_size)).await?,
         };
-        let size = found.row().map_or(0, RowValue::size);
+        let size = found.row().map_or(0, |row| row.size() + row.escapes_size());
         match found {
             Found::Row(None) => return Ok(true),
             Found::Row(Some(row)) => self.page.rows.add(row, &self.env).await,
