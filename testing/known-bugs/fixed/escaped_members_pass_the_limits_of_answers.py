@@ -1,11 +1,6 @@
-"""A page of valid rows has several times its limit of about 128 MiB (D16, D17, S20). The replica
-holds it all, and a Node.js program that scans the table dies of an error that it cannot catch.
+"""A page of members that JSON must escape keeps to the limit of answers, and Node.js can read it.
 
-The members have control characters, each of which takes six bytes in JSON. Cause: `json_size` and
-`size` in crdt/src/value.rs count a member's bytes without its escapes, and they bound pages,
-batches and single rows. `NodeResponse.text` in the TypeScript client then exceeds the longest
-string, inside an event's listener. CONTROL=1 gives the members letters instead.
-"""
+CONTROL=1 uses members that need no escapes."""
 
 import json
 import re

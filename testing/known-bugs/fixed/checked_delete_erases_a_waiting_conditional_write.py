@@ -1,12 +1,7 @@
-"""A delete with `unchanged_since` erases a write with `not_deleted_since` at the same replica.
+"""A delete with `unchanged_since` erases no write with `not_deleted_since` at the same replica.
 
-Both get 200, although each condition rules the other out. `docs/conditions.md` promises that such a
-delete erases no write to its replica, and that a write which was waiting already is refused.
-
-The write waits for its session token while the delete is stamped. `write/stamp.rs` skips
-`after_checked_deletes` for every conditional write, and relies on its guards. This one has none.
-CONTROL=1 sends the write without its condition.
-"""
+The write waits for its session token while the delete is stamped. CONTROL=1 sends the write without
+its condition."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -1,10 +1,6 @@
-"""A replica that is killed while it appends a long line leaves part of it in the audit log. After
-the restart, the next write's `attempt` line is joined to that part, so no reader of JSON Lines
-finds it, although the write is saved (S17).
+"""A line of the audit log that a kill has cut short does not spoil the next one (S17).
 
-Cause: `open_file` in access/src/audit.rs appends without looking at how the file ends.
-CONTROL=1 kills the replica after the line is whole.
-"""
+CONTROL=1 leaves no such line."""
 
 import json
 import socket

@@ -1,11 +1,7 @@
-"""A paused replica's right clock is not continued if `remember` was raised before (E4).
+"""No row expires early if the clocks jump after `configure --remember` was raised (E4).
 
-The other clocks jump by two hours, and the gatherer runs throughout. A row with an hour to live is
-deleted within a minute. `age_ended` in `gatherer/src/clock.rs` takes `horizon + remember` for a time
-that every clock has shown. After a raise that lies in the future, so the right clock looks set back.
-So it does for a whole `remember` after an import, which IMPORT=1 has in place of the raise.
-CONTROL=1 has neither.
-"""
+The only replica with a right clock is paused, and all other clocks jump two hours ahead. IMPORT=1
+has an import in place of the raise, and CONTROL=1 has neither."""
 
 import os
 
