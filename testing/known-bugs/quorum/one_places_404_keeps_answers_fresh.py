@@ -1,0 +1,51 @@
+"""In a quorum, answers are not `stale` although the gatherer is far behind a log (D7).
+
+A replica cannot reach the gatherer's bucket, and saves in the two others. The gatherer cannot read
+the logs there. `gatherer/src/reader.rs` takes the 404 of the one place that it probes for the log's
+end, and `quiet_log.rs` ignores that the check of the others fails. So `unread_ms` stays 0.
+CONTROL=1 lets the gatherer read the logs nowhere, which it does report.
+"""
+
+import time
+
+from _faults import CONTROL, save, settle, start_gatherer
+from rig import REGIONS, Rig, call, premise, verdict
+
+rig = Rig(limit=180)
+rig.init_quorum()
+start_gatherer(rig, "--region=us-east")
+writer, reader = rig.replica("writer", "london").ready(60), rig.replica("reader").ready(60)
+settle(writer)
+
+
+def fault(region, client, body=None):
+    path = f"/_store/faults/{client}"
+    status, _ = call(rig.stores[region].port, "PUT" if body else "DELETE", path, body)
+    premise(status in (200, 204), "the store takes the fault")
+
+
+def fresh_without(key):
+    """For how long after its save an answer that is not stale lacks the row."""
+    unreadable = REGIONS if CONTROL else REGIONS[1:]
+    time.sleep(11)
+    fault("us-east", "writer", '{"cut": "drop"}')
+    for region in unreadable:
+        fault(region, "c", '{"cut": "reset", "only": "reads", "folder": "logs"}')
+    save(writer, key)
+    saved_at, longest = time.time(), 0
+    while (elapsed := time.time() - saved_at) < 10:
+        status, answer = reader.get(key)
+        if status == 200 and answer["row"]:
+            break
+        if status == 200 and not answer["stale"]:
+            longest = elapsed
+        time.sleep(0.05)
+    fault("us-east", "writer")
+    for region in unreadable:
+        fault(region, "c")
+    return longest
+
+
+if (seconds := fresh_without("first")) <= 6:
+    seconds = fresh_without("second")
+verdict(seconds > 6, f"an answer that was not stale lacked a write {seconds:.1f} s after its save")
