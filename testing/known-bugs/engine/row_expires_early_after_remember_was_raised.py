@@ -1,9 +1,9 @@
 """A paused replica's right clock is not continued if `remember` was raised before (E4).
 
 The other clocks jump by two hours, and the gatherer runs throughout. A row with an hour to live is
-deleted within a minute. `age_ended` in `gatherer/src/clock.rs` takes `horizon + remember` for a time
-that every clock has shown. After a raise that lies in the future, so the right clock looks set back.
-So it does for a whole `remember` after an import, which IMPORT=1 has in place of the raise.
+deleted within a minute. `age_ended` in `gatherer/src/clock.rs` takes `horizon + remember` for a
+time that every clock has shown. After a raise that lies in the future, so the right clock looks set
+back. So it does for a whole `remember` after an import, which IMPORT=1 has in place of the raise.
 CONTROL=1 has neither.
 """
 
