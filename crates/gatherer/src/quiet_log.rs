@@ -16,16 +16,25 @@ pub(crate) struct QuietCheck {
     log: SegmentReader,
     due: Instant,
     check: Option<(Seq, Task<Result<LogEnd>>)>,
+    /// In a quorum, since when the other places have been asked without an answer.
+    unanswered_since: Option<Instant>,
 }
 
 impl QuietCheck {
     pub fn new(log: SegmentReader) -> Self {
-        Self { due: Instant::now() + log.quiet_check_times().0, log, check: None }
+        let due = Instant::now() + log.quiet_check_times().0;
+        Self { log, due, check: None, unanswered_since: None }
     }
 
     /// Notes that the log has grown.
     pub fn postpone(&mut self) {
         (self.due, self.check) = (Instant::now() + self.log.quiet_check_times().0, None);
+        self.unanswered_since = None;
+    }
+
+    /// Until when the log counts as read, if a probe that was sent at `asked` has found its end.
+    pub fn read_until(&self, asked: Instant) -> Instant {
+        self.unanswered_since.map_or(asked, |since| since.min(asked))
     }
 
     /// Notes that `slot` was found free, and looks behind it if that is due.
@@ -33,6 +42,9 @@ impl QuietCheck {
         let may_check = !self.log.has_carriers() || !self.log.home().limits(Priority::ColdRead);
         if self.check.is_none() && Instant::now() >= self.due && may_check {
             self.due = Instant::now() + self.log.quiet_check_times().1;
+            if !self.log.has_carriers() {
+                self.unanswered_since.get_or_insert_with(Instant::now);
+            }
             let log = self.log.clone();
             let check = async move { log.check_quiet(slot).await };
             self.check = Some((slot.seq, self.log.home().env().spawn(check)));
@@ -44,6 +56,11 @@ impl QuietCheck {
         if let Some((seq, task)) = &mut self.check {
             let (seq, examined) = (*seq, task.await);
             self.check = None;
+            if examined.is_ok() {
+                self.unanswered_since = None;
+            } else if self.unanswered_since.is_some() {
+                self.due = self.due.min(Instant::now() + self.log.quiet_check_times().0);
+            }
             match examined {
                 Ok(found @ LogEnd::Carried(_)) => return (seq, found),
                 Ok(found) if !self.log.has_carriers() => return (seq, found),

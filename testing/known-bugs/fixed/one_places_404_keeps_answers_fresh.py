@@ -1,10 +1,7 @@
-"""In a quorum, answers are not `stale` although the gatherer is far behind a log (D7).
+"""In a quorum, answers are `stale` while the gatherer can read a log in only one place (D7).
 
 A replica cannot reach the gatherer's bucket, and saves in the two others. The gatherer cannot read
-the logs there. `gatherer/src/reader.rs` takes the 404 of the one place that it probes for the log's
-end, and `quiet_log.rs` ignores that the check of the others fails. So `unread_ms` stays 0.
-CONTROL=1 lets the gatherer read the logs nowhere, which it does report.
-"""
+the logs there. CONTROL=1 lets it read them nowhere."""
 
 import time
 
