@@ -39,16 +39,19 @@ At first only a key kept two runs apart, and `key_reused` was taken for a receip
 | Option | What goes wrong |
 |---|---|
 | Every run uses up the keys, also with `--keep-counters` | A corrected file has other keys. |
-| `unchanged_since` the read | Each run sends another request, so a later one cannot tell a saved write from a refused one. |
-| **A key, and the condition that the counters are at zero** | A write has only 16 rows, and a busy row needs `--add`. |
+| The same request from every run, with the condition that the counters are at zero | Built, and patched four times. It cannot tell zero from no counter. A refusal uses up the key, and so does asking for it, so a write needed a sequence of keys. `--add` needs another request, and so had another key. |
+| **A kind of key that only a saved write uses up, whatever its conditions** | The replica must know that kind. A write has only 16 rows, and a busy row needs `--add`. |
 
-The request follows from the file alone, so any run can send it again and get its first answer. Only that answer counts as a receipt.
-Where the counters exist at zero, asking could add to them. There a probe goes first, whose conditions contradict each other, and shows whether the key is used at all. It cannot go first always, since it does not find the receipt of a token with other limits.
-If a key is used up and the counters do not exist, they are created under `unchanged_since`, with no receipt.
+The receipt is named by the file, the write's number and its rows, and not by the token. Any request under the key repeats the saved one, so:
 
-The answer names the write's tide. If that is later than the run's first strong read, the write is as good as the run's own, and nothing more is written. Otherwise the rows are compared with the file.
+- Asking is a write whose conditions contradict each other, and uses nothing up.
+- A first write can test `unchanged_since` its own read. That stops a delayed one at any age, also after a load of another file.
+- `--add` has a dated key, and is guarded by that receipt and stores it too. It heeds only a first load's, since another `SECOND` is another addition.
 
-No condition tells a counter at zero from none. So each write follows a read of its rows. One that is held up after that read still counts if a run with `--keep-counters` has loaded its rows meanwhile, and all their tested counters have gone back to zero.
+A replay renews the receipt, since its run goes on to write what the rows lack. The answer names the write's tide. If that is later than the run's first strong read, the write is as good as the run's own, and nothing more is written.
+
+Two customers who load the very same file into the very same rows are one load, unless both give `--add` with different seconds. Keeping them apart would count a load twice when it is finished with another token.
+`--keep-counters` leaves no receipt, so a later `--add` adds to what it has written.
 
 ## A counter in a busy row
 

@@ -4,12 +4,10 @@
 
 **Cause.** The first refusal used up the write's only key. The second run wrote those rows without one, and so left no receipt.
 
-**Fix.** A write has a sequence of keys, and takes the next when one is used up (`bulk/src/load/first.rs`). A search for its receipt ends at the first key that was unused, which the tide of the refusal shows. The path without a receipt is gone.
+**Fix.** A refusal no longer uses up a load's key, and each run renews the receipts that it finds: [the rule](../bulk-writes.md#an-increment-that-two-runs-may-send).
 
 **Test.** `fixed/add_doubles_what_a_second_run_has_loaded.py`.
 
-**Cost.** For each 16 rows, one more request for each earlier run that was refused or had a flag.
-
-**Left.** The first key's refusal expires before the second key's receipt. So `--add` misses the second run if it comes more than `remember` after the first. To look further ahead does not help: asking for a key uses it up, which moves the next write just as far. That needs a request which only reads a receipt.
+**Failed attempt.** A write had a sequence of keys, and took the next when one was used up. The first key's refusal expired before the second key's receipt, which a search then missed.
 
 **Found by** an independent test of the operator's tools.

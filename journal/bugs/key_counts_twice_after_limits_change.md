@@ -14,7 +14,7 @@ The receipt itself stays where earlier releases put it. A proposal is guarded by
 | the write and the token's name | Limited tokens with a name | The same | Likewise. It covers a rotation together with a change of limits. |
 | nothing | Unlimited tokens | Limited ones too | Likewise, if it is of the same write, or from a backup that lacks rows. |
 
-The keys of `load` are a special case. They have a digest of the file, so they never collide by chance. Between a limited and an unlimited token, such a write is replayed and not refused, so that either can finish the other's load.
+Later fixes made [a replay store copies too](replayed_key_counts_again_after_limits_change.md), and [fewer rows guard a proposal](repair_drops_writes_that_share_a_receipts_copy.md).
 
 **The first fix failed**, and was never released. It stored one receipt, under a hash of the key and the rows. An independent test of the clients showed three bugs:
 

@@ -4,12 +4,14 @@
 //! customer's `order-17` could drop or block another's. One row cannot be found in both ways, so a
 //! receipt has copies. Receipts are stored under these names, which must therefore never change.
 
+use std::collections::BTreeSet;
+
 use aws_lc_rs::digest::{Context, SHA256};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
 use serde::Serialize;
-use tidemark_crdt::{AliasKind, WriteKey};
+use tidemark_crdt::{AliasKind, NoticeFrom, Op, WriteKey};
 use tidemark_http::bearer;
 
 use crate::{Grant, file};
@@ -19,56 +21,67 @@ const KEY_HASH_SIZE: usize = 18;
 
 impl Grant {
     /// The key that the database stores for a client's `key`, with its aliases. The request has
-    /// `headers`, and its write has `checksum`.
+    /// `headers`, and its write has `ops` and `checksum`.
     pub fn stored_key(
         &self,
         key: WriteKey,
         headers: &HeaderMap,
+        ops: &[Op],
         checksum: impl FnOnce() -> u64,
     ) -> WriteKey {
+        if key.load_checksum().is_some() {
+            return of_load(&key, ops);
+        }
         // A server that asks for no token heeds it too, since another server may limit it.
         let Some(token) = bearer::in_headers(headers) else { return key };
         let (of_token, checksum) = (renamed(&key, &("token", file::hash(token))), checksum());
         // A token without limits may be acting for any customer, or for none.
-        let of_any_customer = renamed(&key, &("write", checksum));
-        let others = if is_of_load(&key) { AliasKind::Trusted } else { AliasKind::Foreign };
+        let of_limited = renamed(&key, &("write", checksum));
+        let of_unlimited = renamed(&key, &("unlimited", checksum));
         if !self.scope.is_limited() {
-            return key.with_alias(of_token, AliasKind::Own).with_alias(of_any_customer, others);
+            return key
+                .with_alias(&of_token, AliasKind::Own)
+                .with_alias(&of_limited, AliasKind::Foreign)
+                .with_notice(&of_unlimited, NoticeFrom::Proposal);
+        }
+        let stored = renamed(&key, &(&self.scope.tables, &self.scope.prefix))
+            .with_alias(&of_token, AliasKind::Own)
+            .with_alias(&key, AliasKind::Unrelated)
+            .with_alias(&of_unlimited, AliasKind::Foreign)
+            .with_notice(&of_limited, NoticeFrom::AnyWrite);
+        if !self.is_named {
+            return stored;
         }
         // Tokens with one name and different limits may be one customer's, or those of two.
-        let of_name = self.is_named.then(|| renamed(&key, &("name", &self.name, checksum)));
-        let stored = renamed(&key, &(&self.scope.tables, &self.scope.prefix))
-            .with_alias(of_token, AliasKind::Own)
-            .with_alias(of_any_customer, AliasKind::ForOthers)
-            .with_alias(key, others);
-        match of_name {
-            Some(of_name) => stored.with_alias(of_name, AliasKind::Shared),
-            None => stored,
-        }
+        let of_name = renamed(&key, &("name", &self.name, checksum));
+        stored.with_alias(&of_name, AliasKind::Foreign).with_notice(&of_name, NoticeFrom::AnyWrite)
     }
 }
 
-/// Whether `tidemark load` has made `key`. It has a file's digest, so two clients never choose it by
-/// chance, and an operator can finish a customer's load.
-fn is_of_load(key: &WriteKey) -> bool {
+/// A key of `tidemark load` belongs to the rows that it changes. So whoever may write all of them can
+/// finish the load, and nobody else can see or use the key.
+fn of_load(key: &WriteKey, ops: &[Op]) -> WriteKey {
     let text = key.to_string();
-    let name = text.split_once('.').filter(|_| key.born().is_some()).map_or(&*text, |it| it.1);
-    let digest = name.strip_prefix("load/").and_then(|rest| rest.split_once('/'));
-    digest.is_some_and(|(it, _)| it.len() == 32 && it.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    let (_, name) = text.split_once('.').expect("both forms have a dot before their name");
+    let name = hash(&("load", BTreeSet::from_iter(ops.iter().map(|op| &op.row))), name.as_bytes());
+    let stored = key.with_name(&name).expect("a hash is a valid name");
+    if key.born().is_none() {
+        return stored;
+    }
+    let plain = name.parse().expect("a hash is a valid key");
+    stored.with_alias(&plain, AliasKind::Loads).with_notice(&plain, NoticeFrom::AnyWrite)
 }
 
 /// A key with the time and home of `key`, whose name is a hash of `context` and `key`.
 fn renamed(key: &WriteKey, context: &impl Serialize) -> WriteKey {
+    key.with_name(&hash(context, key.receipt_row().as_bytes())).expect("a hash is a valid name")
+}
+
+fn hash(context: &impl Serialize, key: &[u8]) -> String {
     let mut hash = Context::new(&SHA256);
     hash.update(&serde_json::to_vec(context).expect("these are strings and numbers"));
-    hash.update(key.receipt_row().as_bytes());
-    let name = URL_SAFE_NO_PAD.encode(&hash.finish().as_ref()[..KEY_HASH_SIZE]);
-    let own = match (key.born(), key.home()) {
-        (Some(born), Some(home)) => WriteKey::new(born, &format!("{name}@{home}")),
-        (Some(born), None) => WriteKey::new(born, &name),
-        (None, _) => name.parse(),
-    };
-    own.expect("a key stays valid with another name")
+    hash.update(key);
+    URL_SAFE_NO_PAD.encode(&hash.finish().as_ref()[..KEY_HASH_SIZE])
 }
 
 #[cfg(test)]
@@ -84,14 +97,18 @@ mod tests {
             let mut grant = Grant::everything();
             (grant.scope, grant.name, grant.is_named) = (scope.clone(), "acme".into(), true);
             let headers = HeaderMap::from_iter([(AUTHORIZATION, "Bearer x".parse().unwrap())]);
-            let stored = grant.stored_key(key.parse().unwrap(), &headers, || 7);
+            let stored = grant.stored_key(key.parse().unwrap(), &headers, &[], || 7);
             let name = |(row, _)| WriteKey::of_receipt(row).unwrap().to_string();
             Vec::from_iter(stored.receipt_rows().map(name))
         };
         let limited = Scope { tables: Some(["t".into()].into()), prefix: "a/".into() };
         let (of_limits, of_token) = ("2sA6CabhV2bb5ENj5wWWlH0J", "WiRIQdWStJQ6chZm61VXuRX6");
         let (of_any, of_name) = ("Qajj276VBguZu7QqaQREnsaB", "OWRsd6Ss_paJpV3g8XgqgBhx");
-        assert_eq!(names(&limited, "order-17"), [of_limits, of_token, of_any, "order-17", of_name]);
+        let of_root = "0Kcs28pKTLS9fxNNpo6XisyL";
+        assert_eq!(
+            names(&limited, "order-17"),
+            [of_limits, of_token, "order-17", of_root, of_name]
+        );
         assert_eq!(names(&Scope::default(), "order-17"), ["order-17", of_token, of_any]);
         assert_eq!(
             names(&limited, "tidemark:1800000000.x@7")[0],

@@ -1,7 +1,7 @@
 //! Writes that count only if their rows are still as they were read.
 
 use tidemark_api::JsonCondition;
-use tidemark_client::{Client, Code, Condition, Op, RowId, WriteError};
+use tidemark_client::{Client, Code, Condition, Op, RowId, Saved, WriteError};
 use tidemark_crdt::TideNo;
 
 use crate::Error;
@@ -26,7 +26,11 @@ pub(crate) async fn write_if(
     conditions: Vec<Condition>,
     ops: Vec<Op>,
 ) -> Result<Verdict, Error> {
-    match client.write_if(conditions, ops).await {
+    verdict(client.write_if(conditions, ops).await)
+}
+
+pub(crate) fn verdict(answer: Result<Saved, WriteError>) -> Result<Verdict, Error> {
+    match answer {
         Ok(saved) => Ok(Verdict::Saved(saved.seq)),
         Err(WriteError::Refused(tidemark_client::Error::ConditionFailed { index, tide })) => {
             Ok(Verdict::False { index, tide })

@@ -8,23 +8,30 @@ use crate::{Invalid, LogId, Receipt, RowKey, limits};
 /// For this long after a key's `BORN`, its home stores the write without a proposal (rule K4 in
 /// `docs/protocol.md`).
 pub const FAST_PATH_MS: u64 = 3000;
-/// A key with this prefix must be a valid dated key.
+/// A key with this prefix must be a valid dated key, or one of `tidemark load`.
 pub(crate) const DATED_PREFIX: &str = "tidemark:";
 /// `BORN` is stored with this many digits, so that receipts sort by it.
 const BORN_DIGITS: usize = 10;
 const MAX_BORN: u64 = 10u64.pow(BORN_DIGITS as u32) - 1;
+/// The [`WriteKey::load_checksum`] of a load without `--add`.
+const FIRST_LOAD: u64 = 1;
 
 /// Identifies one write, so that it takes effect once however often it is sent.
 ///
 /// A *dated* key is `tidemark:BORN.NAME`, where `BORN` is the Unix second of its first sending. A
 /// client library ends `NAME` with `@HOME`, the log of the replica that it tries first. Any string
 /// of bytes without that prefix is a *plain* key. Two different strings are never the same key.
+///
+/// `tidemark load` sends `tidemark:load.NAME`, which is plain, or `tidemark:add.BORN.NAME`, which is
+/// dated. See [`Self::load_checksum`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteKey {
     born: Option<u64>,
     home: Option<LogId>,
     receipt_row: RowKey,
+    is_of_load: bool,
     aliases: Vec<(RowKey, AliasKind)>,
+    notices: Vec<(RowKey, NoticeFrom)>,
 }
 
 /// Whose receipts are stored under an alias of a key.
@@ -32,21 +39,21 @@ pub struct WriteKey {
 pub enum AliasKind {
     /// Only this client's. One counts as if it were under the key itself.
     Own,
-    /// Those of other clients, whose very same write is known to be this one.
-    Trusted,
-    /// Those of clients that may or may not be this one. The very same write is then refused.
+    /// Those of the very same write, by clients that may or may not be this one. It is then refused.
     Foreign,
-    /// As [`Self::Foreign`], and this client's too.
-    Shared,
-    /// This client's, for those to whom the alias is foreign. It ignores what it finds there.
-    ForOthers,
+    /// As [`Self::Foreign`], and those of their other writes too. So it guards no proposal.
+    Unrelated,
+    /// Those of all loads of one file. One counts unless it is from a run with `--add`.
+    Loads,
 }
 
-impl AliasKind {
-    /// Whether this client's receipt is stored under the alias.
-    pub fn gets_copy(self) -> bool {
-        !matches!(self, Self::Trusted | Self::Foreign)
-    }
+/// Which writes leave a *notice*: a copy of their receipt that only other clients look for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoticeFrom {
+    /// Every write.
+    AnyWrite,
+    /// Only a proposal, since the notice only serves to have a concurrent proposal dropped.
+    Proposal,
 }
 
 fn malformed(why: &str) -> Invalid {
@@ -76,7 +83,12 @@ impl WriteKey {
         });
         let receipt_row =
             RowKey::of_dated_receipt(format_args!("{born:0BORN_DIGITS$}{zeros}.{name}"));
-        Ok(Self { born: Some(born), home: home.transpose()?, receipt_row, aliases: Vec::new() })
+        Ok(Self { born: Some(born), home: home.transpose()?, ..Self::plain(receipt_row) })
+    }
+
+    fn plain(receipt_row: RowKey) -> Self {
+        let (aliases, notices) = Default::default();
+        Self { born: None, home: None, receipt_row, is_of_load: false, aliases, notices }
     }
 
     /// The key of either kind that a client has sent as `bytes`.
@@ -86,11 +98,16 @@ impl WriteKey {
             let why = format!("an idempotency key has 1 to {max} bytes, and this one has {length}");
             return Err(Invalid::Malformed(why));
         }
-        if let Some(dated) = bytes.strip_prefix(DATED_PREFIX.as_bytes()) {
-            return Self::parse_dated(&String::from_utf8_lossy(dated));
-        }
-        let receipt_row = RowKey::of_plain_receipt(bytes);
-        Ok(Self { born: None, home: None, receipt_row, aliases: Vec::new() })
+        let Some(rest) = bytes.strip_prefix(DATED_PREFIX.as_bytes()) else {
+            return Ok(Self::plain(RowKey::of_plain_receipt(bytes)));
+        };
+        let rest = String::from_utf8_lossy(rest);
+        let of_load = match rest.split_once('.') {
+            Some(("load", _)) => Self::plain(RowKey::of_plain_receipt(bytes)),
+            Some(("add", dated)) if !dated.contains('@') => Self::parse_dated(dated)?,
+            _ => return Self::parse_dated(&rest),
+        };
+        Ok(Self { is_of_load: true, ..of_load })
     }
 
     /// The key whose receipt is `row`, if there is such a key.
@@ -132,13 +149,44 @@ impl WriteKey {
         &self.receipt_row
     }
 
+    /// What the receipt has in place of the request's checksum, if `tidemark load` has sent the key.
+    ///
+    /// Such a key stands for some rows of a file, which runs write with different conditions. So any
+    /// request is a repeat of the one that was saved, and a refusal leaves no receipt.
+    pub fn load_checksum(&self) -> Option<u64> {
+        self.is_of_load.then(|| self.born.map_or(FIRST_LOAD, |born| FIRST_LOAD + 1 + born))
+    }
+
+    /// A key of the same kind, time and home, with another name.
+    pub fn with_name(&self, name: &str) -> Result<Self, Invalid> {
+        let key = match (self.born, self.home) {
+            (Some(born), Some(home)) => Self::new(born, &format!("{name}@{home}")),
+            (Some(born), None) => Self::new(born, name),
+            (None, _) => name.parse(),
+        };
+        Ok(Self { is_of_load: self.is_of_load, ..key? })
+    }
+
     /// Adds a key under which an earlier attempt of the same write may have been stored. It must have
-    /// the same time and home.
+    /// the same home.
     #[must_use]
-    pub fn with_alias(mut self, alias: Self, kind: AliasKind) -> Self {
-        assert_eq!((self.born, self.home), (alias.born, alias.home), "one wait covers all aliases");
-        self.aliases.push((alias.receipt_row, kind));
+    pub fn with_alias(mut self, alias: &Self, kind: AliasKind) -> Self {
+        assert_eq!(self.home, alias.home, "one wait covers all aliases");
+        self.aliases.push((alias.receipt_row.clone(), kind));
         self
+    }
+
+    /// Adds a key under which other clients look for this write.
+    #[must_use]
+    pub fn with_notice(mut self, notice: &Self, from: NoticeFrom) -> Self {
+        self.notices.push((notice.receipt_row.clone(), from));
+        self
+    }
+
+    /// The rows in which a write leaves a notice.
+    pub fn notice_rows(&self, is_proposal: bool) -> impl Iterator<Item = &RowKey> {
+        let applies = move |from| is_proposal || from == NoticeFrom::AnyWrite;
+        self.notices.iter().filter(move |(_, from)| applies(*from)).map(|(row, _)| row)
     }
 
     /// The receipt's row, and then those of the aliases.
@@ -158,14 +206,14 @@ impl WriteKey {
         for (index, ((_, kind), receipt)) in self.receipt_rows().zip(found).enumerate() {
             let Some(receipt) = receipt else { continue };
             let refuses = match kind {
-                AliasKind::Own | AliasKind::Trusted if is_same(receipt.checksum) => {
+                AliasKind::Own if is_same(receipt.checksum) => return Some((index, receipt)),
+                AliasKind::Loads if receipt.checksum == FIRST_LOAD => {
                     return Some((index, receipt));
                 }
+                _ if receipt.checksum == Receipt::NO_WRITE => true,
                 AliasKind::Own => true,
-                AliasKind::Trusted | AliasKind::Foreign | AliasKind::Shared => {
-                    is_same(receipt.checksum) || receipt.checksum == Receipt::NO_WRITE
-                }
-                AliasKind::ForOthers => false,
+                AliasKind::Foreign | AliasKind::Unrelated => is_same(receipt.checksum),
+                AliasKind::Loads => false,
             };
             if refuses {
                 refusal.get_or_insert((index, Receipt { checksum: Receipt::NO_WRITE, ..receipt }));

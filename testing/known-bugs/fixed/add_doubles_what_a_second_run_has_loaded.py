@@ -8,10 +8,6 @@ Promise O19, and docs/files.md: `--add` "leaves out what a run of the same file 
    and stops in the same way further on.
 3. The operator finishes with `--add`.
 
-Cause: the refusal in step 1 uses up the write's key. So step 2 takes `write_missing`
-(`First::Refused` in crates/bulk/src/load/mod.rs), which leaves no receipt, and `survey_write` takes
-those 16 rows for not loaded. For the same reason, a step 2 that is killed cannot be run again.
-
 CONTROL=1 leaves step 1 out.
 """
 

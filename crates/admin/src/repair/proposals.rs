@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::{Tide, TideId};
-use tidemark_crdt::{Change, LogId, RowKey, TideNo, Write};
+use tidemark_crdt::{Change, Decision, LogId, Receipt, RowKey, TideNo, Write};
 
 use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
 use crate::walk::Walk;
@@ -37,7 +37,7 @@ pub(super) async fn retain_accepted<'a>(
         write.rows().for_each(|row| writers.entry(row).or_default().push(at));
     }
     let has_rival = |at: usize| {
-        let mut others = guards(writes[at].1).filter_map(|row| writers.get(row)).flatten();
+        let mut others = writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
         others.any(|&other| may_have_beaten(writes, other, at))
     };
     // A write sees a proposal only through its tide, so in one tide the two would be concurrent.
@@ -54,42 +54,71 @@ pub(super) async fn retain_accepted<'a>(
             }
         })
     };
-    let (mut kept, mut receipts, mut undecided) = (Vec::new(), BTreeSet::new(), Vec::new());
+    let (mut kept, mut counted, mut undecided) = (Vec::new(), Counted::default(), Vec::new());
+    for (_, write) in writes.iter().filter(|(_, it)| !it.is_proposal() || is_shown(it)) {
+        counted.insert(write);
+    }
     for (at, &(log, write)) in writes.iter().enumerate() {
-        if !write.is_proposal() {
+        if !write.is_proposal() || is_shown(write) {
             kept.push((log, write));
-        } else if !is_shown(write)
-            && (write.checked < before.known_after || has_rival(at) || would_overrule(write))
-        {
+        } else if write.checked < before.known_after || has_rival(at) || would_overrule(write) {
             undecided.push(write);
-        } else if receipt_row(write).is_none_or(|row| receipts.insert(row)) {
+        } else if counted.insert(write) {
             kept.push((log, write));
         }
     }
     *writes = kept;
-    undecided
-        .retain(|it| !it.ops.is_empty() && receipt_row(it).is_some_and(|it| receipts.insert(it)));
+    undecided.retain(|it| !it.ops.is_empty() && receipt(it).is_some() && counted.insert(it));
     Ok(undecided)
 }
 
-fn guards(write: &Write) -> impl Iterator<Item = &RowKey> {
-    write.guard_row().into_iter().chain(&write.commit_mode.guards)
+/// The rows of the receipts that some writes leave, each with its checksum.
+#[derive(Default)]
+struct Counted<'a>(BTreeSet<(&'a RowKey, u64)>);
+
+impl<'a> Counted<'a> {
+    /// Adds `write`, unless it would have found the receipt of another attempt here.
+    fn insert(&mut self, write: &'a Write) -> bool {
+        let Some(&Receipt { checksum, .. }) = receipt(write).filter(|_| !is_copy(write)) else {
+            return true;
+        };
+        let is_new = !write.guards().any(|row| self.0.contains(&(row, checksum)));
+        if is_new {
+            self.0.extend(write.commit_mode.receipts().map(|(row, _)| (row, checksum)));
+        }
+        is_new
+    }
 }
 
-fn receipt_row(write: &Write) -> Option<&RowKey> {
-    write.commit_mode.receipt.as_ref().map(|(row, _)| row)
+fn receipt(write: &Write) -> Option<&Receipt> {
+    write.commit_mode.receipt.as_ref().map(|(_, receipt)| receipt)
+}
+
+/// Whether `write` only stores again that another was saved.
+fn is_copy(write: &Write) -> bool {
+    let is_saved =
+        |it: &Receipt| matches!(it.decision, Decision::SavedInTide(_) | Decision::SavedAtHome(_));
+    write.ops.is_empty() && receipt(write).is_some_and(is_saved)
+}
+
+/// Whether a receipt of `write` would have `other` dropped, or `other` is no proposal.
+fn excludes(write: &Write, other: &Write) -> bool {
+    !other.is_proposal()
+        || write.commit_mode.receipts().any(|(row, _)| other.guards().any(|guard| guard == row))
 }
 
 /// Whether the write at `rival`, which touches a guard of the proposal at `at`, may have kept it
 /// from taking effect.
 fn may_have_beaten(writes: &Writes<'_>, rival: usize, at: usize) -> bool {
     let ((rival_log, write), (log, proposal)) = (writes[rival], writes[at]);
-    if let (Some((row, one)), Some((other_row, other))) =
-        (&write.commit_mode.receipt, &proposal.commit_mode.receipt)
-        && row == other_row
+    if let (Some(one), Some(other)) = (receipt(write), receipt(proposal))
+        && excludes(write, proposal)
+        && excludes(proposal, write)
     {
-        // Of two attempts with the same effect, either can stand for the one that was accepted.
-        return (one.checksum, one.decision) != (other.checksum, other.decision);
+        // Of two attempts with the same effect, either can stand for the one that was accepted. And a
+        // load's receipt is renewed only after that.
+        let is_renewal = is_copy(write) && proposal.commit_mode.receipts().count() == 1;
+        return one.checksum != other.checksum || one.decision != other.decision && !is_renewal;
     }
     match write.is_proposal() {
         _ if rival_log != log => true,
@@ -141,6 +170,6 @@ impl Before {
     /// Whether `write` is a proposal that was dropped, whatever the lost tides held.
     fn has_dropped(&self, write: &Write) -> bool {
         let is_touched = |row| self.touched.get(row).is_some_and(|&tide| tide > write.checked);
-        write.is_proposal() && (write.checked < self.term_after || guards(write).any(is_touched))
+        write.is_proposal() && (write.checked < self.term_after || write.guards().any(is_touched))
     }
 }

@@ -5,25 +5,32 @@
 //! 2. [`survey()`] reads the live rows, and refuses a load that might count twice or have a row deleted.
 //! 3. [`load`] writes.
 //!
-//! Only an increment must not be repeated. Without `--add` it is sent only with a condition, which fails
-//! once any run has made it (`first`, `missing`). A counter that exists refuses the load, unless a
-//! receipt shows that this file's write was saved. If that was before this run began, the rows may have
-//! changed since, and are compared with the file.
+//! Only an increment must not be repeated. Each write of a file has one receipt, whatever the run's
+//! token, and that exists only if the write was saved. An increment is made in one of two ways:
+//!
+//! - to a counter that a read has not found, on the condition that its row is unchanged since (`first`,
+//!   `missing`);
+//! - with `--add`, if there is no receipt of a first load, nor of this addition.
+//!
+//! If the write was saved before this run began, the rows may have changed since, and are compared with
+//! the file.
 
 mod file;
 mod first;
 mod missing;
 mod survey;
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidemark_client::{Client, Code, RowId, WriteError, WriteOptions};
 use tidemark_crdt::TideNo;
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
 use self::file::batches;
 pub use self::file::{Checked, check};
-use self::first::{cancel_first, probe, write_first};
+use self::first::write_first;
 use self::missing::write_missing;
 pub use self::survey::{Surveyed, survey};
 use crate::Error;
@@ -46,6 +53,16 @@ pub enum Existing {
     Keep,
     /// Add to it. The writes' keys are dated with this Unix second, so a late repeat is rejected.
     Add(u64),
+}
+
+impl Existing {
+    /// The key of the write with this `number`, of the file with `digest`. A replica knows these forms.
+    fn key(self, digest: u128, number: u64) -> String {
+        match self {
+            Self::Add(born) => format!("tidemark:add.{born}.{digest:032x}/{number}"),
+            Self::Refuse | Self::Keep => format!("tidemark:load.{digest:032x}/{number}"),
+        }
+    }
 }
 
 /// What a load has done.
@@ -78,11 +95,13 @@ pub async fn default_window(client: &Client) -> u64 {
 /// A write with a plain key waits for a tide, so many must be in flight. They take at most `window`
 /// bytes of the replica's memory. A replica that has no room refuses other clients' writes too.
 pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Result<Loaded, Error> {
-    let Surveyed { client, began, file: Checked { rows, digest, mut counts, .. }, existing, made } =
+    let Surveyed { client, began, file: Checked { rows, digest, mut counts, .. }, existing } =
         surveyed;
     let rows = rows.into_rows().map_err(Error::Temp)?.inspect(|_| on_row());
     let mut writes = batches(rows).zip(0u64..);
     let (mut in_flight, mut memory, mut size) = (JoinSet::new(), 0, 0);
+    // The parts of a large row take turns, since each would fail the others' conditions.
+    let (mut first_row, mut turn) = (None, Arc::<Mutex<()>>::default());
     loop {
         while memory < window.max(1)
             && size < MAX_BODIES_SIZE
@@ -90,11 +109,15 @@ pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Resul
             && let Some((ops, number)) = writes.next()
         {
             let (ops, client) = (ops?, client.clone());
-            let (key, is_made) = (plain_key(digest, number), made.contains(&number));
+            let (key, row) = (existing.key(digest, number), &ops.rows[0].0);
+            if first_row.replace(row.clone()).as_ref() != Some(row) {
+                turn = Arc::default();
+            }
+            let turn = turn.clone();
             let taken = (ops.memory(), ops.size());
             (memory, size) = (memory + taken.0, size + taken.1);
             in_flight.spawn(async move {
-                (taken, write(client, ops, key, existing, is_made, began).await)
+                (taken, write(client, ops, key, existing, &turn, began).await)
             });
         }
         let Some(joined) = in_flight.join_next().await else { return Ok(counts) };
@@ -108,44 +131,24 @@ pub async fn load(surveyed: Surveyed, window: usize, on_row: impl Fn()) -> Resul
     }
 }
 
-/// A replica recognises this form, and lets a limited and an unlimited token share such a key.
-fn plain_key(digest: u128, number: u64) -> String {
-    format!("load/{digest:032x}/{number}")
-}
-
-/// Makes a write, unless a tide up to `began` has it, or it `is_made` by the survey. Then only what is
-/// missing is written, and the result says how many counters differ from the file's.
+/// Makes a write, unless a tide up to `began` has it. Then only what is missing is written, and the
+/// result says how many counters differ from the file's.
 async fn write(
     mut client: Client,
     ops: Ops,
     key: String,
     existing: Existing,
-    is_made: bool,
+    turn: &Mutex<()>,
     began: TideNo,
 ) -> Result<Option<u64>, Error> {
     if !ops.counts() {
         return Ok(client.write(encode(&ops.rows)).await.map(|_| None)?);
     }
+    let _turn = turn.lock().await;
     let saved_in = match existing {
-        Existing::Keep => {
-            cancel_first(&mut client, &ops, key).await?;
-            None
-        }
-        Existing::Add(born) => {
-            add(&mut client, &ops, format!("tidemark:{born}.{key}"), is_made).await?
-        }
-        Existing::Refuse if is_made => None,
-        Existing::Refuse => match write_first(&mut client, &ops, &key).await? {
-            Some(tide) => Some(tide),
-            None => {
-                let RowId { table, key } = &ops.rows[0].0;
-                return Err(Error::InDoubt(format!(
-                    "the row {key:?} of {table}, or one of the next in the file, changes too often \
-                     to be given a counter safely. Finish the load with --add {}",
-                    now_s()
-                )));
-            }
-        },
+        Existing::Keep => None,
+        Existing::Add(_) => Some(add(&mut client, &ops, key).await?),
+        Existing::Refuse => Some(write_first(&mut client, &ops, &key).await?),
     };
     // Whichever attempt or run has saved it since this one began, what followed it must stay.
     if saved_in.is_some_and(|tide| tide > began) {
@@ -154,22 +157,16 @@ async fn write(
     write_missing(client, ops.rows).await.map(Some)
 }
 
-/// Makes a write once under the dated `key`, and returns its tide. There is none if a run without
-/// `--add` has made it.
-async fn add(
-    client: &mut Client,
-    ops: &Ops,
-    key: String,
-    is_made: bool,
-) -> Result<Option<TideNo>, Error> {
-    if is_made {
-        // That run's receipt expires first, so this key is used up in its place.
-        return probe(client, &ops.ids(), Some(key)).await.map(|_| None);
-    }
+/// Makes a write under the dated `key`, unless a receipt shows that it is made, and returns its tide.
+async fn add(client: &mut Client, ops: &Ops, key: String) -> Result<TideNo, Error> {
     let how = WriteOptions { key: Some(key), ..WriteOptions::default() };
     match client.write_with(encode(&ops.rows), how).await {
-        Ok(saved) => Ok(Some(saved.seq)),
-        Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => Ok(None),
+        Ok(saved) => Ok(saved.seq),
+        Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => Err(Error::InDoubt(
+            "this file was loaded before the database was restored from a backup that lacks rows. \
+             Finish that load with --keep-counters, or add the file again once `remember` has passed"
+                .into(),
+        )),
         Err(WriteError::KeyExpired(_)) => Err(Error::InDoubt(
             "the time of --add is older than the database's `remember`, so nothing shows which \
              counters an earlier run has added to. Compare them with the file, and load the rows \

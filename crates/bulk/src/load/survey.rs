@@ -1,6 +1,5 @@
 //! The second pass, which finds what only the database can say against a load. It changes no row.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,8 +8,8 @@ use tidemark_crdt::{Change, DEADLINE_FIELD, Json, TideNo};
 use tidemark_formats::Spool;
 
 use super::file::batches;
-use super::first::{First, ask, existing_counter, probe, use_up};
-use super::{Checked, Existing, plain_key, unexplained};
+use super::first::{ask, existing_counter};
+use super::{Checked, Existing, unexplained};
 use crate::ops::{Ops, is_due};
 use crate::{Error, live};
 
@@ -25,8 +24,6 @@ pub struct Surveyed {
     pub(super) began: TideNo,
     pub(super) file: Checked,
     pub(super) existing: Existing,
-    /// The numbers of the writes that are known to have been made.
-    pub(super) made: BTreeSet<u64>,
 }
 
 /// Fails if the token may not write all rows, if a counter might count twice, or if a live row would get
@@ -41,41 +38,40 @@ pub async fn survey(
     // A token's limit is a prefix, which all keys have if the first and the last do.
     let probes = stream::iter(&file.bounds).map(|row| {
         let mut client = client.clone();
-        async move { probe(&mut client, std::slice::from_ref(row), None).await }
+        async move { ask(&mut client, std::slice::from_ref(row), None).await }
     });
     probes.buffer_unordered(READ_CONCURRENCY).try_for_each(async |_| Ok(())).await?;
     let began = client.fields(&file.bounds[0], None, 1, Pull::Strong).await?.version.tide;
 
-    let (mut copy, mut made) = (Spool::new(temp).map_err(Error::Temp)?, BTreeSet::new());
+    let mut copy = Spool::new(temp).map_err(Error::Temp)?;
     let rows = file.rows.into_rows().map_err(Error::Temp)?;
     let rows = rows.map(|row| row.and_then(|row| copy.push(&row).map(drop).map(|()| row)));
     let surveys = stream::iter(batches(rows).zip(0..)).map(|(ops, number)| {
-        let (client, key) = (client.clone(), plain_key(file.digest, number));
-        async move { Ok((number, survey_write(client, ops?, key, existing, now_ms).await?)) }
+        let (client, key) = (client.clone(), existing.key(file.digest, number));
+        async move { survey_write(client, ops?, key, existing, now_ms).await }
     });
-    let record = |(number, (is_made, overdue))| {
-        made.extend(Some(number).filter(|_| is_made));
+    let record = |overdue| {
         file.counts.overdue += overdue;
         std::future::ready(Ok::<_, Error>(()))
     };
     surveys.buffer_unordered(READ_CONCURRENCY).try_for_each(record).await?;
-    Ok(Surveyed { client, began, file: Checked { rows: copy, ..file }, existing, made })
+    Ok(Surveyed { client, began, file: Checked { rows: copy, ..file }, existing })
 }
 
-/// Whether the write has been made under `key`, and how many of its rows are overdue.
+/// Checks the write that has `key`, and returns how many of its rows are overdue.
 async fn survey_write(
     mut client: Client,
     ops: Ops,
     key: String,
     existing: Existing,
     now_ms: u64,
-) -> Result<(bool, u64), Error> {
+) -> Result<u64, Error> {
     let counts = existing != Existing::Keep && ops.counts();
     let mut changes = ops.rows.iter().flat_map(|(_, changes)| changes);
     if !counts && !changes.any(|it| passed_deadline(it, now_ms).is_some()) {
-        return Ok((false, 0));
+        return Ok(0);
     }
-    let ((found, tide), mut overdue) = (live::read(&mut client, &ops.ids()).await?, 0);
+    let (found, mut overdue) = (live::read(&mut client, &ops.ids()).await?.0, 0);
     for ((id, changes), row) in ops.rows.iter().zip(&found) {
         let deadline = changes.iter().find_map(|change| passed_deadline(change, now_ms));
         overdue += u64::from(deadline.is_some());
@@ -88,21 +84,14 @@ async fn survey_write(
             )));
         }
     }
-    if !counts {
-        return Ok((false, overdue));
-    }
-    let Some((row, field)) = existing_counter(&ops.rows, &found) else {
-        if existing != Existing::Refuse {
-            // `--add` writes under another key, so nothing may be saved under this one any more.
-            use_up(&mut client, &ops, &key, tide).await?;
-        }
-        return Ok((false, overdue));
-    };
-    let is_made = matches!(ask(&mut client, &ops, &key, &found, tide).await?, First::Saved(_));
-    if !is_made && existing == Existing::Refuse {
+    // Asking also keeps the receipt from expiring during this run, so `--add` asks too.
+    if let Some((row, field)) = existing_counter(&ops.rows, &found).filter(|_| counts)
+        && ask(&mut client, &ops.ids(), Some(&key)).await?.is_none()
+        && existing == Existing::Refuse
+    {
         return Err(unexplained(row, field));
     }
-    Ok((is_made, overdue))
+    Ok(overdue)
 }
 
 fn passed_deadline(change: &Change, now_ms: u64) -> Option<&Json> {

@@ -54,7 +54,9 @@ impl RecentKeys {
         let keys = self.fast.get(&key.born())?;
         let found = || key.receipt_rows().map(|(row, _)| keys.get(row));
         let (index, receipt) = key.choose_receipt(found().map(|it| Some(it?.1)), is_same)?;
-        found().nth(index)?.map(|&(position, _, at)| (position, receipt, at))
+        // A copy may be in a later segment.
+        let position = found().flatten().map(|it| it.0).max()?;
+        found().nth(index)?.map(|&(_, _, at)| (position, receipt, at))
     }
 
     /// Whether the fast path has stored a receipt in `row`, which is one of the open `key`'s.
@@ -65,13 +67,12 @@ impl RecentKeys {
     pub fn add_to_own_log(
         &mut self,
         key: &WriteKey,
-        copies: Vec<RowKey>,
+        rows: Vec<RowKey>,
         position: Position,
         receipt: Receipt,
     ) {
-        let rows = copies.into_iter().chain([key.receipt_row().clone()]);
         let write = (position, receipt, Instant::now());
-        self.fast.entry(key.born()).or_default().extend(rows.map(|row| (row, write)));
+        self.fast.entry(key.born()).or_default().extend(rows.into_iter().map(|row| (row, write)));
     }
 
     /// The log for the next segment to name, because a write waits for `home`, unless that was done

@@ -120,7 +120,8 @@ pub async fn write(
         timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
         let options = input.admit(replica, RequestKind::Write, &params).await?;
         let checksum = || write_checksum(&batch);
-        let key = key.map(|key| input.grant.stored_key(key, &input.head.headers, checksum));
+        let key =
+            key.map(|key| input.grant.stored_key(key, &input.head.headers, batch.ops(), checksum));
         let write = Admitted { batch, key, options, arrival, may_be_old };
         save(replica, input, write, shutdown).await
     }

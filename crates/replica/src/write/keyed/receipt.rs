@@ -1,6 +1,5 @@
 //! Finding the receipt of an attempt's key, and keeping that knowledge current as tides arrive.
 
-use tidemark_bucket::format::Features;
 use tidemark_crdt::{Dot, ElementRange, KeyWindow, LogId, Receipt, Row, RowKey};
 use tokio::time::Instant;
 
@@ -19,29 +18,13 @@ pub(super) enum ReceiptLookup {
     Found(Receipt),
 }
 
-fn unexpired(row: &Row, window: &KeyWindow) -> Option<Receipt> {
+pub(super) fn unexpired(row: &Row, window: &KeyWindow) -> Option<Receipt> {
     Receipt::from_row(row).filter(|receipt| !receipt.has_expired(window))
 }
 
 impl KeyedAttempt<'_> {
     fn receipt_rows(&self) -> impl Iterator<Item = &RowKey> {
         self.key.receipt_rows().map(|(row, _)| row)
-    }
-
-    /// The aliases that get a copy of a new receipt. Those that have one are left out, since two
-    /// receipts of a dated key would be added up.
-    pub(super) fn rows_for_copies(&self, state: &State, is_fast: bool) -> Vec<RowKey> {
-        if !state.manifest().features.contains(Features::RECEIPT_COPIES) {
-            return Vec::new();
-        }
-        let is_taken = |index: usize, row| match &self.looked_up {
-            Some((rows, _)) if !is_fast => unexpired(&rows[index], &state.header().keys).is_some(),
-            _ => state.recent_keys().has_receipt(self.key, row),
-        };
-        (self.key.receipt_rows().enumerate().skip(1))
-            .filter(|&(index, (row, kind))| kind.gets_copy() && !is_taken(index, row))
-            .map(|(_, (row, _))| row.clone())
-            .collect()
     }
 
     /// Fetches the receipt's row, and those of the aliases.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tidemark_crdt::{Batch, Change, Condition, Json, Precondition, Test};
+use tidemark_crdt::{Batch, Change, Condition, Json, Precondition, Receipt, Test};
 use tidemark_index::encode_number;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -17,8 +17,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub(super) struct Checksums {
     /// For a new receipt.
     pub stored: u64,
-    /// What a replica would store if the feature "decimals by value" were the other way.
-    other: u64,
+    /// What a replica would store if the feature "decimals by value" were the other way. `None` if
+    /// every write under the key is the same.
+    other: Option<u64>,
 }
 
 impl Checksums {
@@ -31,13 +32,21 @@ impl Checksums {
         });
         let by_value = if has_decimal { request_hash(batch, &mut decimal_hash) } else { by_text };
         match has_decimal && has_decimals_by_value() {
-            true => Self { stored: by_value, other: by_text },
-            false => Self { stored: by_text, other: by_value },
+            true => Self { stored: by_value, other: Some(by_text) },
+            false => Self { stored: by_text, other: Some(by_value) },
         }
     }
 
+    /// For a key whose [`tidemark_crdt::WriteKey::load_checksum`] is `stored`.
+    pub fn of_load(stored: u64) -> Self {
+        Self { stored, other: None }
+    }
+
     pub fn contains(self, checksum: u64) -> bool {
-        checksum == self.stored || checksum == self.other
+        match self.other {
+            Some(other) => checksum == self.stored || checksum == other,
+            None => checksum != Receipt::NO_WRITE,
+        }
     }
 }
 

@@ -130,3 +130,41 @@ async fn a_load_adds_to_the_counter_of_a_row_that_never_rests() {
     assert_eq!(db.get("000003").await["n"], 6);
     assert!(!writer.is_finished());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_and_an_addition_at_once_count_once() {
+    let db = Database::start("--history 0", other()).await;
+    std::fs::write(db.operator.cluster.dir().join("input"), fives(ROWS)).unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let add = format!("{} --add {now}", db.load().replace(ADMIN, LIMITED));
+    for load in [db.load(), add].map(|line| db.spawn(&line)) {
+        let output = load.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    assert_eq!(db.count(5), ROWS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_second_of_add_counts_once_whatever_the_token() {
+    let db = Database::start("--history 0", other()).await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for token in [ADMIN, LIMITED] {
+        for second in [now - 1, now] {
+            let add = format!("{} --add {second}", db.load().replace(ADMIN, token));
+            db.operator.succeeds(&add, &fives(40));
+        }
+    }
+    db.operator.succeeds(&db.load(), &fives(40));
+    assert_eq!(db.count(10), 40);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_takes_many_writes_gets_each_counter_once() {
+    let db = Database::start("--history 0", other()).await;
+    let counters = Value::from_iter((0..8000).map(|n| (format!("c{n}"), 77)));
+    let input = file(alike(1, json!({"counters": counters})));
+    for _ in 0..2 {
+        db.operator.succeeds(&db.load(), &input);
+        assert_eq!(db.export().matches(":77").count(), 8000);
+    }
+}

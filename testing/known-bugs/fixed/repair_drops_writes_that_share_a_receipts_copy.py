@@ -1,9 +1,6 @@
-"""`repair` of lost tides drops a saved keyed write, although its segment is there, if another write
-in those tides has a receipt under one of its aliases (B2, K1).
+"""`repair` of lost tides keeps the writes that tokens with different limits made under one key.
 
-Two customers send the same increment under `order-17`, seconds apart, and both are saved. The
-first has stored a copy under the hash of the write, which only guards the second.
-`may_have_beaten` in admin/src/repair/proposals.rs takes them for rivals, so neither is kept.
+Two customers send the same increment under `order-17`, seconds apart, and both are saved.
 
 CASE=limits: one token with two sets of limits sends one write to two replicas at once.
 CASE=root: an unlimited and a limited token send different writes under one key. CONTROL=1 gives

@@ -1,9 +1,6 @@
-"""A delayed write of `load` repeats what another run has loaded, if one has a limited token and the
-other an unlimited one (O19; docs/access.md: `load` can go on from one to the other, or back).
+"""A delayed write of `load` does not repeat what a run with another token has loaded (O19).
 
-The second run uses up the key with another request (`cancel_first` in bulk/src/load/first.rs).
-But under a `Trusted` alias, `choose_receipt` in crdt/src/write_key.rs ignores the receipt of
-another request. REVERSE=1 swaps the tokens. CONTROL=1 gives both runs the same.
+REVERSE=1 swaps the tokens. CONTROL=1 gives both runs the same.
 """
 
 import os

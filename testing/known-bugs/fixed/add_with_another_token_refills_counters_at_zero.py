@@ -1,11 +1,7 @@
-"""`load --add` repeats what a plain `load` of the same file has written, if the counters are back
-at zero, and one run has a limited token and the other an unlimited one (O19; docs/access.md:
-`load` can go on from one to the other, or back).
+"""`load --add` leaves out what a plain `load` of the same file has written, although the counters
+are back at zero, and one run has a limited token and the other an unlimited one (O19).
 
-`ask` in bulk/src/load/first.rs probes the key with another request, and expects `key_reused`.
-But under a `Trusted` alias, `choose_receipt` in crdt/src/write_key.rs ignores the receipt of
-another request. REVERSE=1 swaps the tokens. CONTROL=1 gives both runs the same. LEFT=1 leaves
-one in stock.
+REVERSE=1 swaps the tokens. CONTROL=1 gives both runs the same. LEFT=1 leaves one in stock.
 """
 
 import os

@@ -1,15 +1,12 @@
-"""One token sends a write twice, and it counts again, if its first attempt was a replay (K1).
+"""A key survives a change of its token, and then of that token's limits (K1).
 
-docs/access.md: two requests share keys if "they have the same token". A write is saved with an
-old token, and replayed with its replacement, which has equal limits. Then the replacement's
-limits are widened, and it sends the write once more. A replay stores no copy under the hash of
-its token (`Step::Found` in replica/src/write/keyed/step.rs), so nothing is found. CONTROL=1
-leaves out the old token.
+A write is saved with an old token, and replayed with its replacement, which has equal limits. Then
+the replacement's limits are widened, and it sends the write once more. CONTROL=1 leaves out the
+old token.
 
-CASE=expiry: two customers send the same write under one key. Only the first gets a copy under
-the hash of the write (`rows_for_copies`). That expires before the second's receipt, so a repeat
-of the second's by an unlimited token counts, where `key_reused` is promised. CONTROL=1 leaves
-out the first.
+CASE=expiry: two customers send the same write under one key. A repeat of the second's by an
+unlimited token is refused, also once the first's receipt has expired. CONTROL=1 leaves out the
+first.
 """
 
 import os
@@ -32,8 +29,8 @@ a = rig.replica("a", "us-east", f"--token-file={narrow}").ready()
 b = rig.replica("b", "us-east", f"--token-file={wide}").ready()
 
 
-def send(replica, token):
-    headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": "order-17"}
+def send(replica, token, key="order-17"):
+    headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": key}
     body = {"ops": [op("incr", "k", "n", by=1)]}
     status, answer = replica.api("POST", "/v1/write?timeout_ms=25000", body, 30, headers)
     print(token[0], status, answer.get("code"), "replayed:", answer.get("replayed"))
@@ -48,10 +45,13 @@ if os.environ.get("CASE") == "expiry":
     send(a, ROOT)
     expected = 1 if CONTROL else 2
 else:
-    premise(CONTROL or send(a, OLD) == 200, "the write is saved")
-    premise(send(a, NEW) == 200, "the replacement is told that it is saved")
-    send(b, NEW)
-    expected = 1
+    forms = "plain", "tidemark:{}.dated", "tidemark:{}.x@" + str(a.api("GET", "/readyz")[1]["home"])
+    for form in forms:
+        key = form.format(int(time.time()))
+        premise(CONTROL or send(a, OLD, key) == 200, "the write is saved")
+        premise(send(a, NEW, key) == 200, "the replacement is told that it is saved")
+        send(b, NEW, key)
+    expected = len(forms)
 status, answer = a.get("k", "pull=strong", headers={"Authorization": f"Bearer {ROOT}"})
 premise(status == 200, "a read")
 count = answer["row"]["counters"]["n"]

@@ -1,9 +1,6 @@
-"""`load --add` and a plain `load` of the same file that overlap both succeed, and it counts twice.
+"""`load --add` and a plain `load` of the same file count once, although they overlap (O19).
 
-Breaks O19 and docs/files.md: `--add` "leaves out what a run of the same file has written". Its
-survey uses up the plain run's key. That run then goes on under its next key (`write_first` in
-bulk/src/load/first.rs), and the write of `--add` has no condition. A relay fixes the order here.
-CONTROL=1 lets the plain run end first.
+A relay fixes the order. CONTROL=1 lets the plain run end first.
 """
 
 import os
