@@ -32,4 +32,4 @@ It can then call old rows fresh until it can list, but it cannot begin a history
 
 **Left.** If the old tide is put back as well, or the manifest is from before the first snapshot, GET shows a whole rollback.
 
-An independent test of the fix found that no replica started on a restored database while LIST failed, since its first tide is never stored either. Such a tide is now known by its empty lineage (`fixed/restored_database_does_not_start_without_list.py`). It also found that `repair` still keeps a second history that has reached the first one's generation. That is open.
+An independent test of the fix found that no replica started on a restored database while LIST failed, since its first tide is never stored either. Such a tide is now known by its empty lineage (`fixed/restored_database_does_not_start_without_list.py`). It also found that `repair` [kept a second history](repair_keeps_a_second_history_of_equal_generation.md) that had reached the first one's generation.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Manifest, invariants};
+use tidemark_bucket::format::{Manifest, TideHeader, invariants};
 use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::{Baseline, Objection};
 
@@ -70,7 +70,8 @@ pub(super) async fn restore_later(
 ) -> Result<Option<Finding>> {
     let Some((copy, newest)) = later_copy(store, history).await? else { return Ok(None) };
     let old = store.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
-    if copy.generation <= Manifest::decode(&old.value)?.generation {
+    let present = Manifest::decode(&old.value)?;
+    if copy.generation <= present.generation && !is_overtaken(history, copy, &present) {
         return Ok(None);
     }
     let is_newest = copy.generation == newest;
@@ -91,8 +92,9 @@ pub(super) async fn restore_later(
             announce(store, progress, &finding).await?;
         }
         // Each new epoch has taken a generation, so the epoch has risen by no more than this.
-        let epoch = copy.epoch + (newest - copy.generation);
-        let new = successor_of(&Manifest { generation: newest, epoch, ..copy.clone() });
+        let epoch = present.epoch.max(copy.epoch + (newest - copy.generation));
+        let generation = present.generation.max(newest);
+        let new = successor_of(&Manifest { generation, epoch, ..copy.clone() });
         finding.applied = publish(store, Some(old), &new).await?;
     }
     Ok(Some(finding))
@@ -111,7 +113,7 @@ pub(super) async fn restore_copy(
     Ok(Some(Finding { problem, remedy: Remedy::CopyManifest, applied: act }))
 }
 
-/// The copy for [`restore_later`], and the generation of the newest copy, usable or not.
+/// The copy for [`restore_later`], and the newest generation that its history may have reached.
 async fn later_copy<'a>(
     store: &Store,
     history: &'a History,
@@ -119,16 +121,33 @@ async fn later_copy<'a>(
     let (walk, mut newest) = (&history.walk, 0);
     for (key, content) in history.copies.iter().rev() {
         let &ObjectKey::ManifestCopy(generation) = key else { continue };
+        let is_first =
+            matches!(content, Content::Manifest(it) if is_overtaken(history, it, &walk.manifest));
+        if generation <= walk.manifest.generation && !is_first {
+            continue;
+        }
         newest = newest.max(generation);
         let Content::Manifest(copy) = content else { continue };
-        if generation <= walk.manifest.generation {
-            break;
-        }
         if store.has_all_files(copy).await? {
             return Ok(Some((copy, newest)));
         }
     }
     Ok(None)
+}
+
+/// Whether the `present` manifest is of a second history, which has branched off that of `copy`.
+/// Generations cannot show that, since both histories count them. But only the second still has its
+/// first tide after the branch, which begins a term.
+fn is_overtaken(history: &History, copy: &Manifest, present: &Manifest) -> bool {
+    let branches_off = |tide: &TideHeader| {
+        let before = tide.lineage.last().filter(|end| end.tide + 1 == tide.tide);
+        before.is_some_and(|&before| copy.header.descends_from(before))
+            && tide.diverges_from(&copy.header)
+            && history.walk.head.descends_from(tide.id())
+    };
+    // A repair has already chosen between the histories from before it.
+    present.generation < copy.generation + COUNTER_MARGIN
+        && history.tides.values().filter_map(Content::header).any(branches_off)
 }
 
 async fn publish(store: &Store, old: Option<Held>, new: &Manifest) -> Result<bool> {

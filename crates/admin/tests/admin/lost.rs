@@ -640,7 +640,7 @@ async fn an_old_manifest_over_a_newer_one_is_replaced_by_the_newer_copy() {
 
 #[tokio::test(start_paused = true)]
 async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named() {
-    for second_tides in [1, 6] {
+    for (second_tides, generations) in [(1, 0), (6, 0), (6, 1), (6, 2), (6, 9)] {
         let (mut db, connect) = with_manifest_copy().await;
         db.compact().await;
         let (old, mut second) = (db.bytes(ObjectKey::Manifest).await, db.clone());
@@ -658,6 +658,9 @@ async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named(
         for _ in 0..second_tides {
             second.tide().await;
         }
+        let mut manifest = Manifest::decode(&db.bytes(ObjectKey::Manifest).await).unwrap();
+        manifest.generation += generations;
+        db.bucket.put(ObjectKey::Manifest, manifest.encode()).await.unwrap();
 
         let done = repair(&db.bucket, true, Arc::new(())).await.unwrap();
         let Remedy::ResumeFirstHistory { rows, .. } = &done[0].remedy else { panic!("{done:?}") };

@@ -1,7 +1,6 @@
-"""`repair` gives up the first history if a second one has reached its generation (O16).
+"""`repair` returns to the first history, although a second one has reached its generation (O16).
 
-That is where the second history's compactor stops. `later_copy` and `restore_later`
-(admin/src/repair/manifest.rs) want a higher generation. CONTROL=1 runs no second compactor."""
+That is where the second history's compactor stops. CONTROL=1 runs no second compactor."""
 
 import time
 
