@@ -13,9 +13,8 @@
 
 **Still open.**
 
-- A conditional write whose row had another write in the lost tides (`losses/repair_drops_competing_conditional_writes.py`). The same segments can lead to either verdict, depending on which was gathered first,
-  and a refusal as `contended` leaves no trace in the bucket. To keep the write could give a condition two winners. The plan names these rows.
-- For the same reason, a delete in the lost tides wins over a later write there that may not have seen it.
+- [A conditional write whose row had another write](repair_drops_competing_conditional_writes.md) in the lost tides, if its replica died just after it.
+- A delete in the lost tides wins over a later write there that may not have seen it.
 - If no intact tide bounds the lost ones, `repair` ends the history before them, and the next gatherer drops their proposals. The plan counts them. No fix was tried.
 - A gatherer that has touched 800,000 rows since a proposal's `checked` may drop it for lack of memory. `repair` would keep it, if nothing has touched its guards.
 

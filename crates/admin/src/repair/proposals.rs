@@ -3,8 +3,9 @@
 //! The gatherer accepts a proposal unless it is older than the term, or a write has touched one of
 //! its guards since its `checked` (rule K2 in `docs/protocol.md`). The kept tides and the logs show
 //! every such write, but not in which of the lost tides it was. So a proposal is *undecided* if a
-//! write of those tides may have come before it or after it. It is then left out, since its client
-//! may have been told that it was refused. So is a proposal that would overrule a later write.
+//! write of those tides may have come before it or after it, and no later segment says that it was
+//! accepted. It is then left out, since its client may have been told that it was refused. So is a
+//! proposal that would overrule a later write.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use tidemark_bucket::format::{Tide, TideId};
 use tidemark_crdt::{Change, Decision, LogId, Receipt, RowKey, TideNo, Write};
 
 use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
+use crate::verify::{Content, History};
 use crate::walk::Walk;
 use crate::{Result, Store};
 
@@ -23,10 +25,11 @@ type Writes<'a> = Vec<(LogId, &'a Write)>;
 /// between `walk` and `next`. Returns the keyed ones that may have counted.
 pub(super) async fn retain_accepted<'a>(
     store: &Store,
-    walk: &Walk,
+    history: &History,
     next: &Tide,
     writes: &mut Writes<'a>,
 ) -> Result<Vec<&'a Write>> {
+    let walk = &history.walk;
     let before = Before::read(store, walk, next, writes).await?;
     // The next tide lists what the last lost one has dropped, and `writes` lacks those.
     let is_shown = |it: &Write| shows_accepted(walk, next) && it.checked + 2 == next.header.tide;
@@ -36,7 +39,15 @@ pub(super) async fn retain_accepted<'a>(
     for (at, (_, write)) in writes.iter().enumerate() {
         write.rows().for_each(|row| writers.entry(row).or_default().push(at));
     }
+    let accepted = BTreeSet::from_iter(history.segments.values().flat_map(|it| match it {
+        Content::Segment { accepted, .. } => &accepted[..],
+        _ => &[],
+    }));
     let has_rival = |at: usize| {
+        if receipt(writes[at].1).and_then(|it| it.proposal).is_some_and(|it| accepted.contains(&it))
+        {
+            return false;
+        }
         let mut others = writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
         others.any(|&other| may_have_beaten(writes, other, at))
     };

@@ -10,7 +10,7 @@ use tidemark_bucket::format::{
     JoinRequest, Manifest, SavedMark, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
 use tidemark_bucket::{Error as BucketError, Listed, Nonce, ObjectKey};
-use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
+use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo, VersionVector};
 use tidemark_log::WITHDRAWN_JOIN;
 
 use super::{Damage, rules};
@@ -29,6 +29,7 @@ pub(crate) enum Content {
         floor: TideNo,
         /// Whether it carries the segment before it.
         is_carrier: bool,
+        accepted: Vec<Dot>,
     },
     /// The header of a tide or of its copy, without the live logs, which take much memory.
     Tide(Box<TideHeader>),
@@ -61,8 +62,8 @@ impl Content {
 
     fn of_segment(segment: Segment, position: Position) -> Result<Self, BucketError> {
         let is_carrier = segment.previous(position)?.is_some();
-        let Segment { applied, acknowledged, floor, .. } = segment;
-        Ok(Self::Segment { applied, acknowledged, floor, is_carrier })
+        let Segment { applied, acknowledged, floor, accepted, .. } = segment;
+        Ok(Self::Segment { applied, acknowledged, floor, is_carrier, accepted })
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {

@@ -1,7 +1,7 @@
-"""`repair` of lost tides drops a saved conditional write if they had another to its row (B2, K1).
+"""`repair` of lost tides drops a saved conditional write if they had another to its row, and its
+replica died just after the answer (B2, K1).
 
-Only the tides record which came first (admin/src/repair/proposals.rs). The plan names the row.
-CONTROL=1 sends the other write to another row."""
+Only the tides had then recorded the verdict. The plan names the row. CONTROL=1 kills no replica."""
 
 from _faults import CONTROL, restart_fleet, save, settle, start_gatherer, tides_and_copies
 from losing import kill_all, lose, repair, rows_at
@@ -16,15 +16,18 @@ rig = Rig("none", limit=240)
 rig.init("--snapshot-every=10m")
 start_gatherer(rig)
 a = rig.replica("a").ready(60)
+dying = rig.replica("dying").ready(60)
 settle(a)
 first = premise(until(tide, 30), "a read") + 1
 body = {
     "ops": [op("incr", "order", "n", by=10)],
     "if": [{"table": "t", "key": "order", "exists": False}],
 }
-status, answer = a.api("POST", "/v1/write?timeout_ms=25000", body, 30)
+status, answer = dying.api("POST", "/v1/write?timeout_ms=25000", body, 30)
+if not CONTROL:
+    dying.kill()
 premise(status == 200, f"a conditional write: {answer}")
-save(a, "other" if CONTROL else "order")
+save(a, "order")
 premise(until(lambda: rows_at(a), 30), "both are gathered")
 last = premise(until(tide, 30), "a read") + 3
 premise(until(lambda: tide() > last + 2, 60), "later tides follow")

@@ -1,0 +1,17 @@
+# `repair` dropped a conditional write whose row had another write
+
+**How it showed.** Several tides were lost with their copies. After `repair`, a saved conditional increment was gone.
+
+**Cause.** The same segments can lead to either verdict, depending on which was gathered first. Only the tides recorded it.
+
+**Fix.** A replica names its accepted conditional writes in its next segment, and `repair` believes that. An idle log pushes that segment after a second, or when it stops.
+The wait is there so that a client's next write carries the record, and is not held up by a push of its own.
+
+**Test.** `fixed/repair_drops_competing_conditional_writes.py`.
+
+**Cost.** A few bytes for each conditional write, and one more PUT if its replica writes nothing for a second after it.
+
+**Left.** The replica dies within that second (`losses/repair_drops_a_dead_replicas_conditional_write.py`). The bucket is then the same as if the write had been dropped.
+To close that, the answer would have to wait for the record, which adds a round trip to every conditional write.
+
+**Found by** a review of the documented limits, which gave each a script.

@@ -1,0 +1,37 @@
+"""`repair` of lost tides keeps a saved conditional write, although they had another to its row.
+
+CONTROL=1 sends the other write to another row."""
+
+from _faults import CONTROL, restart_fleet, save, settle, start_gatherer, tides_and_copies
+from losing import kill_all, lose, repair, rows_at
+from rig import Rig, op, premise, until, verdict
+
+
+def tide() -> int:
+    return a.get("before")[1].get("version", {}).get("tide", 0)
+
+
+rig = Rig("none", limit=240)
+rig.init("--snapshot-every=10m")
+start_gatherer(rig)
+a = rig.replica("a").ready(60)
+settle(a)
+first = premise(until(tide, 30), "a read") + 1
+body = {
+    "ops": [op("incr", "order", "n", by=10)],
+    "if": [{"table": "t", "key": "order", "exists": False}],
+}
+status, answer = a.api("POST", "/v1/write?timeout_ms=25000", body, 30)
+premise(status == 200, f"a conditional write: {answer}")
+save(a, "other" if CONTROL else "order")
+premise(until(lambda: rows_at(a), 30), "both are gathered")
+last = premise(until(tide, 30), "a read") + 3
+premise(until(lambda: tide() > last + 2, 60), "later tides follow")
+kill_all(rig)
+lose(rig, *tides_and_copies(rig, first, last))
+premise(repair(rig).returncode == 0, "the repair succeeds")
+
+b = restart_fleet(rig)[1]
+rows = premise(until(lambda: rows_at(b), 40), "a strong read after the repair")
+count = rows.get("order", {}).get("counters", {}).get("n", 0)
+verdict(count < 10, f"after a saved increment by 10, the counter is {count}")
