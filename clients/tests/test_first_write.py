@@ -27,6 +27,8 @@ class Replica:
         self.url = ""
         self.clock = 4_000_000_000
         self.tells_time = True
+        # So many of the next requests get no answer.
+        self.unanswered = 0
         self.errors: list[int] = []
 
 
@@ -40,14 +42,23 @@ def mock_replica() -> Iterator[Replica]:
                 self.answer()
 
         def do_POST(self) -> None:
-            self.rfile.read(int(self.headers["Content-Length"]))
+            if not self.rfile.read(int(self.headers["Content-Length"])):
+                # As an earlier release does, it rejects an empty write without telling the time.
+                self.send(400, {"code": "invalid", "detail": "", "outcome": "refused"})
+                return
             born = self.headers["Idempotency-Key"].removeprefix("tidemark:").split(".")[0]
             replica.errors.append(abs(int(born) - replica.clock))
             self.answer(saved={"log": 1, "seq": 1}, session="s", replayed=False)
 
         def answer(self, **fields: object) -> None:
-            body = json.dumps({"clock": replica.clock, "home": 1, **fields}).encode()
-            self.send_response_only(200)
+            self.send(200, {"clock": replica.clock, "home": 1, **fields})
+
+        def send(self, status: int, fields: dict[str, object]) -> None:
+            if replica.unanswered:
+                replica.unanswered -= 1
+                return
+            body = json.dumps(fields).encode()
+            self.send_response_only(status)
             self.send_header("Content-Length", str(len(body)))
             self.send_header("Connection", "close")
             self.end_headers()
@@ -88,6 +99,19 @@ def test_a_key_has_the_replicas_time_after_the_wall_clock_has_jumped(
         wall_offset(3 * DAY)
         replica.clock += 3 * DAY if event.startswith("sleep") else 0
         replica.tells_time = event != "sleep without /readyz"
+        db.write(WRITE)
+    assert max(replica.errors) < 60
+
+
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
+def test_no_key_follows_a_jump_of_the_wall_clock_while_the_replica_is_silent(
+    wall_offset: Callable[[int], None], connect: type[Client]
+) -> None:
+    with mock_replica() as replica:
+        db = connect(replica.url, retry_for=60)
+        db.write(WRITE)
+        wall_offset(3 * DAY)
+        replica.unanswered = 4
         db.write(WRITE)
     assert max(replica.errors) < 60
 

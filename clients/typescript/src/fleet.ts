@@ -207,7 +207,8 @@ export class Fleet {
     if (!call.isSlow && this.replicas.all.length > 1 && this.retryForMs > 0) {
       timeoutMs = Math.min(timeoutMs, replica.shortTimeoutMs * 2 ** round);
     }
-    if (attempts && !attempts.mayBeStored && !this.#keys.hasClock && this.#sender.hasMetUnready) {
+    const mustAsk = this.#sender.hasMetUnready || this.#keys.hasLostClock;
+    if (attempts && !attempts.mayBeStored && !this.#keys.hasClock && mustAsk) {
       const empty = { replica, session: undefined, key: undefined, timeoutMs, deadline };
       const obstacle = await this.#sendEmptyWrite(call, empty);
       if (obstacle) return obstacle;
@@ -237,7 +238,7 @@ export class Fleet {
   }
 
   /**
-   * Asks for the clock on the path of the write, since `/readyz` has refused to tell it. Returns a
+   * Asks for the clock on the path of the write, since `/readyz` has not told it. Returns a
    * failure if the write must not follow, since its key could not be replaced.
    */
   async #sendEmptyWrite(call: Call<unknown>, attempt: Attempt): Promise<Failure | undefined> {

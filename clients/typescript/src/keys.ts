@@ -67,6 +67,11 @@ export class Keys {
     return this.#offsetMs !== undefined && this.#sleptMs === 0;
   }
 
+  /** Whether the time was known, until this machine slept or its wall clock was set. */
+  get hasLostClock(): boolean {
+    return this.#offsetMs !== undefined && !this.hasClock;
+  }
+
   make(home: Home | undefined): string {
     const offsetMs = this.#offsetMs;
     const nowMs =

@@ -141,7 +141,8 @@ impl Fleet {
             let (replica, timeout) = rounds.next_attempt();
             let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
             let mut obstacle = None;
-            if self.has_met_unready.load(Relaxed) && makes_key() && !self.keys.has_clock() {
+            let must_ask = || self.has_met_unready.load(Relaxed) || self.keys.has_lost_clock();
+            if makes_key() && !self.keys.has_clock() && must_ask() {
                 obstacle = Box::pin(self.send_empty_write(this)).await;
             }
             let result = match obstacle {
@@ -208,7 +209,7 @@ impl Fleet {
         *ended = Some(Instant::now());
     }
 
-    /// Asks for the clock on the path of the write, since `/readyz` has refused to tell it. Returns a
+    /// Asks for the clock on the path of the write, since `/readyz` has not told it. Returns a
     /// failure if the write must not follow, since its key could not be replaced.
     async fn send_empty_write(&self, attempt: Attempt<'_>) -> Option<Box<Failure>> {
         let request = attempt.request(Method::POST, "/v1/write", None).header(CONTENT_LENGTH, 0);

@@ -96,6 +96,11 @@ impl Keys {
         self.state().clock.is_some_and(|reading| reading.slept().is_none())
     }
 
+    /// Whether the time was known, until this machine slept or its wall clock was set.
+    pub fn has_lost_clock(&self) -> bool {
+        self.state().clock.is_some_and(|reading| reading.slept().is_some())
+    }
+
     /// A new key, whose first attempt will go to `replica`.
     pub fn make(&self, replica: usize) -> String {
         let key = self.make_without_home();

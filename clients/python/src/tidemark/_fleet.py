@@ -350,11 +350,11 @@ class Fleet:
     def _send_empty_write(
         self, index: int, call: Call[Any], timeout: float, deadline: float
     ) -> Plan[Reply | None]:
-        """Asks for the clock on the path of the write, if `/readyz` has refused to tell it.
+        """Asks for the clock on the path of the write, if `/readyz` has not told it.
 
         Returns the reply if the write must not follow, since its key could not be replaced.
         """
-        if self._keys.has_clock or not self._has_met_unready:
+        if self._keys.has_clock or not (self._has_met_unready or self._keys.has_lost_clock):
             return None
         empty = replace(call, body=b"")
         reply = yield self._request(self.origins[index], empty, None, None, timeout, deadline)

@@ -61,6 +61,11 @@ class Keys:
         """Whether a replica has told the time since this machine last slept."""
         return self._offset is not None and not self._slept()
 
+    @property
+    def has_lost_clock(self) -> bool:
+        """Whether the time was known, until this machine slept or its wall clock was set."""
+        return self._offset is not None and not self.has_clock
+
     def make(self, replica: int | None) -> str:
         """A new key, whose home is at `replica`, if there is one."""
         offset = self._offset

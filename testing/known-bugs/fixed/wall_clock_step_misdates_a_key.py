@@ -1,8 +1,6 @@
-"""A library takes a step of the wall clock for sleep, and dates a key in the future, although it
-knows the replica's time. Behind a proxy the key cannot be replaced, so the write fails.
+"""Behind a proxy, a write is saved although the client's wall clock has stepped by over `remember`,
+and the replica is silent about the time: here it is paused for 5 s, well within `retry_for`.
 
-It takes a step of over `remember`, and a replica that is silent about the time: here it is
-paused for 5 s, well within `retry_for`. Cause: `Keys.make` in each library adds the gain.
 CONTROL=1 leaves the clock alone. FAULT=none and FAULT=cut leave the replica running, or cut it
 off from the bucket.
 """
