@@ -6,7 +6,7 @@
 
 **Fix.** A refusal no longer uses up a load's key, and each run renews the receipts that it finds: [the rule](../bulk-writes.md#an-increment-that-two-runs-may-send).
 
-**Test.** `fixed/add_doubles_what_a_second_run_has_loaded.py`.
+**Tests.** `fixed/add_doubles_what_a_second_run_has_loaded.py` and `fixed/add_doubles_a_second_run_once_the_first_is_forgotten.py`.
 
 **Failed attempt.** A write had a sequence of keys, and took the next when one was used up. The first key's refusal expired before the second key's receipt, which a search then missed.
 

@@ -259,3 +259,20 @@ async fn equal_limits_share_a_key_and_other_customers_do_not() {
     let target = "/v1/tables/t/rows/acme/1?pull=strong&timeout_ms=60000";
     assert_eq!(first.with_token("acme").get(target).await.ok()["row"]["counters"]["n"], 4 * 2105);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_key_of_a_load_is_shared_only_by_writes_to_the_same_rows() {
+    let (_cluster, replica) = start_with_two_customers().await;
+    let now = replica.get("/readyz").await.ok()["clock"].as_f64().unwrap() as u64;
+    for key in ["tidemark:load.one/0".into(), format!("tidemark:add.{now}.two/0")] {
+        for (token, row, replayed) in [
+            ("only-t", "other/1", Value::Null),
+            ("acme", "acme/1", Value::Null),
+            ("only-t", "acme/1", json!(true)),
+        ] {
+            let op = json!({"op": "incr", "table": "t", "key": row, "field": "n", "by": 1});
+            let answer = replica.with_token(token).with("Idempotency-Key", &key).write(&[op]).await;
+            assert_eq!(answer.ok()["replayed"], replayed);
+        }
+    }
+}
