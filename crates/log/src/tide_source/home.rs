@@ -5,7 +5,8 @@
 //! seal and error that the reader sees is the home's.
 //!
 //! The HEAD is sent when a GET would have been. The mirror is asked later, so that both answers come
-//! at about the same time.
+//! at about the same time. If the mirror's is late or useless, the home is asked for the bytes. So a
+//! failing mirror costs one more round trip to the home, and hardly any wait before it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -29,8 +30,10 @@ use crate::source::SlotSource;
 /// The mirror's answer is planned this much before the home's. A mirror has a tide that much sooner,
 /// since the home stores a copy first.
 const LEAD: Duration = Duration::from_millis(15);
-/// How long a mirror may take is based on its usual answers, but is at most this.
-const MAX_PATIENCE: Duration = Duration::from_millis(100);
+/// A mirror may take as long as it usually does, but at most this much longer than at its fastest.
+const MAX_EXTRA_TIME: Duration = Duration::from_millis(45);
+/// An avoided mirror is used again once it shows a new tide within this time.
+const TRIAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(super) struct HomeTides {
     places: Places,
@@ -49,24 +52,25 @@ impl HomeTides {
         self.places.local_mirror()?.bucket().ok().cloned()
     }
 
-    /// How much later than the home's the mirror's answer may come.
-    fn patience(&self, mirror: &Bucket, key: ObjectKey) -> Duration {
-        mirror.slow_read_time(key).min(MAX_PATIENCE)
-    }
-
     async fn fetch_early(&self, mirror: &Bucket, key: ObjectKey) -> Result<Option<Slot<Tide>>> {
         let (home, watch) = (self.places.home(), DownloadWatch::default());
         let get = |delay| get_after(delay, mirror, key, &watch);
         let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + LEAD);
+        let patience = mirror.slow_read_time(key).min(mirror.min_rtt() + MAX_EXTRA_TIME);
         let mut first = pin!(maybe_done(get(delay)));
+        let mut late = pin!(maybe_done(async {
+            sleep(delay).await;
+            until_late(patience, &watch).await;
+        }));
+        let meanwhile = async {
+            futures::join!(first.as_mut(), late.as_mut());
+            pending().await
+        };
         let size = tokio::select! {
-                   biased;
-                   size = home.head(key) => size?,
-                   never = async {
-        first.as_mut().await;
-        pending().await
-        } => never,
-               };
+            biased;
+            size = home.head(key) => size?,
+            never = meanwhile => never,
+        };
         let Some(size) = size else { return Ok(None) };
         if may_be_seal(size) {
             return read_slot(home, key).await;
@@ -84,7 +88,7 @@ impl HomeTides {
                 Some(tide) => return Ok(Some(self.on_early(tide))),
                 None => false,
             },
-            () = until_late(self.patience(mirror, key), &watch) => true,
+            () = late => true,
         };
         // The gatherer's PUT may only be a little late, so the mirror can still beat the home.
         let once_more = async { decode(if is_late { first.await } else { get(LEAD).await }) };
@@ -130,7 +134,7 @@ impl TermSource for HomeTides {
         self.is_idle.store(is_idle, Relaxed);
         if self.detour.is_avoided() && !is_idle {
             self.count_fallback("missing_tide");
-            self.detour.try_again(&mirror, tide.header.id().key(), MAX_PATIENCE);
+            self.detour.try_again(&mirror, tide.header.id().key(), TRIAL_TIMEOUT);
         }
     }
 }

@@ -109,6 +109,35 @@ fn a_mirror_that_fails_delays_few_tides_and_only_in_its_region() {
 }
 
 #[test]
+fn a_write_shows_within_a_second_while_a_mirror_fails_now_and_then() {
+    for failure in [Failure::Hang, Failure::Error] {
+        run_scenario(mirrored(), async |world| {
+            three_places(world).await?;
+            let [home, london, sydney] = &world.replicas[..] else { panic!() };
+            let writing = fill_tides(world, home);
+            sleep(secs(3)).await;
+            let before = times_to_show(world, london, sydney, 30).await[29];
+            let shared = world.clone();
+            let failing = world.spawn(async move {
+                loop {
+                    shared.bucket(Sydney).fail_requests(RequestKind::Get, failure);
+                    sleep(millis(500)).await;
+                    shared.bucket(Sydney).heal();
+                    sleep(secs(1)).await;
+                }
+            });
+            let after = times_to_show(world, london, sydney, 30).await;
+            // A round trip from Sydney to the home takes about 320 ms.
+            assert!(after[27] < before + millis(320), "{after:?} against {before:?}");
+            assert!(after[29] < secs(1), "{after:?}");
+            drop((writing, failing));
+            world.bucket(Sydney).heal();
+            converges(world).await
+        });
+    }
+}
+
+#[test]
 fn a_tide_in_both_mirrors_does_not_count_if_a_seal_has_won_at_home() {
     run_scenario(mirrored(), async |world| {
         three_places(world).await?;
