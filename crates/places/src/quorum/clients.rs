@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{PlaceInfo, PlaceList};
+use tidemark_bucket::format::{Ballot, PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Error, Result};
+use tokio::time::Instant;
 
 use super::register::QuorumRegister;
 use super::{Place, Quorum};
@@ -20,11 +21,14 @@ pub(crate) struct Clients {
     /// The client of the database's home, unless the process has begun with a quorum.
     home: Option<Bucket>,
     places: Mutex<Vec<(PlaceInfo, Place)>>,
+    /// The last swap that was seen between its steps, and when it was first seen so.
+    pub(super) unfinished_swap: Mutex<Option<(Ballot, Instant)>>,
 }
 
 impl Clients {
     pub fn new(connect: Arc<Connect>, home: Option<Bucket>) -> Arc<Self> {
-        Arc::new(Self { connect, home, places: Mutex::default() })
+        let (places, unfinished_swap) = Default::default();
+        Arc::new(Self { connect, home, places, unfinished_swap })
     }
 
     /// The same `client`, which reads and swaps a quorum's manifest through these clients.

@@ -146,6 +146,31 @@ impl Quorum {
         self.read_votes().await?.newest(self.own().bucket()).map(drop)
     }
 
+    /// Deals with a swap whose proposer may have died: publishes its manifest if that is chosen, and
+    /// otherwise begins the wait that a later swap of this process owes it.
+    pub async fn notice_abandoned_swap(&self) -> Result<()> {
+        let votes = self.read_votes().await?;
+        if let Some(rival) = rules::unfinished(votes.intact()) {
+            self.first_seen(rival);
+        }
+        match votes.chosen().filter(|it| it.rank() > votes.known.rank()) {
+            Some(chosen) => self.learn_and_publish(chosen).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
+        self.own().bucket().learn_manifest(chosen)?;
+        self.publish(chosen).await
+    }
+
+    /// When this process first saw the swap of `rival` between its steps.
+    fn first_seen(&self, rival: Ballot) -> Instant {
+        let mut seen = self.clients.unfinished_swap.lock();
+        seen.take_if(|(ballot, _)| *ballot != rival);
+        seen.get_or_insert((rival, Instant::now())).1
+    }
+
     /// Step 2. Returns `None` if this swap is outbid, or if the votes already show a chosen manifest
     /// that it cannot `follow`. That one is then published, and no rival is disturbed.
     pub async fn promise(
@@ -162,8 +187,7 @@ impl Quorum {
         }
         let can_follow = |it: &Manifest| it.places.version == self.version && can_follow(it);
         if let Some(chosen) = votes.chosen().filter(|it| !can_follow(it)) {
-            self.own().bucket().learn_manifest(chosen)?;
-            return self.publish(chosen).await.map(|()| None);
+            return self.learn_and_publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
         if priority <= CROWDED_PRIORITY && !self.promise_first(&mut votes, ballot).await {
@@ -277,7 +301,8 @@ impl Quorum {
             awaited.take_if(|(ballot, _)| *ballot != rival);
             let yields = priority == USUAL_PRIORITY && rival.priority > priority;
             let limit = RIVAL_TIMEOUT + TAKEOVER_HEAD_START * u32::from(yields);
-            let deadline = || (rival, Instant::now() + limit + self.env().jittered(limit / 4));
+            let deadline =
+                || (rival, self.first_seen(rival) + limit + self.env().jittered(limit / 4));
             if Instant::now() >= awaited.get_or_insert_with(deadline).1 {
                 break;
             }
