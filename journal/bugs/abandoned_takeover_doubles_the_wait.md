@@ -1,4 +1,4 @@
-# An abandoned takeover makes a quorum's replicas wait twice (open)
+# An abandoned takeover made a quorum's replicas wait twice
 
 **How it showed.** With no compactor left, a replica took no writes 10 s after all faults had ended. The next term began only after 8 to 9 s.
 
@@ -8,6 +8,11 @@ In one run it found a term that was chosen and never published, and waited again
 **An attempt.** A reader whose next slot had had a seal for 1.5 s read the votes, and learned of a chosen manifest. The wait for a rival's swap counted from when the process first saw that ballot.
 `a_quorum_keeps_its_history` then passed. But seed 11 of `a_quorum_survives_many_takeovers…` missed the 10 s, with a restarted replica behind a tide that only one place had.
 
-**No test.** It showed only with the timing of [the attempt to prove tides by their twins](paused_gatherer_passes_its_seals_twin.md), in seeds 0 and 18 of those two scenarios.
+**The fix.** A standby reads the votes once in each silence of over 1.4 s, whether or not it has seen a seal. It publishes a manifest that is chosen.
+Its wait for a rival's swap counts from when the process first saw that ballot. So both waits pass during the replica's own timeout.
+
+**The test.** `an_abandoned_takeover_does_not_make_the_replicas_wait_twice`. A replica gathers after at most 5.0 s, where it took up to 6.7 s.
+
+**The cost.** Six GETs for each process in each such silence.
 
 **Found by** the simulator's random runs.

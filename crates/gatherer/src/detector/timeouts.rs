@@ -124,6 +124,13 @@ impl Standing {
             || self.is_overdue && !is_settled(at)
     }
 
+    /// Whether the silence after `at` is longer than any of a healthy gatherer. The stagger keeps a
+    /// large fleet from acting on that all at once.
+    pub fn suspects_failure(self, at: &Progress) -> bool {
+        let limit = MIN_REPLICA_SILENCE + self.stagger(at) / 2;
+        at.silence.is_some_and(|(first, last)| last - first >= limit)
+    }
+
     /// The silence after `at`, once it has lasted so long that it is time to prepare a takeover.
     ///
     /// It lasts from the first probe that found the slot free to the last. So a standby that is cut

@@ -89,6 +89,19 @@ impl Standby {
         End { after: self.progress.borrow().clone(), prepared }
     }
 
+    /// A standby may have died during its swap. A replica that learned of that only at its own
+    /// timeout would wait a second time, so it reads the votes once in each long silence.
+    pub(super) fn notice_abandoned_swap(&self, at: &Progress, read_at: &mut Option<TideId>) {
+        let free = TideId { term: at.term, tide: at.header.tide + 1 };
+        if let Some(quorum) = self.places.quorum().cloned()
+            && self.standing().suspects_failure(at)
+            && read_at.replace(free) != Some(free)
+        {
+            let read = async move { drop(quorum.notice_abandoned_swap().await) };
+            self.bucket.env().spawn_detached(read);
+        }
+    }
+
     async fn read_votes_early(&self) -> Option<Votes> {
         // Many replicas may be preparing. Each must see the promise of one that came first.
         let quorum = self.places.quorum().filter(|_| self.rank() == Role::Compactor)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::Role;
+use tidemark_bucket::format::{Role, TideId};
 use tidemark_bucket::timing::{MAX_AGE_FOR_WRITES, MAX_FRESH_AGE, RETURN_DELAY};
 use tidemark_bucket::{Nonce, ObjectKey, Priority};
 use tidemark_log::Progress;
@@ -27,6 +27,10 @@ pub(super) struct Watch {
     asked: Option<Nonce>,
     /// The term that this process has tried to begin, without success.
     pub not_begun: Option<Nonce>,
+    /// The last free slot at which it has looked for an abandoned swap.
+    votes_read_at: Option<TideId>,
+    /// The latest probe of the silence for which it has last prepared.
+    prepared_after: Option<Instant>,
 }
 
 /// When a standby starts to read the replicas' logs.
@@ -65,7 +69,13 @@ impl Standby {
             }
             self.is_overdue = self.standing().is_overdue_at(&at);
             let standing = self.standing();
-            if let Some(silence) = standing.long_silence(&at, watch.asked == Some(at.term)) {
+            self.notice_abandoned_swap(&at, &mut watch.votes_read_at);
+            // A reader that is downloading the next tide still reports the silence before it.
+            // Preparing again and again would take the link from that download.
+            let last_probe = at.silence.map(|(_, last)| last);
+            if let Some(silence) = standing.long_silence(&at, watch.asked == Some(at.term))
+                && std::mem::replace(&mut watch.prepared_after, last_probe) != last_probe
+            {
                 return self.wait_for_timeout(silence).await;
             }
             match watch.offers.respond(&at, standing, Instant::now()) {

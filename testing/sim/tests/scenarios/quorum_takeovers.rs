@@ -9,7 +9,7 @@ use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{
     Cut, Latency, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{all_ready, expect, gatherer, key, millis, run_scenario, secs, set, short_timers};
 
@@ -229,6 +229,34 @@ fn a_standby_that_dies_at_any_step_of_its_swap_is_replaced() {
             sleep(millis(delay_ms)).await;
             standby.kill();
             world.flows_within(secs(10)).await?;
+            world.quiesce().await
+        });
+    }
+}
+
+/// The replicas learn of the silence and of the abandoned swap at the same time.
+#[test]
+fn an_abandoned_takeover_does_not_make_the_replicas_wait_twice() {
+    let publishes = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Manifest, .. });
+    for delay_ms in [0, 300, 600, 1200] {
+        run_scenario(cloud(), async |world| {
+            settle(world).await?;
+            let [old, standby] = world.compactors.first_chunk().unwrap();
+            world.replicas.iter().for_each(Node::pause);
+            standby.lose_requests(publishes);
+            old.kill();
+            standby.pause_at(true, is_vote).await;
+            standby.resume();
+            let is_first_tide = |it: &Request| is_tide_put(it) && !it.is_seal();
+            timeout(millis(delay_ms), standby.pause_at(false, is_first_tide)).await.ok();
+            standby.kill();
+            sleep(secs(2)).await;
+            world.replicas.iter().for_each(Node::resume);
+            let gathers = |it: &Node| it.replica_status().is_some_and(|it| it.gathering);
+            expect(world, millis(5_500), "a replica gathers", || {
+                world.replicas.iter().any(gathers)
+            })
+            .await?;
             world.quiesce().await
         });
     }

@@ -153,9 +153,8 @@ fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as
 
 const REPLICA_FIRST_SEED: u64 = 30;
 
-/// Still open. The compactor seals the term late, and in some runs a replica gathers first.
+/// It is still downloading a large tide when the gatherer dies.
 #[test]
-#[should_panic(expected = "the term is sealed")]
 fn a_compactor_with_a_slow_download_takes_over_before_any_replica() {
     gatherers_die_during_a_long_upload(REPLICA_FIRST_SEED..REPLICA_FIRST_SEED + 1, 1_500);
 }
