@@ -11,3 +11,9 @@
 **Cost.** `load` of counters needs an upgraded replica, and `--add` needs `tidemark upgrade`. A second run waits for a tide to renew each receipt.
 
 **Found by** an independent test of the tools.
+
+An independent test of this fix found two bugs:
+
+- `repair` took two additions of one file for rivals, and dropped both. A log now [records their acceptance](repair_drops_competing_conditional_writes.md) (`fixed/repair_drops_two_additions_of_one_file.py`).
+- A plain load that wrote deleted rows again left an earlier addition's receipt, which the next `--add` ignored. It now takes the receipt over (`fixed/add_doubles_a_load_that_followed_an_addition.py`).
+  If some of those 16 rows still have the addition's counters, the receipt stays the addition's, and another `SECOND` adds to all 16.

@@ -20,4 +20,4 @@
 
 **Found by** a review of the documented limits, which gave each a script.
 
-An independent test of the fix found that a kept keyed delete overruled a later write, and a keyed `add` outlived a later `remove`: in one tide they are concurrent. Such a proposal is now left out and named, as it was before (`fixed/repair_lets_a_keyed_delete_overrule_later_writes.py`). Only the lost tides and the next one are searched for later writes.
+An independent test of the fix found that a kept keyed delete overruled a later write, and a keyed `add` outlived a later `remove`: in one tide they are concurrent. Such a proposal was first left out, and [is now put in order](repair_drops_a_proposal_that_a_later_write_followed.md) (`fixed/repair_lets_a_keyed_delete_overrule_later_writes.py`). Only the lost tides and the next one are searched for later writes.

@@ -40,6 +40,7 @@ mod flush;
 mod ledger;
 mod log_rest;
 mod manifest;
+mod order;
 mod owners;
 mod places;
 mod proposals;

@@ -5,7 +5,7 @@
 //! every such write, but not in which of the lost tides it was. So a proposal is *undecided* if a
 //! write of those tides may have come before it or after it, and no later segment says that it was
 //! accepted. It is then left out, since its client may have been told that it was refused. So is a
-//! proposal that would overrule a later write.
+//! delete that would overrule a write of the next tide, and a conditional write that followed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,19 +51,24 @@ pub(super) async fn retain_accepted<'a>(
         let mut others = writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
         others.any(|&other| may_have_beaten(writes, other, at))
     };
-    // A write sees a proposal only through its tide, so in one tide the two would be concurrent.
+    // The next tide's writes may have seen a delete, and not the last lost tide to which it moves.
     let in_next = decode_rows(next)?;
     let would_overrule = |proposal: &Write| {
-        proposal.ops.iter().any(|op| {
-            let others = writers[&op.row].iter().map(|&at| writes[at].1);
-            let later = others.filter(|it| it.past.seen > proposal.checked);
-            let mut later = later.flat_map(|it| &it.ops).filter(|it| it.row == op.row);
-            match &op.change {
-                Change::Delete => in_next.contains_key(&op.row) || later.next().is_some(),
-                Change::Add { .. } => later.any(|it| matches!(it.change, Change::Remove { .. })),
-                _ => false,
+        proposal.ops.iter().any(|op| op.change == Change::Delete && in_next.contains_key(&op.row))
+    };
+    // For each row of such a write, the tide after which a condition may have relied on it.
+    let mut lacks_write = BTreeMap::<&RowKey, TideNo>::new();
+    for (at, &(_, write)) in writes.iter().enumerate() {
+        if write.is_proposal() && !is_shown(write) && would_overrule(write) && !has_rival(at) {
+            for op in &write.ops {
+                let since = lacks_write.entry(&op.row).or_insert(write.checked);
+                *since = write.checked.min(*since);
             }
-        })
+        }
+    }
+    let cannot_move = |write: &Write| {
+        let mut lacking = write.guards().filter_map(|row| lacks_write.get(row));
+        would_overrule(write) || lacking.any(|&since| since < write.checked)
     };
     let (mut kept, mut counted, mut undecided) = (Vec::new(), Counted::default(), Vec::new());
     for (_, write) in writes.iter().filter(|(_, it)| !it.is_proposal() || is_shown(it)) {
@@ -72,7 +77,7 @@ pub(super) async fn retain_accepted<'a>(
     for (at, &(log, write)) in writes.iter().enumerate() {
         if !write.is_proposal() || is_shown(write) {
             kept.push((log, write));
-        } else if write.checked < before.known_after || has_rival(at) || would_overrule(write) {
+        } else if write.checked < before.known_after || has_rival(at) || cannot_move(write) {
             undecided.push(write);
         } else if counted.insert(write) {
             kept.push((log, write));

@@ -4,7 +4,7 @@
 //! had an answer finds it again through any of them.
 
 use tidemark_bucket::format::Features;
-use tidemark_crdt::{AliasKind, CommitMode, Dot, Op, Receipt, RowKey};
+use tidemark_crdt::{AliasKind, Change, CommitMode, Dot, Op, Receipt, RowKey};
 
 use super::KeyedAttempt;
 use super::receipt::unexpired;
@@ -73,19 +73,28 @@ impl KeyedAttempt<'_> {
         self.key.receipt_rows().filter(|&(_, kind)| kind == AliasKind::Own).map(|(row, _)| row)
     }
 
+    /// The checksum for a copy of `found`. A load that has sent its increments goes on to make those
+    /// that the rows lack, so the receipt becomes its own.
+    pub(super) fn checksum_of_copy(&self, found: Receipt) -> u64 {
+        let counts = || self.ops.iter().any(|op| matches!(op.change, Change::Incr { .. }));
+        self.key.load_checksum().filter(|_| counts()).unwrap_or(found.checksum)
+    }
+
     /// Whether this attempt has found a receipt in `row`, which needs no renewal.
     fn is_taken(&self, state: &State, row: &RowKey, is_fast: bool) -> bool {
         if is_fast {
             return state.recent_keys().has_receipt(self.key, row);
         }
+        let needs_renewal = |it: Receipt| {
+            let is_taken_over = it.checksum != self.checksum_of_copy(it);
+            it.until.is_some_and(|until| until < self.renew_until || is_taken_over)
+        };
         let found = self.looked_up.iter().flat_map(|(rows, _)| rows);
-        self.key.receipt_rows().zip(found).filter(|((it, _), _)| *it == row).any(
-            |((_, kind), found)| {
-                let is_due = |until| kind == AliasKind::Own && until < self.renew_until;
-                unexpired(found, &state.header().keys)
-                    .is_some_and(|it| !it.until.is_some_and(is_due))
-            },
-        )
+        let mut found = self.key.receipt_rows().zip(found).filter(|((it, _), _)| *it == row);
+        found.any(|((_, kind), found)| {
+            let receipt = unexpired(found, &state.header().keys);
+            receipt.is_some_and(|it| kind != AliasKind::Own || !needs_renewal(it))
+        })
     }
 }
 

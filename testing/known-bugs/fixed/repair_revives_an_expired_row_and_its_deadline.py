@@ -1,11 +1,4 @@
-"""`repair` of lost tides undoes an expiry, and gives the row's next life the old deadline (B8, O4).
-
-A row expires, and a plain write creates it again, without a deadline. The tides of both are lost
-with their copies, but every segment is intact. The plan says that only the order of writes is lost.
-Afterwards the row has its old fields and its passed deadline.
-
-Cause: `retain_accepted` (crates/admin/src/repair/proposals.rs) leaves the reaper's delete out,
-because the row has a later write. It has no receipt, so it is not reported as undecided either.
+"""`repair` of lost tides keeps an expiry, although a plain write created the row again (B8, O4).
 
 CONTROL=1 loses the tides only from after the expiry.
 """

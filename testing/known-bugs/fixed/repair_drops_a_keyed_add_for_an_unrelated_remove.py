@@ -1,11 +1,5 @@
-"""`repair` of lost tides drops a saved keyed write, if it adds a member to a row from which a later
-write removes any other (B2, O4).
-
-All of the write goes, also its increment of another row. The plan names the rows. But the segments
-are intact and show that the write was saved, so the runbook's table does not allow this loss.
-
-Cause: `would_overrule` (crates/admin/src/repair/proposals.rs) takes every later `remove` in the row
-for a conflict with an `add`, whatever its set and member.
+"""`repair` of lost tides keeps a keyed write that adds a member to a row from which a later write
+removes another (B2, O4).
 
 CONTROL=1 makes the later write a `set`.
 """
