@@ -7,10 +7,11 @@
 **Fix** (`admin/src/repair/order.rs`). In that row the proposal becomes an ordinary write, which every write has seen that had a later tide than the proposal's `checked`.
 Such a write may in truth have come just before the delete's tide. It is then kept, although it was overruled.
 
-**Tests.** In `fixed`: `repair_revives_an_expired_row_and_its_deadline.py`, `repair_doubles_a_counter_that_was_loaded_anew.py` and `repair_drops_a_keyed_add_for_an_unrelated_remove.py`.
+**Tests.** In `fixed`: `repair_doubles_a_counter_that_was_loaded_anew.py` and `repair_drops_a_keyed_add_for_an_unrelated_remove.py`.
 
 **Cost.** None.
 
 **Left.** The writes of an intact tide cannot be changed like that. So a delete is still left out if the next tide has its row (`losses/repair_drops_a_delete_of_a_busy_row.py`), and with it the later conditional writes to that row.
+An expiry is kept only in some runs of `losses/repair_revives_an_expired_row_and_its_deadline.py`: three of five. Why the others leave it out was not traced.
 
 **Found by** independent tests of `repair`.

@@ -4,12 +4,12 @@
 
 **Cause.** The same segments can lead to either verdict, depending on which was gathered first. Only the tides recorded it.
 
-**Fix.** A replica names its accepted conditional writes in its next segment, and `repair` believes that. An idle log pushes that segment after a second, or when it stops.
+**Fix.** A replica names its accepted proposals, except those that only one receipt guards, in its next segment, and `repair` believes that. An idle log pushes that segment after a second, or when it stops.
 The wait is there so that a client's next write carries the record, and is not held up by a push of its own.
 
-**Test.** `fixed/repair_drops_competing_conditional_writes.py`.
+**Tests.** `fixed/repair_drops_competing_conditional_writes.py`. At first only a waiting attempt made the record, which failed `fixed/repair_drops_a_conditional_write_that_was_resent.py`.
 
-**Cost.** A few bytes for each conditional write, and one more PUT if its replica writes nothing for a second after it.
+**Cost.** A few bytes for each conditional write, expiry, and proposal with a token, and one more PUT if its replica writes nothing for a second after it.
 
 **Left.** The replica dies within that second (`losses/repair_drops_a_dead_replicas_conditional_write.py`). The bucket is then the same as if the write had been dropped.
 To close that, the answer would have to wait for the record, which adds a round trip to every conditional write.

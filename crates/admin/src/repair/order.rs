@@ -53,8 +53,14 @@ pub(super) fn for_one_tide(writes: &[(LogId, &Write)]) -> Vec<(LogId, Write)> {
                     part.past = part.past.with(Position { log, seq: proposal.seq });
                 }
             }
-            moved.push((log, part));
+            let rank = row.map(|row| match followed[row].contains(&at) {
+                true => (write.checked, true),
+                false => (write.past.seen, false),
+            });
+            moved.push((rank, (log, part)));
         }
     }
-    moved
+    // A write must be joined after those that it has seen.
+    moved.sort_by_key(|&(rank, _)| rank);
+    moved.into_iter().map(|(_, write)| write).collect()
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::{Tide, TideId};
-use tidemark_crdt::{Change, Decision, LogId, Receipt, RowKey, TideNo, Write};
+use tidemark_crdt::{Change, Decision, Dot, LogId, Position, Receipt, RowKey, TideNo, Write};
 
 use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
 use crate::verify::{Content, History};
@@ -33,19 +33,16 @@ pub(super) async fn retain_accepted<'a>(
     let before = Before::read(store, walk, next, writes).await?;
     // The next tide lists what the last lost one has dropped, and `writes` lacks those.
     let is_shown = |it: &Write| shows_accepted(walk, next) && it.checked + 2 == next.header.tide;
+    let accepted = named_as_accepted(history, next, writes);
     writes.retain(|(_, it)| !before.has_dropped(it));
 
     let mut writers = BTreeMap::<&RowKey, Vec<usize>>::new();
     for (at, (_, write)) in writes.iter().enumerate() {
         write.rows().for_each(|row| writers.entry(row).or_default().push(at));
     }
-    let accepted = BTreeSet::from_iter(history.segments.values().flat_map(|it| match it {
-        Content::Segment { accepted, .. } => &accepted[..],
-        _ => &[],
-    }));
+    let is_accepted = |write: &Write| accepted.contains(&std::ptr::from_ref(write));
     let has_rival = |at: usize| {
-        if receipt(writes[at].1).and_then(|it| it.proposal).is_some_and(|it| accepted.contains(&it))
-        {
+        if is_accepted(writes[at].1) {
             return false;
         }
         let mut others = writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
@@ -71,11 +68,16 @@ pub(super) async fn retain_accepted<'a>(
         would_overrule(write) || lacking.any(|&since| since < write.checked)
     };
     let (mut kept, mut counted, mut undecided) = (Vec::new(), Counted::default(), Vec::new());
-    for (_, write) in writes.iter().filter(|(_, it)| !it.is_proposal() || is_shown(it)) {
+    let is_certain = |it: &Write| {
+        !it.is_proposal()
+            || is_shown(it)
+            || is_accepted(it) && it.checked >= before.known_after && !cannot_move(it)
+    };
+    for (_, write) in writes.iter().filter(|(_, it)| is_certain(it)) {
         counted.insert(write);
     }
     for (at, &(log, write)) in writes.iter().enumerate() {
-        if !write.is_proposal() || is_shown(write) {
+        if is_certain(write) {
             kept.push((log, write));
         } else if write.checked < before.known_after || has_rival(at) || cannot_move(write) {
             undecided.push(write);
@@ -86,6 +88,28 @@ pub(super) async fn retain_accepted<'a>(
     *writes = kept;
     undecided.retain(|it| !it.ops.is_empty() && receipt(it).is_some() && counted.insert(it));
     Ok(undecided)
+}
+
+/// The addresses of those `writes` that a later segment names as accepted. They are in order, and
+/// lack only the proposals that `next` lists as dropped.
+fn named_as_accepted(
+    history: &History,
+    next: &Tide,
+    writes: &Writes<'_>,
+) -> BTreeSet<*const Write> {
+    let named = BTreeSet::from_iter(history.segments.values().flat_map(|it| match it {
+        Content::Segment { accepted, .. } => &accepted[..],
+        _ => &[],
+    }));
+    let mut accepted = BTreeSet::new();
+    for segment in writes.chunk_by(|a, b| (a.0, a.1.seq) == (b.0, b.1.seq)) {
+        let position = Position { log: segment[0].0, seq: segment[0].1.seq };
+        let dots = (0..).map(|index| Dot { position, index });
+        let dots = dots.filter(|dot| !next.announcements.dropped.contains(dot));
+        let writes = segment.iter().zip(dots).filter(|(_, dot)| named.contains(dot));
+        accepted.extend(writes.map(|(&(_, write), _)| std::ptr::from_ref(write)));
+    }
+    accepted
 }
 
 /// The rows of the receipts that some writes leave, each with its checksum.

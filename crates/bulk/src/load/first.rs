@@ -3,7 +3,7 @@
 use tidemark_client::{Client, Code, Condition, Op, Pull, Row, RowId, WriteError, WriteOptions};
 use tidemark_crdt::{Change, TideNo};
 
-use super::{now_s, unexplained};
+use super::{now_s, too_late, unexplained};
 use crate::conditional::{Verdict, unchanged, verdict};
 use crate::ops::{Ops, addend, encode};
 use crate::{Error, live};
@@ -77,6 +77,7 @@ async fn send(
     ops: Vec<Op>,
     key: Option<&str>,
 ) -> Result<Verdict, Error> {
+    let has_key = key.is_some();
     let (key, only_if) = (key.map(String::from), Some(conditions));
     let how = WriteOptions { key, only_if, pull: Pull::None, ..WriteOptions::default() };
     match client.write_with(ops, how).await {
@@ -84,6 +85,7 @@ async fn send(
         Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => {
             Ok(Verdict::Saved(0))
         }
+        Err(WriteError::KeyExpired(_)) if has_key => Err(too_late()),
         answer => verdict(answer),
     }
 }

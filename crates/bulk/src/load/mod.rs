@@ -167,14 +167,19 @@ async fn add(client: &mut Client, ops: &Ops, key: String) -> Result<TideNo, Erro
              Finish that load with --keep-counters, or add the file again once `remember` has passed"
                 .into(),
         )),
-        Err(WriteError::KeyExpired(_)) => Err(Error::InDoubt(
-            "the time of --add is older than the database's `remember`, so nothing shows which \
-             counters an earlier run has added to. Compare them with the file, and load the rows \
-             that are missing with a new time"
-                .into(),
-        )),
+        Err(WriteError::KeyExpired(_)) => Err(too_late()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// The refusal of a run whose dated keys have expired.
+fn too_late() -> Error {
+    Error::InDoubt(
+        "the time of --add is older than the database's `remember`, so nothing shows which \
+         counters an earlier run has added to. Compare them with the file, and load the rows \
+         that are missing with a new time"
+            .into(),
+    )
 }
 
 /// The refusal of a counter that exists without a receipt.

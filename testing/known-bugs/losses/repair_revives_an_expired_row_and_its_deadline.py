@@ -1,4 +1,7 @@
-"""`repair` of lost tides keeps an expiry, although a plain write created the row again (B8, O4).
+"""`repair` of lost tides can undo an expiry, and give the row's next life the old deadline (B8).
+
+A row expires, and a plain write creates it again. The tides of both are lost with their copies. In
+some runs `repair` leaves the reaper's delete out, and the plan does not say so.
 
 CONTROL=1 loses the tides only from after the expiry.
 """
@@ -46,4 +49,4 @@ lose(rig, *tides_and_copies(rig, first, last))
 premise(repair(rig).returncode == 0, "the repair succeeds")
 
 after = rig.cli("export", "--table=t", "--prefix=hold", check=True).stdout
-verdict("_expires" in after, f"after the repair: {after.strip()}")
+verdict("_expires" in after or "new" not in after, f"after the repair: {after.strip()}")
