@@ -189,7 +189,7 @@ impl Manifest {
     }
 
     /// The same manifest in bytes that no other `term` stores, and so with another revision.
-    pub(crate) fn encode_marked(&self, term: Nonce) -> Bytes {
+    pub fn encode_marked(&self, term: Nonce) -> Bytes {
         self.encode_with(Some(term))
     }
 

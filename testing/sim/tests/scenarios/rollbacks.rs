@@ -4,7 +4,8 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World,
+    Effect, Failure, Node, PartialFault, Plan, Promise, Request, RequestKind, Violation, Workload,
+    World,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -136,9 +137,12 @@ fn lost_tides_that_retired_a_log_are_not_taken_for_a_rollback() {
     });
 }
 
-/// Still open. The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
+fn swaps(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Manifest, .. })
+}
+
+/// The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
 #[test]
-#[should_panic(expected = "has not stopped")]
 fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_overtakes() {
     run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
         all_ready(world).await?;
@@ -146,12 +150,66 @@ fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_ove
         sleep(secs(8)).await;
         let backup = world.back_up();
         let undone = save(world, &regions(world)[0], "undone").await.unwrap();
-        let swaps = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Manifest, .. });
         world.compactors[0].pause_at(false, swaps).await;
         world.restore_carelessly(&backup);
         world.compactors[0].resume();
-        all_stop_and_name(world, &[undone]).await
+        all_stop_and_name(world, &[undone]).await?;
+        let problems = world.verify().await.unwrap();
+        assert!(!problems.iter().any(|it| matches!(it.key, ObjectKey::File(_))), "{problems:?}");
+        Ok(())
     });
+}
+
+/// The simulator fails any run in which a process exits without a rollback.
+#[test]
+fn one_object_that_is_lost_just_before_a_swap_is_not_taken_for_a_rollback() {
+    for lost in 0..4 {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(secs(8)).await;
+            let (before, epoch) = (world.objects(), world.manifest().epoch);
+            save(world, &regions(world)[0], "kept").await.unwrap();
+            world.compactors[0].pause_at(false, swaps).await;
+            let new_file = world.objects().into_iter().find_map(|key| match key {
+                ObjectKey::File(name) if !before.contains(&key) => Some(name),
+                _ => None,
+            });
+            let ([file, twin], tide) = (new_file.unwrap().keys(), world.newest_tide().id());
+            world.lose([file, twin, tide.key(), tide.copy_key()][lost]);
+            world.compactors[0].resume();
+            for _ in 0..2 {
+                next_snapshot(world).await?;
+            }
+            assert_eq!(world.manifest().epoch, epoch);
+            assert!(shows(world, &regions(world)[2], "kept").await);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn slow_or_failing_reads_after_a_swap_are_not_taken_for_a_rollback() {
+    let effects = [Effect::Late(secs(3)), Effect::Lost, Effect::Unavailable].into_iter();
+    for (effect, prefix) in effects.flat_map(|it| [(it, "snapshots/"), (it, "")]) {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            let (compactor, epoch) = (&world.compactors[0], world.manifest().epoch);
+            save(world, &regions(world)[0], "kept").await.unwrap();
+            compactor.pause_at(false, swaps).await;
+            let reads = PartialFault::denying(RequestKind::Get, prefix);
+            compactor.impair(PartialFault { effect, ..reads });
+            compactor.resume();
+            sleep(secs(10)).await;
+            world.heal();
+            for _ in 0..2 {
+                next_snapshot(world).await?;
+            }
+            assert_eq!(world.manifest().epoch, epoch);
+            Ok(())
+        });
+    }
 }
 
 #[test]
