@@ -59,15 +59,13 @@ pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
-pub use self::saved_mark::{
-    SAVED_MARK_INTERVAL, raise_saved_mark, read_saved_mark, store_saved_mark,
-};
+pub use self::saved_mark::{raise_saved_mark, read_saved_mark, store_saved_mark};
 pub use self::seal::{is_exactly_seal, seal_term};
 pub use self::seal_log::seal_log_at;
 pub use self::segment_reader::SegmentReader;
 pub use self::segment_writer::SegmentWriter;
 pub use self::tail::{Found, Log, Tail, read_slot};
-pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
+pub use self::tide_reader::{CatchUp, Progress, Rechecks, Step, TideReader};
 pub use self::tide_writer::TideWriter;
 pub use self::trouble::{Trouble, TroubleReport};
 pub use self::withdraw::{WITHDRAWN_JOIN, withdraw_joins};

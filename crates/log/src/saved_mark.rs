@@ -1,8 +1,8 @@
-//! The mark that shows a long hole in a replica's log (rule X2 in `docs/protocol.md`).
+//! The mark that shows a hole at the end of a replica's log (rule X2 in `docs/protocol.md`).
 //!
-//! No listing shows a hole that has nothing behind it. But such a hole can be long only if many
-//! segments are in no tide. So the owner of such a log now and then stores how far it is saved, under
-//! a fixed key. No write waits for the mark.
+//! No listing shows a hole that has nothing behind it. So while saved segments wait for a tide, their
+//! owner stores how far the log is saved, under a fixed key and at most once a second. No write waits
+//! for the mark.
 //!
 //! A log's id is given out again if the tides that admitted it are lost, and its mark may then be the
 //! only trace of its writes. So nobody overwrites another owner's mark, or lets the log retire, before
@@ -13,9 +13,6 @@ use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::copies::read_intact;
-
-/// The mark is stored again after this many segments.
-pub const SAVED_MARK_INTERVAL: Seq = 24;
 
 /// Records that the log of `owner` is saved up to `last`, and keeps the mark of any other owner.
 pub async fn store_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {

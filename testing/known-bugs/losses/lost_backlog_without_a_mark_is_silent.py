@@ -1,8 +1,8 @@
-"""A dead replica's whole backlog is lost with no alarm, if it was too short to have a mark (B2).
+"""A dead replica's whole backlog is lost with no alarm, if it was too young to have a mark (B2).
 
 While nothing is gathered, a replica saves six writes and dies. The store loses those segments. A
-strong read then succeeds without the writes, and `verify` passes. A mark is stored only after every
-24 segments (log/src/saved_mark.rs). CONTROL=1 loses nothing."""
+strong read then succeeds without the writes, and `verify` passes. A mark is stored only once a
+segment has waited for 2 s (log/src/saved_mark.rs). CONTROL=1 loses nothing."""
 
 from _faults import CONTROL, save, segments, settle, start_gatherer, stop_gathering, strong_rows
 from losing import alarms, lose, verify_complains

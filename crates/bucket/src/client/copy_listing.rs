@@ -41,17 +41,8 @@ struct Pending {
     deadline: Instant,
     /// A listing counts only if it began at this time or later.
     requested_at: Instant,
-    confirmed_by: Option<Evidence>,
-}
-
-/// What confirms a manifest in place of a listing.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Evidence {
-    /// It has a copy. That takes one request.
-    Copy,
-    /// It has a copy, and neither a mark nor a swept tide shows a later generation. That takes about
-    /// 30 more.
-    CopyAndMarks,
+    /// Whether its copy and the generation marks have confirmed the manifest in place of a listing.
+    is_confirmed: bool,
 }
 
 impl Bucket {
@@ -60,7 +51,7 @@ impl Bucket {
         let (listing, now) = (&self.database.pending_listing, Instant::now());
         let mut state = listing.state.lock();
         let deadline = state.map_or(now + LIST_TIMEOUT, |pending| pending.deadline);
-        *state = Some(Pending { deadline, requested_at: now, confirmed_by: None });
+        *state = Some(Pending { deadline, requested_at: now, is_confirmed: false });
         listing.added.notify_one();
     }
 
@@ -91,39 +82,32 @@ impl Bucket {
 
     /// Fails if the manifest may be an old one whose next tides have been swept. Sends no request
     /// once the listing has been made.
-    ///
-    /// This is for readers, who all ask at once. While the store throttles, they leave out the marks.
     pub async fn confirm_manifest(&self) -> Result<()> {
-        let is_throttled = self.limits(Priority::Background);
-        let needed = if is_throttled { Evidence::Copy } else { Evidence::CopyAndMarks };
-        self.confirm_manifest_by(needed).await
-    }
-
-    /// As [`Self::confirm_manifest`], with the evidence that is `needed` if there is no listing.
-    pub(super) async fn confirm_manifest_by(&self, needed: Evidence) -> Result<()> {
         // A manifest that is not opened can only be marked so. The first takeover waits instead.
         let is_opened = self.known_manifest().is_some_and(|(known, _)| known.opened);
-        let needed = if is_opened { needed } else { Evidence::Copy };
-        let awaited = self.pending_listing().filter(|it| is_opened && it.deadline > Instant::now());
-        if let Some(pending) = awaited {
-            timeout_at(pending.deadline, Box::pin(self.list_if_pending())).await.ok();
+        if let Some(pending) = self.pending_listing().filter(|_| is_opened) {
+            // A throttled process has not tried yet, and one listing costs less than 30 marks.
+            let is_untried = !pending.is_confirmed && self.limits(Priority::Background);
+            let deadline =
+                if is_untried { Instant::now() + LIST_TIMEOUT } else { pending.deadline };
+            if deadline > Instant::now() {
+                timeout_at(deadline, Box::pin(self.list_if_pending())).await.ok();
+            }
         }
         self.check_not_halted()?;
-        let Some(pending) = self.pending_listing().filter(|it| it.confirmed_by < Some(needed))
-        else {
+        let Some(pending) = self.pending_listing().filter(|it| !it.is_confirmed) else {
             return Ok(());
         };
         let (known, _) = self.known_manifest().expect("the manifest has been read");
         let patient = &self.persistent();
-        let is_superseded =
-            async { Ok(needed == Evidence::CopyAndMarks && patient.may_be_old(&known).await?) };
+        let is_superseded = async { Ok(is_opened && patient.may_be_old(&known).await?) };
         if futures::try_join!(patient.has_recent_copy(known.generation), is_superseded)?
             == (true, false)
         {
             if let Some(now) = &mut *self.database.pending_listing.state.lock()
                 && now.requested_at == pending.requested_at
             {
-                now.confirmed_by = now.confirmed_by.max(Some(needed));
+                now.is_confirmed |= is_opened;
             }
             return Ok(());
         }
@@ -180,5 +164,32 @@ impl Bucket {
             }
         }
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+    use crate::Env;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_throttled_reader_does_not_confirm_an_old_manifest() {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let generation = bucket.open_manifest().await.unwrap().generation;
+        store.config_mut(|config| config.wait_list_per_call = Duration::from_secs(3600));
+        bucket.set_fleet_throttled(true);
+        bucket.request_listing();
+        bucket.confirm_manifest().await.unwrap();
+
+        generation_marks::store(&bucket, generation, generation + 3).await.unwrap();
+        bucket.request_listing();
+        assert!(bucket.confirm_manifest().await.is_err());
     }
 }

@@ -133,8 +133,7 @@ impl Bucket {
     /// been sent fails. Returns `false` if the manifest covers the `first` tide of a new term.
     ///
     /// Another process's change is not enough: it may be a duplicate of a swap from before a
-    /// rollback, on which the next such swap builds. It counts only if manifests are published so
-    /// often that this process could lose to the compactor for ever.
+    /// rollback, on which the next such swap builds. A compactor leaves time for this swap (rule X6c).
     pub async fn mark_takeover(&self, first: TideId) -> Result<bool> {
         // The swap that begins the quorum's next term does all of this.
         if first.term == Terms::AFTER_HOME {
@@ -142,19 +141,14 @@ impl Bucket {
         }
         // A swap that succeeds shows that this was still the manifest, so it need not be read first.
         let mut old = self.checked_manifest().await?;
-        let (patient, mut is_read_in_this_call) = (self.persistent(), false);
+        let patient = self.persistent();
         let is_open = |it: &Manifest| it.header.tide < first.tide && !it.places.is_quorum();
         while is_open(&old.value) {
             let (is_marked, read) = futures::join!(self.mark(&old, first.term), patient.manifest());
             if is_marked? {
                 return Ok(true);
             }
-            let read = read?;
-            let cannot_win = read.value.settings.snapshot_every < 2 * self.min_rtt();
-            if cannot_win && is_read_in_this_call && read.revision != old.revision {
-                return Ok(is_open(&read.value));
-            }
-            (old, is_read_in_this_call) = (read, true);
+            old = read?;
         }
         Ok(false)
     }
@@ -281,12 +275,14 @@ mod tests {
 
     use super::*;
     use crate::Env;
+    use crate::format::Settings;
 
     #[tokio::test(start_paused = true)]
     async fn swaps_that_land_again_after_a_rollback_do_not_stand_for_a_takeovers_own() {
         let (store, round_trip) = (InMemory::new(), Duration::from_millis(100));
         let old = Bucket::new(Arc::new(store.clone()), Env::system(0));
-        crate::init(&old, Default::default()).await.unwrap();
+        let settings = Settings { snapshot_every: round_trip, ..Settings::DEFAULT };
+        crate::init(&old, settings).await.unwrap();
         let (wait_get_per_call, wait_put_per_call) = (round_trip, round_trip);
         let config = ThrottleConfig { wait_get_per_call, wait_put_per_call, ..Default::default() };
         let standby = Bucket::new(Arc::new(ThrottledStore::new(store, config)), Env::system(0));

@@ -17,7 +17,7 @@ use futures::future::ready;
 use object_store::PutMode;
 use tokio::time::{Instant, timeout};
 
-use super::copy_listing::{Evidence, LIST_TIMEOUT};
+use super::copy_listing::LIST_TIMEOUT;
 use crate::format::{Manifest, Signal};
 use crate::timing::MIN_TIDE_RETENTION;
 use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result, Versioned, read_confirmed};
@@ -151,7 +151,7 @@ impl Bucket {
     /// Makes the check that is due after a start or a pause, and waits for what it has requested.
     pub(super) async fn confirm_before_swap(&self) -> Result<()> {
         self.check_copies_if_due(ready(())).await?;
-        self.confirm_manifest_by(Evidence::CopyAndMarks).await
+        self.confirm_manifest().await
     }
 
     /// Several tasks read the manifest at a start, and one check serves them all.

@@ -24,7 +24,8 @@ async fn check_new_files(bucket: &Bucket, old: &Manifest, new: &Manifest) -> Res
         let [file, twin] = name.keys();
         Ok(bucket.head(file).await?.is_none() && bucket.head(twin).await?.is_none())
     };
-    let check = async |name: FileName| {
+    let is_gone = &is_gone;
+    let check = |name: FileName| async move {
         // The store may have denied every key until just before the first read of the manifest.
         for _ in 0..2 {
             if !is_gone(name).await? {
@@ -39,7 +40,7 @@ async fn check_new_files(bucket: &Bucket, old: &Manifest, new: &Manifest) -> Res
         Err(Error::Diverged(format!("{key} and its twin were just stored, and are gone")))
     };
     let names = |it: &Manifest| BTreeSet::from_iter(it.all_files().map(|file| file.name));
-    let checks = Vec::from_iter((&names(new) - &names(old)).into_iter().map(|name| check(name)));
+    let checks = Vec::from_iter((&names(new) - &names(old)).into_iter().map(check));
     stream::iter(checks).buffered(PROBE_CONCURRENCY).try_collect().await
 }
 

@@ -7,9 +7,10 @@
 //! - `freshness` says how new the last tide is known to be. No I/O.
 //! - `checks` finds out why a slot is free, and restores what is lost.
 //!
-//! `catch_up` and `probes` decide on extra requests. `home_checks`, `loss_watch`, `recheck`,
-//! `copy_probes` and `confirmed` serve only tides that have one home, and `quorum_checks` and
-//! `quorum_age` only those of a quorum. `moves` takes the reader from one list of places to the next.
+//! `catch_up` and `probes` decide on extra requests. `recheck` and `samples` notice a rollback.
+//! `home_checks`, `loss_watch`, `copy_probes` and `confirmed` serve only tides that have one home, and
+//! `quorum_checks` and `quorum_age` only those of a quorum. `moves` takes the reader from one list of
+//! places to the next.
 
 mod catch_up;
 mod checks;
@@ -26,6 +27,7 @@ mod progress;
 mod quorum_age;
 mod quorum_checks;
 mod recheck;
+mod samples;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +50,7 @@ use self::freshness::Freshness;
 use self::loss_watch::LossWatch;
 use self::moves::TermPlaces;
 pub use self::progress::{Progress, Step};
-use self::recheck::recheck_tides;
+pub use self::recheck::Rechecks;
 use crate::holes::check_same_chain;
 use crate::tide_source::TideSources;
 
@@ -63,6 +65,7 @@ pub struct TideReader {
     cursor: Cursor,
     freshness: Freshness,
     checks: Checks,
+    rechecks: Rechecks,
     rechecking: Task<()>,
     /// Only a reader whose tides have one home has this.
     loss_watch: Option<LossWatch>,
@@ -90,11 +93,13 @@ impl TideReader {
         let places = term_places.places.clone();
         let (bucket, head) = (places.home().clone(), slot_after(&header));
         let progress = watch::Sender::new(Progress::after(header, SendTiming::default()));
+        let (rechecks, rechecking) = Rechecks::start(&places, progress.subscribe());
         Self {
             cursor: Cursor::new(TideSources::new(&places), head, catch_up.memory),
             freshness: Freshness::default(),
             loss_watch: places.quorum().is_none().then(|| LossWatch::start(&bucket)),
-            rechecking: bucket.env().spawn(recheck_tides(places.clone(), progress.subscribe())),
+            rechecks,
+            rechecking,
             checks: Checks::new(places),
             term_places,
             copy_probes: None,
@@ -135,6 +140,11 @@ impl TideReader {
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    /// A way to ask this reader whether the bucket still has its tides.
+    pub fn rechecks(&self) -> Rechecks {
+        self.rechecks.clone()
     }
 
     /// Tells the reader that the machine has just been suspended, and that its timer has `missed`

@@ -2,102 +2,182 @@
 //!
 //! A gatherer that outlives a rollback goes on in its term, and its readers follow. If no manifest
 //! was published since the backup, nothing that they read has changed, and they would save writes
-//! that a new process cannot reach. So every reader looks again at some of the tides that it has read
-//! in the last few seconds. If one is gone, it checks the whole chain.
+//! that a new process cannot reach. So every reader looks again at [samples](super::samples) of the
+//! tides that it has read. If one is gone, it checks the whole chain.
+//!
+//! A recheck begins every few seconds, and beside each PUT of writes. The latter keeps a replica from
+//! reporting a write as saved after a rollback.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
 use tidemark_bucket::format::{Manifest, TideId, may_be_seal};
-use tidemark_bucket::{Backoff, Bucket, Error, Priority, Result};
+use tidemark_bucket::timing::VERIFY_404_AFTER;
+use tidemark_bucket::{Backoff, Bucket, Error, Result, Task};
 use tidemark_places::{Kind, Places, Quorum};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use super::samples::Samples;
 use crate::tide_source::download_anywhere;
 use crate::{FreeSlot, Progress, check_reachable, restore_slot};
 
-/// The samples are checked this often, and at least one is taken in that time.
+/// The longest time between two rechecks.
 const INTERVAL: Duration = Duration::from_secs(3);
-const THROTTLED_INTERVAL: Duration = Duration::from_secs(30);
-/// While the tides gather segments, a sample is taken this often. A shorter rollback can fall between
-/// two samples.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-const STEP: Duration = Duration::from_millis(250);
-/// A step that takes this long shows a pause, in which another history may have begun.
-const PAUSE: Duration = Duration::from_secs(1);
-const RETRY_BACKOFF: Backoff = Backoff::from_millis(3000);
+/// Writes must go on while reads are slow or fail. So they wait for the probes of a recheck only for
+/// this long, besides two round trips.
+const MAX_WAIT: Duration = Duration::from_millis(250);
+const RETRY_BACKOFF: Backoff = Backoff::from_millis(1000);
 
-/// Keeps checking the tides of the reader with `progress`, and halts the process after a rollback.
-pub(super) async fn recheck_tides(places: Places, progress: watch::Receiver<Progress>) {
-    let bucket = &places.home().periodic();
-    let last = || progress.borrow().header.clone();
-    let is_throttled = || bucket.limits(Priority::Background);
-    let interval = || if is_throttled() { THROTTLED_INTERVAL } else { INTERVAL };
-    let (mut sampled, mut sampled_at) = (last(), Instant::now());
-    let mut samples = vec![sampled.id()];
+/// The writes that were stamped after this time must wait, if any must.
+type Hold = Option<Instant>;
+
+/// Lets the writer of a log ask a [`TideReader`](super::TideReader) for rechecks.
+#[derive(Clone)]
+pub struct Rechecks {
+    bucket: Bucket,
+    wanted: Arc<Notify>,
+    hold: watch::Receiver<Hold>,
+}
+
+impl Rechecks {
+    /// Starts the task that checks the tides of the reader with `progress`, and halts the process
+    /// after a rollback.
+    pub(super) fn start(places: &Places, progress: watch::Receiver<Progress>) -> (Self, Task<()>) {
+        let (bucket, wanted) = (places.home().clone(), Arc::<Notify>::default());
+        let (sender, hold) = watch::channel(None);
+        let env = places.env();
+        let task = match places.quorum() {
+            Some(quorum) => env.spawn(recheck_in_quorum(quorum.clone(), progress)),
+            None => env.spawn(recheck_at_home(bucket.periodic(), progress, wanted.clone(), sender)),
+        };
+        (Self { bucket, wanted, hold }, task)
+    }
+
+    /// Asks for a recheck now, because writes are being stored.
+    pub fn request(&self) {
+        self.wanted.notify_one();
+    }
+
+    /// Waits for the recheck, if any, of a write that was stamped at `stamped_at`. Returns `false`, or
+    /// never returns, after a rollback.
+    pub async fn passed_since(&self, stamped_at: Instant) -> bool {
+        self.hold.clone().wait_for(|hold| hold.is_none_or(|after| stamped_at <= after)).await.ok();
+        self.bucket.check_not_halted().is_ok()
+    }
+}
+
+async fn recheck_at_home(
+    bucket: Bucket,
+    progress: watch::Receiver<Progress>,
+    wanted: Arc<Notify>,
+    hold: watch::Sender<Hold>,
+) {
+    let (bucket, mut samples) = (&bucket, Samples::new(progress.clone()));
+    // The probes of the rechecks in flight, and when each began.
+    let (mut probes, mut starts) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
+    let (mut began, mut passed) = (Instant::now(), Instant::now());
     loop {
-        let began = Instant::now();
-        while began.elapsed() < interval() {
-            let (before, asleep) = (last(), Instant::now());
-            if sampled_at.elapsed() >= SAMPLE_INTERVAL
-                && before.vector != sampled.vector
-                && !is_throttled()
-            {
-                (sampled, sampled_at) = (before.clone(), asleep);
-                samples.push(before.id());
+        let wait_until = starts.front().map(|&at| at + 2 * bucket.min_rtt() + MAX_WAIT);
+        let is_slow = wait_until.is_some_and(|at| at <= Instant::now());
+        hold.send_replace((!starts.is_empty() && !is_slow).then_some(passed));
+        let is_for_write = tokio::select! {
+            biased;
+            Some((tides, found)) = probes.next() => {
+                match found {
+                    Ok(missing) => {
+                        hold.send_replace(Some(passed));
+                        examine_missing(bucket, missing, &progress).await;
+                    }
+                    Err(_) => samples.put_back(tides),
+                }
+                passed = starts.pop_front().expect("each recheck has a start");
+                continue;
             }
-            sleep(STEP).await;
-            if asleep.elapsed() > PAUSE {
-                samples.push(before.id());
-            }
-        }
-        samples.dedup();
-        // A reader that has just come to these places has its last tides from others.
-        let placement = last().placement.clone();
-        let is_here =
-            |tide| places.quorum().is_none_or(|it| it.version() == placement.version_at(tide));
-        samples.retain(|id| is_here(id.tide));
-        // The next sample is taken before this check, so that no rollback falls between the two.
-        (sampled, sampled_at) = (last(), Instant::now());
-        let tides = std::mem::replace(&mut samples, vec![sampled.id()]);
-        while let Err(error) = match places.quorum() {
-            Some(quorum) => recheck_in_quorum(quorum, &tides).await,
-            None => recheck(bucket, &tides, &progress).await,
-        } {
-            bucket.halt_if_fatal(&error);
-            RETRY_BACKOFF.wait(bucket.env()).await;
+            () = samples.fill_batch() => false,
+            () = wanted.notified() => true,
+            () = sleep_until(wait_until.unwrap_or(began + INTERVAL)), if !is_slow => false,
+        };
+        let is_due = match is_for_write {
+            true => !is_slow && began.elapsed() >= samples.interval(),
+            false => starts.is_empty(),
+        };
+        if is_due {
+            let (mut tides, last) = (samples.take(), progress.borrow().header.id());
+            // The reader itself checks its last tide while no other comes, but too late for a write.
+            tides.retain(|&id| id != last || is_for_write && samples.interval().is_zero());
+            probes.push_back(async move {
+                let found = find_missing(bucket, &tides).await;
+                (tides, found)
+            });
+            began = Instant::now();
+            starts.push_back(began);
         }
     }
 }
 
-async fn recheck(
-    bucket: &Bucket,
-    tides: &[TideId],
-    progress: &watch::Receiver<Progress>,
-) -> Result<()> {
-    let last = progress.borrow().header.clone();
-    let is_missing = async |tide: TideId| -> Result<bool> {
-        // The reader itself checks the manifest, and its last tide while no other comes.
-        let is_covered = bucket.known_manifest().is_none_or(|(it, _)| it.header.tide >= tide.tide);
-        if is_covered
-            || tide == last.id()
-            || bucket.head(tide.key()).await?.is_some_and(|size| !may_be_seal(size))
-        {
-            return Ok(false);
-        }
-        Ok(!matches!(restore_slot(bucket, tide, true).await?, FreeSlot::Covered(_)))
+/// Those of `tides` that are not in their slots. The reader itself checks the manifest, so those that
+/// it covers are left out.
+async fn find_missing(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<TideId>> {
+    let probe = async |id: TideId| -> Result<Option<TideId>> {
+        let is_kept = bucket.known_manifest().is_none_or(|(it, _)| it.header.tide >= id.tide)
+            || bucket.head(id.key()).await?.is_some_and(|size| !may_be_seal(size));
+        Ok((!is_kept).then_some(id))
     };
-    let checks = Vec::from_iter(tides.iter().map(|&tide| is_missing(tide)));
-    if !try_join_all(checks).await?.contains(&true) {
-        return Ok(());
+    let found = try_join_all(Vec::from_iter(tides.iter().map(|&id| probe(id)))).await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// Puts the `missing` tides back, or finds out whether a rollback took them. Retries until it knows.
+async fn examine_missing(
+    bucket: &Bucket,
+    missing: Vec<TideId>,
+    progress: &watch::Receiver<Progress>,
+) {
+    let Some(newest) = missing.iter().map(|id| id.tide).max() else { return };
+    let examine = async || {
+        let restores = Vec::from_iter(missing.iter().map(|&id| restore_slot(bucket, id, true)));
+        let slots = try_join_all(restores).await?;
+        if slots.iter().all(|it| matches!(it, FreeSlot::Covered(_))) {
+            return Ok(());
+        }
+        // Only later tides can show that one was merely lost with its copy.
+        if slots.iter().any(|it| matches!(it, FreeSlot::Lost)) {
+            let mut progress = progress.clone();
+            let attested = progress.wait_for(|it| it.header.acknowledged >= newest);
+            timeout(VERIFY_404_AFTER, attested).await.ok();
+        }
+        let last = progress.borrow().header.clone();
+        check_reachable(bucket, &bucket.manifest().await?.value.header, &last).await
+    };
+    while let Err(error) = examine().await {
+        bucket.halt_if_fatal(&error);
+        RETRY_BACKOFF.wait(bucket.env()).await;
     }
-    check_reachable(bucket, &bucket.manifest().await?.value.header, &last).await
+}
+
+/// As [`recheck_at_home`]. No write waits, since a rollback of one place takes nothing.
+async fn recheck_in_quorum(quorum: Quorum, progress: watch::Receiver<Progress>) {
+    let mut samples = Samples::new(progress.clone()).sparse();
+    loop {
+        timeout(INTERVAL, samples.fill_batch()).await.ok();
+        let (mut tides, last) = (samples.take(), progress.borrow().header.clone());
+        // A reader that has just come to these places has its last tides from others.
+        tides.retain(|id| quorum.version() == last.placement.version_at(id.tide));
+        while let Err(error) = check_kept(&quorum, &tides).await {
+            quorum.own().bucket().halt_if_fatal(&error);
+            RETRY_BACKOFF.wait(quorum.env()).await;
+        }
+    }
 }
 
 /// Fails if one of these applied `tides` is absent from `quorum`, or a takeover has cut it off. One
 /// fault cannot cause either.
-async fn recheck_in_quorum(quorum: &Quorum, tides: &[TideId]) -> Result<()> {
+async fn check_kept(quorum: &Quorum, tides: &[TideId]) -> Result<()> {
     let (own, nearest) = (quorum.own().bucket(), quorum.nearest(Kind::TideRead)[0].bucket());
     let check = async |id: TideId| {
         let is_covered = |manifest: &Manifest| manifest.header.tide >= id.tide;

@@ -30,13 +30,20 @@ struct Probe {
 
 /// Fails if a write that has just been saved in `log` may have been given up. That takes a request only
 /// if a repair had the time: since the stamp, or while the log stood still at a segment that is in no
-/// tide yet.
+/// tide yet. It also fails if the recheck beside its PUT finds a rollback (rule X4e).
 pub(super) async fn check_not_given_up(
     shared: &Shared,
     log: LogId,
     stamped_at: Instant,
     deadline: Instant,
 ) -> Result<(), WriteError> {
+    if let Some(rechecks) = shared.rechecks.get() {
+        match timeout_at(deadline, rechecks.passed_since(stamped_at)).await {
+            Ok(true) => {}
+            Ok(false) => return Err(WriteError::unknown(Error::NotReady)),
+            Err(_) => return Err(WriteError::unknown(shared.timeout_error())),
+        }
+    }
     let saved_at = Instant::now();
     shared.check_for_suspend();
     if !shared.lock().may_be_repaired(log, stamped_at, saved_at) {

@@ -2,15 +2,15 @@
 //!
 //! The gatherer cannot read a log beyond such a segment, unless the next one is intact. The owner
 //! keeps each segment's bytes until a tide covers it, and so can repair it (rule X3 in
-//! `docs/protocol.md`). In case it dies first, it also marks how far a long backlog is saved (X2).
+//! `docs/protocol.md`). In case it dies first, it also marks how far a backlog is saved (X2).
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Seal, Segment};
-use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Priority, Result};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq};
-use tidemark_log::{LogPlaces, SAVED_MARK_INTERVAL, raise_saved_mark, store_saved_mark};
+use tidemark_log::{LogPlaces, raise_saved_mark, store_saved_mark};
 use tidemark_places::{Filled, Quorum, Subset, Verdict};
 use tokio::time::sleep;
 
@@ -49,9 +49,7 @@ pub(super) async fn run_segment_repair(
             let last = Position { seq: last_saved(), ..position };
             let mark = async {
                 if let Some(owner) = owner
-                    && last.seq >= marked.max(position.seq) + SAVED_MARK_INTERVAL
-                    && !bucket.limits(Priority::Background)
-                    && !bucket.limits(Priority::Log)
+                    && last.seq >= position.seq.max(marked + 1)
                 {
                     let stored = match marked {
                         0 => store_saved_mark(bucket, last, owner).await,

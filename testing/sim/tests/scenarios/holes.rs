@@ -3,7 +3,9 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
-use tidemark_sim::{Failure, Node, PartialFault, Partition, Plan, RequestKind, Violation, World};
+use tidemark_sim::{
+    Failure, FaultRates, Node, PartialFault, Partition, Plan, RequestKind, Violation, World,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -161,6 +163,50 @@ fn a_log_that_has_lost_all_its_last_segments_does_not_end_below_its_mark() {
             world.nothing_was_lost_silently()
         });
     }
+}
+
+#[test]
+fn the_loss_of_a_whole_short_backlog_raises_an_alarm_even_if_the_store_has_throttled() {
+    for (writes, unavailable) in [(1, 0.0), (6, 0.0), (6, 0.3)] {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            let hole = make_hole(world, 0, writes).await?;
+            world.set_fault_rates(FaultRates { unavailable, ..FaultRates::default() });
+            let is_marked = || world.objects().contains(&ObjectKey::SavedMark(hole.log));
+            let limit = secs(if unavailable > 0.0 { 10 } else { 4 });
+            expect(world, limit, "the backlog is marked", is_marked).await?;
+            us_east.kill();
+            world.set_fault_rates(FaultRates::default());
+            let is_in_backlog = |key: &_| matches!(key, ObjectKey::Segment(at) if at.log == hole.log && *at >= hole);
+            world.objects().into_iter().filter(is_in_backlog).for_each(|key| world.lose(key));
+            gather(world);
+
+            sleep(secs(2)).await;
+            let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
+            assert!(strong.is_err(), "a strong read passes over a hole");
+            let has_alarm = || world.has_alarm_about(ObjectKey::Segment(hole));
+            expect(world, secs(10), "an alarm names the hole", has_alarm).await
+        });
+    }
+}
+
+/// Nothing carries that segment, so a mark that included it would make one loss need a repair.
+#[test]
+fn a_marked_backlog_survives_the_loss_of_its_last_carrier() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        let first = make_hole(world, 0, 15).await?;
+        let is_marked = || world.objects().contains(&ObjectKey::SavedMark(first.log));
+        expect(world, secs(4), "the backlog is marked", is_marked).await?;
+        us_east.kill();
+        let is_in_log = |key: &_| matches!(key, ObjectKey::Segment(at) if at.log == first.log);
+        world.lose(world.objects().into_iter().filter(is_in_log).max().unwrap());
+        gather(world);
+        sleep(secs(4)).await;
+        let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
+        assert!(strong.unwrap().value[0].is_some());
+        Ok(())
+    });
 }
 
 #[test]

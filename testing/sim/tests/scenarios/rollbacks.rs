@@ -1,11 +1,12 @@
 //! The bucket goes back, wholly or in part. Every process that knows better must say so.
 
+use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    Effect, Failure, Node, PartialFault, Plan, Promise, Request, RequestKind, Violation, Workload,
-    World,
+    Effect, Failure, FaultRates, Node, PartialFault, Plan, Promise, Request, RequestKind,
+    Violation, Workload, World,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -212,6 +213,78 @@ fn slow_or_failing_reads_after_a_swap_are_not_taken_for_a_rollback() {
     }
 }
 
+/// Rolls back one write among others, as soon as it is gathered.
+async fn all_stop_after_briefest_rollback(world: &World, phase: u64) -> Result<(), Violation> {
+    all_ready(world).await?;
+    let _clients = Workload::default().start(world);
+    next_snapshot(world).await?;
+    sleep(millis(1000 + 130 * phase)).await;
+    let backup = world.back_up();
+    let saved = world.client().write(&world.replicas[0], set("undone", "booked")).await.unwrap();
+    while !world.newest_tide().vector.includes(saved.position) {
+        sleep(millis(10)).await;
+    }
+    // The farthest replica reads that tide too, and so is not stopped by the hole itself.
+    sleep(millis(200)).await;
+    world.restore_carelessly(&backup);
+    all_stop_and_name(world, &[ObjectKey::Segment(saved.position)]).await
+}
+
+#[test]
+fn running_processes_stop_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
+    for phase in 0..4 {
+        run_scenario(Plan::default(), async |it| all_stop_after_briefest_rollback(it, phase).await);
+    }
+}
+
+/// Still open. Each of its replicas looks again at only some of the tides.
+#[test]
+#[should_panic(expected = "has not stopped")]
+fn all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
+    let mut plan = Plan::default();
+    plan.replicas = plan.replicas.into_iter().cycle().take(30).collect();
+    run_scenario(plan, async |world| all_stop_after_briefest_rollback(world, 0).await);
+}
+
+#[test]
+fn running_processes_stop_after_a_rollback_while_the_fleet_is_slowed() {
+    let settings = Settings { snapshot_every: secs(600), ..Settings::DEFAULT };
+    run_scenario(Plan { settings, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let _clients = Workload::default().start(world);
+        world.set_fault_rates(FaultRates { unavailable: 0.3, ..FaultRates::default() });
+        sleep(secs(10)).await;
+        world.set_fault_rates(FaultRates { unavailable: 0.1, ..FaultRates::default() });
+        sleep(secs(3)).await;
+        let backup = world.back_up();
+        sleep(secs(3)).await;
+        world.restore_carelessly(&backup);
+        all_stop_and_name(world, &[]).await
+    });
+}
+
+#[test]
+fn no_write_that_is_sent_after_a_rollback_is_reported_as_saved() {
+    // Only one of the replicas has written since the backup.
+    for does_gatherer_live in [true, false] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(secs(1)).await;
+            let backup = world.back_up();
+            save(world, &regions(world)[0], "undone").await.unwrap();
+            sleep(secs(4)).await;
+            if !does_gatherer_live {
+                world.compactors.iter().for_each(Node::kill);
+            }
+            world.restore_carelessly(&backup);
+            let late = world.replicas.iter().map(|replica| save(world, replica, "late"));
+            assert_eq!(join_all(late).await, [None; 3]);
+            all_stop_and_name(world, &[]).await
+        });
+    }
+}
+
 #[test]
 fn tides_that_are_lost_with_their_copies_are_not_taken_for_a_rollback() {
     run_scenario(Plan::default(), async |world| {
@@ -348,4 +421,18 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
             world.quiesce().await
         });
     }
+}
+
+/// Only its own swap counts, since the others may be from before a rollback.
+#[test]
+fn a_far_replica_takes_over_although_manifests_come_faster_than_its_round_trips() {
+    let settings = Settings { snapshot_every: millis(100), ..Settings::DEFAULT };
+    run_scenario(Plan { compactors: 1, settings, ..Plan::default() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        [us_east, london].into_iter().for_each(Node::kill);
+        world.compactors[0].impair(PartialFault::denying(RequestKind::Put, "tides/"));
+        let has_taken_over = || gatherer(world).name() == sydney.name();
+        expect(world, secs(10), "Sydney gathers", has_taken_over).await
+    });
 }

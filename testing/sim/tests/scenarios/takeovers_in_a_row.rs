@@ -76,6 +76,11 @@ fn a_replica_that_is_stuck_at_a_lost_tide_stops_taking_writes() {
         sleep(millis(400)).await;
         let lost = world.newest_tide().id().key();
         sleep(millis(200)).await;
+        // The others look at the tide again, and would put it back.
+        let path: &str = lost.to_string().leak();
+        for other in world.nodes().filter(|it| it.name() != sydney.name()) {
+            other.impair(PartialFault::denying(RequestKind::Put, path));
+        }
         world.lose(lost);
         sydney.resume();
         expect(world, secs(6), "Sydney refuses writes", || !sydney.is_ready()).await?;
