@@ -422,6 +422,7 @@ impl TideReader {
         let retired_logs = self.bucket.retired_logs();
         retired_logs.on_tide(&self.progress.borrow().header.vector, &next.header.vector);
         self.progress.send_replace(Progress { current_at: self.freshness.current_at(), ..next });
+        self.rechecks.on_tide(&self.progress.borrow().clone());
     }
 }
 

@@ -15,12 +15,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
 use tidemark_bucket::format::{Manifest, TideId, may_be_seal};
 use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_bucket::{Backoff, Bucket, Error, Result, Task};
 use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::samples::Samples;
 use crate::tide_source::download_anywhere;
@@ -31,90 +32,155 @@ const INTERVAL: Duration = Duration::from_secs(3);
 /// Writes must go on while reads are slow or fail. So they wait for the probes of a recheck only for
 /// this long, besides two round trips.
 const MAX_WAIT: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(1000);
-
-/// The writes that were stamped after this time must wait, if any must.
-type Hold = Option<Instant>;
 
 /// Lets the writer of a log ask a [`TideReader`](super::TideReader) for rechecks.
 #[derive(Clone)]
 pub struct Rechecks {
     bucket: Bucket,
-    wanted: Arc<Notify>,
-    hold: watch::Receiver<Hold>,
+    shared: Arc<Shared>,
+}
+
+/// This has no `watch` channel, which wakes several waiters in an order that the simulator cannot replay.
+struct Shared {
+    samples: Mutex<Samples>,
+    /// No write waits in a quorum, where a rollback of one place takes nothing.
+    hold: Mutex<Option<Hold>>,
+    /// Wakes the task, for a write or a batch of samples.
+    wanted: Notify,
+    hold_changed: Notify,
+}
+
+/// Which writes must wait.
+struct Hold {
+    /// Whether there is a request that the task has not seen yet.
+    is_requested: bool,
+    is_checking: bool,
+    /// When the last recheck began that has ended.
+    passed: Instant,
+}
+
+impl Shared {
+    fn change_hold(&self, change: impl FnOnce(&mut Hold)) {
+        if let Some(hold) = &mut *self.hold.lock() {
+            change(hold);
+        }
+        self.hold_changed.notify_waiters();
+    }
+
+    fn holds(&self, stamped_at: Instant) -> bool {
+        let hold = self.hold.lock();
+        hold.as_ref()
+            .is_some_and(|it| (it.is_requested || it.is_checking) && stamped_at > it.passed)
+    }
+
+    /// Whether a write has asked for a recheck. If so, it goes on waiting.
+    fn take_request(&self) -> bool {
+        let Some(hold) = &mut *self.hold.lock() else { return false };
+        hold.is_checking |= hold.is_requested;
+        std::mem::take(&mut hold.is_requested)
+    }
+}
+
+/// Lets no write wait once the task has ended, as when the home has become a quorum.
+struct Release(Arc<Shared>);
+
+impl Drop for Release {
+    fn drop(&mut self) {
+        *self.0.hold.lock() = None;
+        self.0.hold_changed.notify_waiters();
+    }
 }
 
 impl Rechecks {
     /// Starts the task that checks the tides of the reader with `progress`, and halts the process
     /// after a rollback.
     pub(super) fn start(places: &Places, progress: watch::Receiver<Progress>) -> (Self, Task<()>) {
-        let (bucket, wanted) = (places.home().clone(), Arc::<Notify>::default());
-        let (sender, hold) = watch::channel(None);
-        let env = places.env();
+        let samples = Samples::new(progress.borrow().header.clone(), places.quorum().is_some());
+        let hold = Hold { is_requested: false, is_checking: false, passed: Instant::now() };
+        let hold = places.quorum().is_none().then_some(hold);
+        let (wanted, hold_changed) = Default::default();
+        let shared =
+            Arc::new(Shared { samples: samples.into(), hold: hold.into(), wanted, hold_changed });
+        let (env, bucket) = (places.env(), places.home().clone());
         let task = match places.quorum() {
-            Some(quorum) => env.spawn(recheck_in_quorum(quorum.clone(), progress)),
-            None => env.spawn(recheck_at_home(bucket.periodic(), progress, wanted.clone(), sender)),
+            Some(quorum) => env.spawn(recheck_in_quorum(quorum.clone(), progress, shared.clone())),
+            None => {
+                env.spawn(recheck_at_home(bucket.periodic(), progress, Release(shared.clone())))
+            }
         };
-        (Self { bucket, wanted, hold }, task)
+        (Self { bucket, shared }, task)
+    }
+
+    /// Notes that the reader has come to another tide.
+    pub(super) fn on_tide(&self, at: &Progress) {
+        if self.shared.samples.lock().on_tide(at) {
+            self.shared.wanted.notify_one();
+        }
     }
 
     /// Asks for a recheck now, because writes are being stored.
     pub fn request(&self) {
-        self.wanted.notify_one();
+        if let Some(hold) = &mut *self.shared.hold.lock() {
+            hold.is_requested = true;
+            self.shared.wanted.notify_one();
+        }
     }
 
     /// Waits for the recheck, if any, of a write that was stamped at `stamped_at`. Returns `false`, or
     /// never returns, after a rollback.
     pub async fn passed_since(&self, stamped_at: Instant) -> bool {
-        self.hold.clone().wait_for(|hold| hold.is_none_or(|after| stamped_at <= after)).await.ok();
-        self.bucket.check_not_halted().is_ok()
+        loop {
+            let changed = self.shared.hold_changed.notified();
+            if !self.shared.holds(stamped_at) {
+                return self.bucket.check_not_halted().is_ok();
+            }
+            changed.await;
+        }
     }
 }
 
-async fn recheck_at_home(
-    bucket: Bucket,
-    progress: watch::Receiver<Progress>,
-    wanted: Arc<Notify>,
-    hold: watch::Sender<Hold>,
-) {
-    let (bucket, mut samples) = (&bucket, Samples::new(progress.clone()));
+async fn recheck_at_home(bucket: Bucket, progress: watch::Receiver<Progress>, release: Release) {
+    let (bucket, shared, mut began) = (&bucket, &*release.0, Instant::now());
     // The probes of the rechecks in flight, and when each began.
     let (mut probes, mut starts) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
-    let (mut began, mut passed) = (Instant::now(), Instant::now());
     loop {
         let wait_until = starts.front().map(|&at| at + 2 * bucket.min_rtt() + MAX_WAIT);
         let is_slow = wait_until.is_some_and(|at| at <= Instant::now());
-        hold.send_replace((!starts.is_empty() && !is_slow).then_some(passed));
-        let is_for_write = tokio::select! {
+        shared.change_hold(|hold| hold.is_checking = !starts.is_empty() && !is_slow);
+        tokio::select! {
             biased;
             Some((tides, found)) = probes.next() => {
                 match found {
                     Ok(missing) => {
-                        hold.send_replace(Some(passed));
+                        shared.change_hold(|hold| hold.is_checking = true);
                         examine_missing(bucket, missing, &progress).await;
                     }
-                    Err(_) => samples.put_back(tides),
+                    Err(_) => shared.samples.lock().put_back(tides),
                 }
-                passed = starts.pop_front().expect("each recheck has a start");
+                let passed = starts.pop_front().expect("each recheck has a start");
+                shared.change_hold(|hold| hold.passed = passed);
                 continue;
             }
-            () = samples.fill_batch() => false,
-            () = wanted.notified() => true,
-            () = sleep_until(wait_until.unwrap_or(began + INTERVAL)), if !is_slow => false,
-        };
+            () = shared.wanted.notified() => {}
+            () = sleep_until(wait_until.unwrap_or(began + INTERVAL)), if !is_slow => {}
+        }
+        let (is_for_write, mut samples) = (shared.take_request(), shared.samples.lock());
+        let interval = samples.interval();
         let is_due = match is_for_write {
-            true => !is_slow && began.elapsed() >= samples.interval(),
+            true => !is_slow && began.elapsed() >= interval,
             false => starts.is_empty(),
         };
         if is_due {
+            began = Instant::now();
             let (mut tides, last) = (samples.take(), progress.borrow().header.id());
             // The reader itself checks its last tide while no other comes, but too late for a write.
-            tides.retain(|&id| id != last || is_for_write && samples.interval().is_zero());
+            tides.retain(|&id| id != last || is_for_write && interval.is_zero());
             probes.push_back(async move {
                 let found = find_missing(bucket, &tides).await;
                 (tides, found)
             });
-            began = Instant::now();
             starts.push_back(began);
         }
     }
@@ -147,8 +213,11 @@ async fn examine_missing(
         }
         // Only later tides can show that one was merely lost with its copy.
         if slots.iter().any(|it| matches!(it, FreeSlot::Lost)) {
-            let mut progress = progress.clone();
-            let attested = progress.wait_for(|it| it.header.acknowledged >= newest);
+            let attested = async {
+                while progress.borrow().header.acknowledged < newest {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
             timeout(VERIFY_404_AFTER, attested).await.ok();
         }
         let last = progress.borrow().header.clone();
@@ -160,12 +229,14 @@ async fn examine_missing(
     }
 }
 
-/// As [`recheck_at_home`]. No write waits, since a rollback of one place takes nothing.
-async fn recheck_in_quorum(quorum: Quorum, progress: watch::Receiver<Progress>) {
-    let mut samples = Samples::new(progress.clone()).sparse();
+async fn recheck_in_quorum(
+    quorum: Quorum,
+    progress: watch::Receiver<Progress>,
+    shared: Arc<Shared>,
+) {
     loop {
-        timeout(INTERVAL, samples.fill_batch()).await.ok();
-        let (mut tides, last) = (samples.take(), progress.borrow().header.clone());
+        timeout(INTERVAL, shared.wanted.notified()).await.ok();
+        let (mut tides, last) = (shared.samples.lock().take(), progress.borrow().header.clone());
         // A reader that has just come to these places has its last tides from others.
         tides.retain(|id| quorum.version() == last.placement.version_at(id.tide));
         while let Err(error) = check_kept(&quorum, &tides).await {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{TideHeader, TideId};
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Progress;
@@ -27,58 +26,48 @@ const BATCH_SIZE: usize = 8;
 const MAX_SAMPLES: usize = 128;
 
 pub(super) struct Samples {
-    progress: watch::Receiver<Progress>,
+    /// Whether to take as few samples as in a large fleet.
     is_sparse: bool,
     tides: Vec<TideId>,
     /// The reader's last tide, and when it came.
     last: (Arc<TideHeader>, Instant),
+    /// The time between two tides.
+    gap: Duration,
     /// The latest sample, and when it was taken.
     sampled: (Arc<TideHeader>, Instant),
 }
 
 impl Samples {
-    pub fn new(progress: watch::Receiver<Progress>) -> Self {
-        let last = (progress.borrow().header.clone(), Instant::now());
-        Self { progress, is_sparse: false, tides: vec![last.0.id()], sampled: last.clone(), last }
-    }
-
-    /// Takes as few samples as in a large fleet.
-    pub fn sparse(self) -> Self {
-        Self { is_sparse: true, ..self }
+    pub fn new(header: Arc<TideHeader>, is_sparse: bool) -> Self {
+        let (tides, last) = (vec![header.id()], (header, Instant::now()));
+        Self { is_sparse, tides, gap: Duration::ZERO, sampled: last.clone(), last }
     }
 
     /// The least time between two samples, and between two rechecks.
     pub fn interval(&self) -> Duration {
         let further_logs = self.last.0.vector.logs.len().saturating_sub(SMALL_FLEET);
-        let gap = Duration::from_millis(self.progress.borrow().send_timing.gap_ms.into());
-        let longest = MAX_INTERVAL.max(gap * 3 / 2);
+        let longest = MAX_INTERVAL.max(self.gap * 3 / 2);
         if self.is_sparse { longest } else { longest.min(INTERVAL_PER_LOG * further_logs as u32) }
     }
 
-    /// Takes samples until a tide comes and there are enough for a recheck. Safe to cancel.
-    pub async fn fill_batch(&mut self) {
-        while self.progress.changed().await.is_ok() {
-            let (header, now) = (self.progress.borrow().header.clone(), Instant::now());
-            if header.id() == self.last.0.id() {
-                continue;
-            }
-            let (before, came_at) = std::mem::replace(&mut self.last, (header, now));
-            // A reader that is still catching up comes to the hole by itself.
-            if self.progress.borrow().current_at.is_none() {
-                continue;
-            }
-            if now - came_at > PAUSE {
-                self.add(before.id());
-            }
-            let has_gathered = self.last.0.vector != self.sampled.0.vector;
-            if has_gathered && now - self.sampled.1 >= self.interval() {
-                self.sample_last();
-            }
-            if self.tides.len() >= BATCH_SIZE {
-                return;
-            }
+    /// Notes that the reader has come to another tide. Returns whether there are enough samples for a
+    /// recheck.
+    pub fn on_tide(&mut self, at: &Progress) -> bool {
+        let now = Instant::now();
+        let (before, came_at) = std::mem::replace(&mut self.last, (at.header.clone(), now));
+        self.gap = Duration::from_millis(at.send_timing.gap_ms.into());
+        // A reader that is still catching up comes to the hole by itself.
+        if at.current_at.is_none() {
+            return false;
         }
-        std::future::pending().await
+        if now - came_at > PAUSE {
+            self.add(before.id());
+        }
+        let has_gathered = self.last.0.vector != self.sampled.0.vector;
+        if has_gathered && now - self.sampled.1 >= self.interval() {
+            self.sample_last();
+        }
+        self.tides.len() >= BATCH_SIZE
     }
 
     /// The samples since the last call. The reader's last tide is the next sample, so that no rollback
