@@ -5,8 +5,8 @@
 //! for the mark.
 //!
 //! A log's id is given out again if the tides that admitted it are lost, and its mark may then be the
-//! only trace of its writes. So nobody overwrites another owner's mark, or lets the log retire, before
-//! it is kept as an [`ObjectKey::OrphanMark`].
+//! only trace of its writes. So the first saved write is always marked. Nobody overwrites another
+//! owner's mark, or lets the log retire, before it is kept as an [`ObjectKey::OrphanMark`].
 
 use tidemark_bucket::format::SavedMark;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};

@@ -2,35 +2,32 @@
 //!
 //! The gatherer cannot read a log beyond such a segment, unless the next one is intact. The owner
 //! keeps each segment's bytes until a tide covers it, and so can repair it (rule X3 in
-//! `docs/protocol.md`). In case it dies first, it also marks how far a backlog is saved (X2).
+//! `docs/protocol.md`).
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Seal, Segment};
-use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq};
-use tidemark_log::{LogPlaces, raise_saved_mark, store_saved_mark};
+use tidemark_log::LogPlaces;
 use tidemark_places::{Filled, Quorum, Subset, Verdict};
 use tokio::time::sleep;
 
 use crate::state::StoredSegment;
 
 /// A stored segment that no tide has covered after this long is checked for damage or loss.
-const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
+pub(super) const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
 
 /// Keeps checking the oldest stored segment that no tide covers. If that one was lost, the next is
 /// checked at once, and so on, since the owner may die before a tide has moved on. Never returns.
 ///
-/// `owner` is the log's nonce, unless the log has been retired. `first_uncovered` gives the oldest
-/// such segment after a slot.
+/// `first_uncovered` gives the oldest such segment after a slot.
 pub(super) async fn run_segment_repair(
     slots: &LogPlaces,
-    owner: Option<Nonce>,
     first_uncovered: impl Fn(Seq) -> Option<StoredSegment>,
-    last_saved: impl Fn() -> Seq,
 ) {
-    let (mut marked, mut just_restored) = (0, None);
+    let mut just_restored = None;
     loop {
         if just_restored.is_none() {
             sleep(CHECK_SEGMENT_AFTER / 2).await;
@@ -40,27 +37,10 @@ pub(super) async fn run_segment_repair(
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
             let places = slots.of(position.seq);
-            let bucket = &places.home().periodic();
-            if let Some(quorum) = places.quorum() {
-                let was_lost = repair_in_quorum(quorum, position, bytes).await;
-                just_restored = was_lost.unwrap_or(false).then_some(position.seq);
-                continue;
-            }
-            let last = Position { seq: last_saved(), ..position };
-            let mark = async {
-                if let Some(owner) = owner
-                    && last.seq >= position.seq.max(marked + 1)
-                {
-                    let stored = match marked {
-                        0 => store_saved_mark(bucket, last, owner).await,
-                        _ => raise_saved_mark(bucket, last, owner).await,
-                    };
-                    if stored.is_ok() {
-                        marked = last.seq;
-                    }
-                }
+            let was_lost = match places.quorum() {
+                Some(quorum) => repair_in_quorum(quorum, position, bytes).await,
+                None => repair_segment(&places.home().periodic(), position, bytes).await,
             };
-            let (was_lost, ()) = futures::join!(repair_segment(bucket, position, bytes), mark);
             just_restored = was_lost.unwrap_or(false).then_some(position.seq);
         }
     }
