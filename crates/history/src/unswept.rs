@@ -31,7 +31,7 @@ pub async fn header_for(
 /// The tide `id`, which is known to count, unless it has been swept. Its slot may then hold a false
 /// seal.
 pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
-    let Some(quorum) = places.quorum() else { return read_in(places.home(), id, id.key()).await };
+    let Some(quorum) = places.quorum() else { return read_at_home(places.home(), id).await };
     let (own, watch) = (quorum.own(), DownloadWatch::default());
     if own.is_silent(Kind::FileRead) {
         return read_anywhere(quorum, id).await;
@@ -55,6 +55,17 @@ pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
         return Ok(Some(tide));
     }
     found
+}
+
+/// The copy is kept as long as the tide, and stands in if that is lost or damaged.
+async fn read_at_home(home: &Bucket, id: TideId) -> Result<Option<Tide>> {
+    let in_slot = read_in(home, id, id.key()).await;
+    if matches!(in_slot, Ok(None) | Err(Error::Corrupt { .. }))
+        && let Some(tide) = read_in(home, id, id.copy_key()).await?
+    {
+        return Ok(Some(tide));
+    }
+    in_slot
 }
 
 /// A term has one writer, so any place's bytes will do. An adopted tide may be left only as its copy,

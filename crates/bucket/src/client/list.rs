@@ -103,6 +103,18 @@ impl Listing {
         Ok(Some(page).filter(|page| !page.is_empty()))
     }
 
+    /// Leaves out the objects up to `key` that have not been returned yet, if that saves requests.
+    pub async fn skip_to(&mut self, key: ObjectKey) -> Result<()> {
+        let path = self.bucket.path(key).await?;
+        if self.order.complete_to().is_some_and(|last| *last < path)
+            && !self.bucket.shared.lists_only_from_start.load(Relaxed)
+        {
+            self.order.record(&path);
+            self.request = None;
+        }
+        Ok(())
+    }
+
     async fn first(mut self, limit: usize) -> Result<Vec<Listed>> {
         self.read_until(|it| it.page.len() >= limit && it.order.complete_to().is_some()).await?;
         Ok(self.page.into_values().take(limit).collect())

@@ -47,7 +47,7 @@ impl LossWatch {
         self.search.get_or_insert_with(|| {
             let bucket = self.bucket.periodic();
             let search = async move {
-                // A lost tide has no copy either, once a snapshot covers it.
+                // A lost tide may have no copy either, once a snapshot covers it.
                 let found =
                     futures::try_join!(restore_if_attested(&bucket, slot), bucket.manifest());
                 matches!(found, Ok((None, manifest)) if manifest.value.header.tide < slot.tide)
