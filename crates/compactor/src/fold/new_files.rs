@@ -13,16 +13,20 @@ use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{Backoff, Bucket, Error, FileName, Nonce, ObjectKey, Result};
 use tokio::time::timeout;
 
+use super::FoldTask;
+
 const PROBE_CONCURRENCY: usize = 32;
 const FILES_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(200);
 
 /// Fails with [`Error::Diverged`] if a file that `new` adds to `old` is gone with its twin, unless
 /// another compactor has taken over and may have swept it.
-async fn check_new_files(bucket: &Bucket, old: &Manifest, new: &Manifest) -> Result<()> {
+async fn check_new_files(process: &FoldTask, old: &Manifest, new: &Manifest) -> Result<()> {
+    // 503s for files must not slow the client that reads the tides.
+    let files = process.places.home();
     let is_gone = async |name: FileName| -> Result<bool> {
         let [file, twin] = name.keys();
-        Ok(bucket.head(file).await?.is_none() && bucket.head(twin).await?.is_none())
+        Ok(files.head(file).await?.is_none() && files.head(twin).await?.is_none())
     };
     let is_gone = &is_gone;
     let check = |name: FileName| async move {
@@ -31,7 +35,7 @@ async fn check_new_files(bucket: &Bucket, old: &Manifest, new: &Manifest) -> Res
             if !is_gone(name).await? {
                 return Ok(());
             }
-            let now = bucket.manifest().await?.value;
+            let now = process.bucket.manifest().await?.value;
             if *now != *old && *now != *new {
                 return Ok(());
             }
@@ -47,10 +51,12 @@ async fn check_new_files(bucket: &Bucket, old: &Manifest, new: &Manifest) -> Res
 /// Makes that check now that `new` has replaced `old`, and returns whether it has passed. Otherwise
 /// this puts `old` back and halts the process. The bucket is then as the rollback left it. A reader
 /// finds its tides missing, or else sees the manifest go back.
-pub(super) async fn confirm_swap(bucket: &Bucket, old: &Manifest, new: &Manifest) -> bool {
+pub(super) async fn confirm_swap(process: &FoldTask, old: &Manifest, new: &Manifest) -> bool {
+    // The next manifest must not be late.
+    let (bucket, limit) = (&process.bucket, FILES_TIMEOUT.min(new.settings.snapshot_every / 4));
     while bucket.check_not_halted().is_ok() {
-        let mut check = std::pin::pin!(check_new_files(bucket, old, new));
-        let checked = match timeout(FILES_TIMEOUT, &mut check).await {
+        let mut check = std::pin::pin!(check_new_files(process, old, new));
+        let checked = match timeout(limit, &mut check).await {
             Ok(Ok(())) => return true,
             Ok(Err(error)) if error.is_fatal() => Err(error),
             // A compactor that cannot read files must go on folding. A rollback that takes any of

@@ -39,6 +39,7 @@ const RETRY_BACKOFF: Backoff = Backoff::from_millis(1000);
 #[derive(Clone)]
 pub struct Rechecks {
     bucket: Bucket,
+    is_in_quorum: bool,
     shared: Arc<Shared>,
 }
 
@@ -97,7 +98,7 @@ impl Rechecks {
     /// Starts the task that checks the tides of the reader with `progress`, and halts the process
     /// after a rollback.
     pub(super) fn start(places: &Places, progress: watch::Receiver<Progress>) -> (Self, Task<()>) {
-        let samples = Samples::new(progress.borrow().header.clone(), places.quorum().is_some());
+        let samples = Samples::new(progress.borrow().header.clone());
         let hold = Hold { is_requested: false, is_checking: false, passed: Instant::now() };
         let hold = places.quorum().is_none().then_some(hold);
         let (wanted, hold_changed) = Default::default();
@@ -106,16 +107,17 @@ impl Rechecks {
         let (env, bucket) = (places.env(), places.home().clone());
         let task = match places.quorum() {
             Some(quorum) => env.spawn(recheck_in_quorum(quorum.clone(), progress, shared.clone())),
-            None => {
-                env.spawn(recheck_at_home(bucket.periodic(), progress, Release(shared.clone())))
-            }
+            None => env.spawn(recheck_at_home(bucket.clone(), progress, Release(shared.clone()))),
         };
-        (Self { bucket, shared }, task)
+        (Self { bucket, is_in_quorum: places.quorum().is_some(), shared }, task)
     }
 
     /// Notes that the reader has come to another tide.
     pub(super) fn on_tide(&self, at: &Progress) {
-        if self.shared.samples.lock().on_tide(at) {
+        let is_sparse = self.is_in_quorum || self.bucket.limits(Priority::ColdRead);
+        let mut samples = self.shared.samples.lock();
+        samples.is_sparse = is_sparse;
+        if samples.on_tide(at) {
             self.shared.wanted.notify_one();
         }
     }
@@ -191,7 +193,7 @@ async fn recheck_at_home(bucket: Bucket, progress: watch::Receiver<Progress>, re
 async fn find_missing(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<TideId>> {
     let probe = async |id: TideId| -> Result<Option<TideId>> {
         let is_kept = bucket.known_manifest().is_none_or(|(it, _)| it.header.tide >= id.tide)
-            || bucket.head(id.key()).await?.is_some_and(|size| !may_be_seal(size));
+            || bucket.periodic().head(id.key()).await?.is_some_and(|size| !may_be_seal(size));
         Ok((!is_kept).then_some(id))
     };
     let found = try_join_all(Vec::from_iter(tides.iter().map(|&id| probe(id)))).await?;
@@ -199,6 +201,7 @@ async fn find_missing(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<TideId>> 
 }
 
 /// Puts the `missing` tides back, or finds out whether a rollback took them. Retries until it knows.
+/// Writes wait meanwhile, so these reads do not take turns with the periodic ones.
 async fn examine_missing(
     bucket: &Bucket,
     missing: Vec<TideId>,

@@ -2,7 +2,7 @@
 //!
 //! A rollback takes the tides of some span of time, and shows only to a reader that asks for one of
 //! them. In a small fleet each reader asks for every tide that has gathered segments. A large fleet
-//! could not afford that, so each of its readers leaves some out.
+//! could not afford that, nor could a throttled store, so each reader then leaves some out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,7 @@ const MAX_SAMPLES: usize = 128;
 
 pub(super) struct Samples {
     /// Whether to take as few samples as in a large fleet.
-    is_sparse: bool,
+    pub is_sparse: bool,
     tides: Vec<TideId>,
     /// The reader's last tide, and when it came.
     last: (Arc<TideHeader>, Instant),
@@ -38,9 +38,9 @@ pub(super) struct Samples {
 }
 
 impl Samples {
-    pub fn new(header: Arc<TideHeader>, is_sparse: bool) -> Self {
+    pub fn new(header: Arc<TideHeader>) -> Self {
         let (tides, last) = (vec![header.id()], (header, Instant::now()));
-        Self { is_sparse, tides, gap: Duration::ZERO, sampled: last.clone(), last }
+        Self { is_sparse: false, tides, gap: Duration::ZERO, sampled: last.clone(), last }
     }
 
     /// The least time between two samples, and between two rechecks.
