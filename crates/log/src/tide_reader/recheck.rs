@@ -18,7 +18,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Manifest, TideId, may_be_seal};
 use tidemark_bucket::timing::VERIFY_404_AFTER;
-use tidemark_bucket::{Backoff, Bucket, Error, Result, Task};
+use tidemark_bucket::{Backoff, Bucket, Error, Priority, Result, Task};
 use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
