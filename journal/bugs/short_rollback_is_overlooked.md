@@ -16,7 +16,7 @@ still stop nobody. While tides gather segments, a reader now looks again at one 
 A short rollback now takes effect as a long one does: the writes since the backup are gone, and the replicas name their rows. Before, the compactor's memory could bring them back.
 The same holds if a store loses those four objects in any other way before a snapshot has them, since the bucket then looks the same.
 
-**Left.** A rollback of under 0.8 s can fall between two samples, and so can one of under 30 s while the store throttles. To see every one, each replica would have to ask for every tide twice.
+**Left then.** A rollback of under 0.8 s can fall between two samples, and so can one of under 30 s while the store throttles. To see every one, each replica would have to ask for every tide twice.
 A compactor checks every tide, so it may then stop alone. Only the first 24 slots of the 16 busiest logs are probed.
 
 A rollback can also come between a compactor's check and its swap, about a tenth of a second in each `snapshot-every`. If the backup has the same manifest, the swap succeeds, and the new snapshot covers the missing segments.
@@ -25,15 +25,17 @@ One seed of the quiet scenario met this by chance. That scenario now begins afte
 
 **Found by** the check of the promises.
 
-## An attempt at what is left
+## A very short rollback, and one of a throttled store
 
-Three changes were built together. The scenario of each failed without it and passed with it.
+**Found by** a review of the documented limits. [The swap](swap_hides_a_rollback.md) and [the writes that are saved afterwards](writes_are_saved_after_a_rollback.md) have their own entries.
 
-- **A swap just after the rollback.** After the swap and before the sweep, the compactor looks for the manifest's new files. If one is gone with its twin, it puts the previous manifest back and exits. The readers' usual rules then stop them.
-- **A very short rollback.** With up to eight logs, a reader looks again at every tide that has gathered segments.
-- **Writes that are saved afterwards.** A recheck runs beside each PUT of writes, and the answer waits for it. To delay only the acknowledgement of the PUT did nothing, since a tide of the old gatherer also completes the write.
+**Fix.** With up to eight logs, a reader looks again at every tide that has gathered segments. A throttled reader samples as a large fleet does, and no longer once in 30 s.
 
-They were not kept. Their extra requests shift every simulated run, and five older scenarios then failed, whose causes were not found in time. So a fix is possible, and these bugs are still open.
+**Tests.** `fixed/rollback_of_a_throttled_store_is_missed.py`, `running_processes_stop_after_a_rollback_while_the_fleet_is_slowed` and `…_that_comes_as_soon_as_a_write_is_gathered`.
 
-A smaller attempt kept the recheck on while the store throttles, marked every backlog after 2 s, and let only a takeover's own swap count. It was not kept either, since eight of about 140 older scenarios failed.
-That build also had [a change to throttling](random_503s_prolong_a_shortage.md). With 10% of 503s, one replica had still not stopped 10 s after a rollback.
+**Cost.** Up to 20 HEADs a second from each process of a small fleet, and up to two from each throttled one.
+
+**Failed attempts.** The first sampled every tide on a throttled store too, and examined a missing one at the pace of periodic checks. One replica had not stopped after 10 s.
+It also took its samples from a `watch` channel, which can skip tides, and wakes several waiters in an order that the simulator cannot replay.
+
+**Left.** A rollback can still fall between two samples of a large or throttled fleet. To see every one would double the reads of tides. `all_of_a_large_fleet_stops…` is an expected failure.

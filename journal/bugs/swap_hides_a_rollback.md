@@ -1,4 +1,4 @@
-# A swap of the manifest hides a rollback that comes just before it (open)
+# A swap of the manifest hides a rollback that comes just before it
 
 **Found by** a scenario, [by chance](short_rollback_is_overlooked.md).
 
@@ -6,26 +6,17 @@
 
 **Cause.** The compactor checked only before the swap. [An earlier entry](../positive-facts.md#what-no-rule-fixes) concluded that no check could help, but did not consider one after the swap.
 
-**An attempt,** which is [not in the product](../../experiments/check-after-swap.patch). Such a rollback also takes the new files, which are stored after their tides. The compactor looks for them after the swap, before it stores the manifest's copy or tells the sweeper.
+**Fix.** Such a rollback also takes the new files, which are stored after their tides. The compactor looks for them after the swap, before it stores the manifest's copy or tells the sweeper.
 If one is gone with its twin, it puts the previous manifest back and exits. The bucket then has an intact snapshot again, and the readers' usual rules stop them.
 A compactor that cannot read files must go on folding, so it looks for the last tide instead.
 To exit alone would not have been enough: a standby would have swept on the new manifest.
 
-**Test.** `running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_overtakes` is an expected failure. With the patch it passes, and also demands that the manifest names no lost file.
+**Test.** `running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_overtakes` was an expected failure. It now passes, and also demands that the manifest names no lost file.
 `one_object_that_is_lost_just_before_a_swap…` and `slow_or_failing_reads_after_a_swap…` show that neither fault makes the compactor exit.
 
 **Cost.** One HEAD for each new file, and a round trip before the sweep. A compactor that can read neither the files nor the last tide publishes nothing more until it can. If a store loses a new file and its twin in any other way at that moment, the compactor exits too, and so does a replica that has just read that manifest.
 
-**Left.** The compactor may die between the swap and the check. Nor is the manifest put back once a takeover has marked it, since a new history may have saved writes on it. The lost file raises an alarm in both cases. Neither has a test yet.
+**Left.** The compactor may die between the swap and the check. Nor is the manifest put back once a takeover has marked it, since a new history may have saved writes on it. The lost file raises an alarm in both cases. The first is an expected failure: `…although_its_compactor_dies`.
 
-**Seven older scenarios fail with this change,** and pass without it. Their causes were not traced.
-
-| Scenario | Seed | What happens |
-|---|---|---|
-| `a_mirror_that_is_down_can_be_removed…` | 0 | One tide reaches the removed mirror after a paused gatherer resumes. |
-| `a_compactor_that_alone_gets_503s_for_most_reads…` | 0 | It has not given way after 60 s. |
-| `a_write_shows_within_a_second_while_a_mirror_fails…` | 128 | The expected failure passes. |
-| `failing_mirrors_change_no_answer…` | 37 | A write takes 1.03 s to show. |
-| `keyed_writes_take_effect_once_in_random_runs` | 133 | A strong read times out in the check of convergence. |
-| `a_compactor_with_a_slow_download_takes_over…` | 28 | The check that a compactor gathers fails. |
-| `gatherers_that_die_during_a_long_upload_are…` | 20 | The term is not sealed after 1.7 s. |
+**The first attempt** sent those HEADs with the client that reads the tides, and waited up to 2 s for them. A compactor that alone got 503s for files then did not give way in time.
+They now use the files' client, and get at most a quarter of `snapshot-every`.

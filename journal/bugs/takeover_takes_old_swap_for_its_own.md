@@ -11,6 +11,5 @@ That compactor's next swap builds on them, and would replace the new history.
 
 **Cost.** A round trip more for a takeover that loses two swaps in a row.
 
-**Left.** If `snapshot-every` is under two of the standby's round trips, it could lose for ever, so it keeps the old rule. Should an old swap then land, the new history's processes stop.
-
-**Found by** reading the code.
+**With a short `snapshot-every`** the standby at first kept the old rule, since it could lose for ever. Now a compactor leaves 0.8 s between manifests while no tides come, and that exception is gone.
+The test uses such a setting, and `a_far_replica_takes_over_although_manifests_come_faster_than_its_round_trips` shows the other side.

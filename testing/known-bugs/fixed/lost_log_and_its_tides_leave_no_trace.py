@@ -1,7 +1,6 @@
-"""If a whole log and the tides since its admission are lost, new processes notice nothing (B2).
+"""If a whole log and the tides since its admission are lost, its mark must show that (B2).
 
-They give the log's id out again. Its saved writes are gone, and `verify` passes. CONTROL=1 keeps
-the tides' copies."""
+CONTROL=1 keeps the tides' copies."""
 
 import time
 

@@ -1,14 +1,6 @@
-"""A watch that is resumed after 15 s, with a `keep` of 5 minutes, gets `reset` and no change,
-because the store has lost one object. `verify` calls the database intact.
+"""A watch that is resumed within `keep` must get no `reset`, although a tide is lost (W3).
 
-Promise: W3 (`reset` comes only to a listener that fell further behind than `history` and `keep`).
-docs/lost-objects.md says only that a tide which is in the snapshot is "no longer needed".
-Cause: the sweeper deletes a tide's copy once the snapshot covers it, and keeps only the tide itself
-for `keep`. `unswept::read` (history/src/unswept.rs) takes a missing tide for a swept one, and
-`OldKeys::lists_of_tides` (replica/src/watch/old_keys.rs) stops there, although later tides exist.
-
-CONTROL=1 loses nothing.
-"""
+CONTROL=1 loses nothing."""
 
 import os
 import time

@@ -1,7 +1,6 @@
-"""A replica goes on saving writes after a rollback of 3 s, if the store was throttling (O9).
+"""A replica must stop after a rollback of 3 s, although the store was throttling (O9).
 
-It then looks again at only one tide in 30 s (log/src/tide_reader/recheck.rs), and steps over the
-hole. The compactor may stop alone. It shows in most runs. CONTROL=1 does not throttle."""
+CONTROL=1 does not throttle."""
 
 import time
 

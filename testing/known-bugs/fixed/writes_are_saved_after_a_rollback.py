@@ -1,7 +1,6 @@
-"""For seconds after a rollback, a replica answers "saved" to writes in the old history (B2, O9).
+"""After a rollback, a replica must not answer "saved" to writes in the old history (B2, O9).
 
-A save is only a PUT, and those segments lie behind a gap in the log. New processes do not show the
-writes, unless an operator runs `repair`. CONTROL=1 rolls nothing back."""
+CONTROL=1 rolls nothing back."""
 
 import time
 

@@ -137,12 +137,25 @@ fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
 fn a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier() {
     run_scenario(short_timers(), async |world| {
         let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        world.client().write(us_east, set("marked", "booked")).await.unwrap();
+        sleep(secs(1)).await;
         let lost = lose_first_of(world, &["lost"]).await?;
         us_east.kill();
         let is_retired = || world.manifest().header.vector.is_retired(lost.log);
         expect(world, secs(20), "its log is retired", is_retired).await?;
         assert!(shows(world, london, "lost").await, "a saved write is gone");
         Ok(())
+    });
+}
+
+#[test]
+fn the_loss_of_a_dead_owners_first_write_raises_an_alarm() {
+    run_scenario(short_timers(), async |world| {
+        let lost = lose_first_of(world, &["lost"]).await?;
+        regions(world)[0].kill();
+        let has_alarm = || world.has_alarm_about(ObjectKey::Segment(lost));
+        expect(world, secs(20), "an alarm names the segment", has_alarm).await
     });
 }
 

@@ -161,6 +161,28 @@ fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_ove
     });
 }
 
+/// Still open. Only the compactor knows that the lost files had just been stored.
+#[test]
+#[should_panic(expected = "has not stopped")]
+fn replicas_stop_after_a_rollback_that_a_swap_overtakes_although_its_compactor_dies() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        next_snapshot(world).await?;
+        sleep(secs(8)).await;
+        let backup = world.back_up();
+        let undone = save(world, &regions(world)[0], "undone").await.unwrap();
+        world.compactors[0].pause_at(false, swaps).await;
+        world.restore_carelessly(&backup);
+        let generation = world.manifest().generation;
+        world.compactors[0].resume();
+        while world.manifest().generation == generation {
+            sleep(millis(1)).await;
+        }
+        world.compactors[0].kill();
+        all_stop_and_name(world, &[undone]).await
+    });
+}
+
 /// The simulator fails any run in which a process exits without a rollback.
 #[test]
 fn one_object_that_is_lost_just_before_a_swap_is_not_taken_for_a_rollback() {
