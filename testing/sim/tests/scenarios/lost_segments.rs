@@ -31,6 +31,14 @@ async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violat
     Ok(positions[0])
 }
 
+/// The same for the row "lost" alone, after the log's first write has got its mark.
+async fn lose_unmarked_write(world: &World) -> Result<Position, Violation> {
+    all_ready(world).await?;
+    world.client().write(&regions(world)[0], set("marked", "booked")).await.unwrap();
+    sleep(secs(1)).await;
+    lose_first_of(world, &["lost"]).await
+}
+
 fn lose_pair(world: &World, first: Position) {
     world.lose(ObjectKey::Segment(first));
     world.lose(ObjectKey::Segment(first.next()));
@@ -119,7 +127,7 @@ fn one_repair_overcomes_a_hole_and_a_lost_manifest() {
 fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
     run_scenario(short_timers(), async |world| {
         let [us_east, ..] = regions(world);
-        let lost = lose_first_of(world, &["lost"]).await?;
+        let lost = lose_unmarked_write(world).await?;
         us_east.pause();
         let is_retired = || world.manifest().header.vector.is_retired(lost.log);
         expect(world, secs(20), "its log is retired", is_retired).await?;
@@ -137,10 +145,7 @@ fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
 fn a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier() {
     run_scenario(short_timers(), async |world| {
         let [us_east, london, _] = regions(world);
-        all_ready(world).await?;
-        world.client().write(us_east, set("marked", "booked")).await.unwrap();
-        sleep(secs(1)).await;
-        let lost = lose_first_of(world, &["lost"]).await?;
+        let lost = lose_unmarked_write(world).await?;
         us_east.kill();
         let is_retired = || world.manifest().header.vector.is_retired(lost.log);
         expect(world, secs(20), "its log is retired", is_retired).await?;

@@ -588,8 +588,10 @@ fn a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh() {
         sleep(millis(300)).await;
         let (lost, stored) = (world.newest_tide(), Instant::now());
         world.lose(lost.id().key());
-        let is_swept = || !world.objects().contains(&lost.id().copy_key());
-        expect(world, secs(10), "the copy is swept", is_swept).await?;
+        let is_covered = || world.manifest().header.tide >= lost.tide;
+        expect(world, secs(10), "the snapshot has it", is_covered).await?;
+        // An earlier release sweeps the copy now.
+        world.lose(lost.id().copy_key());
         sydney.resume();
         tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
     });
