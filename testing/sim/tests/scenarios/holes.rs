@@ -19,6 +19,9 @@ const LIST_OUTAGES: [Option<Failure>; 3] = [None, Some(Failure::Error), Some(Fai
 async fn make_hole(world: &World, lost: u64, kept: u64) -> Result<Position, Violation> {
     let [us_east, london, sydney] = regions(world);
     all_ready(world).await?;
+    // The mark of the log's first write must not show the hole.
+    world.client().write(us_east, set("marked", "booked")).await.unwrap();
+    sleep(secs(1)).await;
     world.compactors.iter().chain([london, sydney]).for_each(Node::pause);
     us_east.impair(PartialFault::denying(RequestKind::Put, "tides/"));
     // The requests that they had already sent must not find a segment.

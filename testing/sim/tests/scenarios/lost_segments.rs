@@ -14,7 +14,7 @@ use crate::{
 
 /// Has US-East save the rows `names`, one segment after another, and loses the first segment
 /// and the one that carries it, before any gatherer has read them.
-async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
+async fn save_and_lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
     let [us_east, ..] = regions(world);
     all_ready(world).await?;
     world.compactors.iter().for_each(Node::pause);
@@ -31,12 +31,12 @@ async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violat
     Ok(positions[0])
 }
 
-/// The same for the row "lost" alone, after the log's first write has got its mark.
-async fn lose_unmarked_write(world: &World) -> Result<Position, Violation> {
+/// The same after an earlier write, so that the log's mark does not show the loss.
+async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
     all_ready(world).await?;
     world.client().write(&regions(world)[0], set("marked", "booked")).await.unwrap();
     sleep(secs(1)).await;
-    lose_first_of(world, &["lost"]).await
+    save_and_lose_first_of(world, names).await
 }
 
 fn lose_pair(world: &World, first: Position) {
@@ -127,7 +127,7 @@ fn one_repair_overcomes_a_hole_and_a_lost_manifest() {
 fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
     run_scenario(short_timers(), async |world| {
         let [us_east, ..] = regions(world);
-        let lost = lose_unmarked_write(world).await?;
+        let lost = lose_first_of(world, &["lost"]).await?;
         us_east.pause();
         let is_retired = || world.manifest().header.vector.is_retired(lost.log);
         expect(world, secs(20), "its log is retired", is_retired).await?;
@@ -145,7 +145,7 @@ fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
 fn a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier() {
     run_scenario(short_timers(), async |world| {
         let [us_east, london, _] = regions(world);
-        let lost = lose_unmarked_write(world).await?;
+        let lost = lose_first_of(world, &["lost"]).await?;
         us_east.kill();
         let is_retired = || world.manifest().header.vector.is_retired(lost.log);
         expect(world, secs(20), "its log is retired", is_retired).await?;
@@ -157,7 +157,7 @@ fn a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier
 #[test]
 fn the_loss_of_a_dead_owners_first_write_raises_an_alarm() {
     run_scenario(short_timers(), async |world| {
-        let lost = lose_first_of(world, &["lost"]).await?;
+        let lost = save_and_lose_first_of(world, &["lost"]).await?;
         regions(world)[0].kill();
         let has_alarm = || world.has_alarm_about(ObjectKey::Segment(lost));
         expect(world, secs(20), "an alarm names the segment", has_alarm).await
