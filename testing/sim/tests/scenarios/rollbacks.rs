@@ -265,7 +265,10 @@ fn running_processes_stop_after_a_rollback_that_comes_as_soon_as_a_write_is_gath
 fn all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
     let mut plan = Plan::default();
     plan.replicas = plan.replicas.into_iter().cycle().take(30).collect();
-    run_scenario(plan, async |world| all_stop_after_briefest_rollback(world, 0).await);
+    // It shows in about one run in eight.
+    for phase in 0..12 {
+        run_scenario(plan.clone(), async |it| all_stop_after_briefest_rollback(it, phase).await);
+    }
 }
 
 #[test]
