@@ -213,6 +213,7 @@ impl TideReader {
     }
 
     fn on_reached(&mut self, reached: Reached) -> Option<Step> {
+        self.rechecks.on_answer();
         if !matches!(reached, Reached::Miss(_)) {
             self.cancel_search();
         }

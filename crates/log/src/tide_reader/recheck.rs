@@ -32,6 +32,8 @@ const INTERVAL: Duration = Duration::from_secs(3);
 /// Writes must go on while reads are slow or fail. So they wait for the probes of a recheck only for
 /// this long, besides two round trips.
 const MAX_WAIT: Duration = Duration::from_millis(250);
+/// They do not wait at all if the reader has had no answer for this long, since the probes would get none.
+const READ_SILENCE: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(1000);
 
@@ -58,8 +60,12 @@ struct Hold {
     /// Whether there is a request that the task has not seen yet.
     is_requested: bool,
     is_checking: bool,
-    /// When the last recheck began that has ended.
+    /// Whether a recheck has found a tide missing, and does not know why yet.
+    is_examining: bool,
+    /// Otherwise, no write waits that was stamped by this time.
     passed: Instant,
+    /// When the reader last had an answer.
+    answered_at: Instant,
 }
 
 impl Shared {
@@ -72,8 +78,9 @@ impl Shared {
 
     fn holds(&self, stamped_at: Instant) -> bool {
         let hold = self.hold.lock();
-        hold.as_ref()
-            .is_some_and(|it| (it.is_requested || it.is_checking) && stamped_at > it.passed)
+        hold.as_ref().is_some_and(|it| {
+            it.is_examining || (it.is_requested || it.is_checking) && stamped_at > it.passed
+        })
     }
 
     /// Whether a write has asked for a recheck. If so, it goes on waiting.
@@ -99,7 +106,8 @@ impl Rechecks {
     /// after a rollback.
     pub(super) fn start(places: &Places, progress: watch::Receiver<Progress>) -> (Self, Task<()>) {
         let samples = Samples::new(progress.borrow().header.clone());
-        let hold = Hold { is_requested: false, is_checking: false, passed: Instant::now() };
+        let ((is_requested, is_checking, is_examining), now) = (Default::default(), Instant::now());
+        let hold = Hold { is_requested, is_checking, is_examining, passed: now, answered_at: now };
         let hold = places.quorum().is_none().then_some(hold);
         let (wanted, hold_changed) = Default::default();
         let shared =
@@ -122,9 +130,17 @@ impl Rechecks {
         }
     }
 
+    /// Notes that a read of the next tide has been answered.
+    pub(super) fn on_answer(&self) {
+        self.shared.hold.lock().iter_mut().for_each(|hold| hold.answered_at = Instant::now());
+    }
+
     /// Asks for a recheck now, because writes are being stored.
     pub fn request(&self) {
-        if let Some(hold) = &mut *self.shared.hold.lock() {
+        let Some(hold) = &mut *self.shared.hold.lock() else { return };
+        if hold.answered_at.elapsed() > READ_SILENCE {
+            hold.passed = Instant::now();
+        } else {
             hold.is_requested = true;
             self.shared.wanted.notify_one();
         }
@@ -156,13 +172,13 @@ async fn recheck_at_home(bucket: Bucket, progress: watch::Receiver<Progress>, re
             Some((tides, found)) = probes.next() => {
                 match found {
                     Ok(missing) => {
-                        shared.change_hold(|hold| hold.is_checking = true);
+                        shared.change_hold(|hold| hold.is_examining = !Vec::is_empty(&missing));
                         examine_missing(bucket, missing, &progress).await;
                     }
                     Err(_) => shared.samples.lock().put_back(tides),
                 }
                 let passed = starts.pop_front().expect("each recheck has a start");
-                shared.change_hold(|hold| hold.passed = passed);
+                shared.change_hold(|hold| (hold.is_examining, hold.passed) = (false, hold.passed.max(passed)));
                 continue;
             }
             () = shared.wanted.notified() => {}

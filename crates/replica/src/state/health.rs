@@ -22,8 +22,6 @@ pub(super) struct Health {
     current_at: Option<Instant>,
     /// The same, unless the bucket has just lost the next tide, or a takeover has yet to decide it.
     pulled_at: Option<Instant>,
-    /// When the last own segment was sent that has come back in a tide.
-    returned_sent_at: Option<Instant>,
     /// The last such time that follows `current_at` with no gap over [`MAX_PULL_GAP`].
     followed_until: Option<Instant>,
     started: Instant,
@@ -41,7 +39,6 @@ impl Health {
         Self {
             current_at: None,
             pulled_at: None,
-            returned_sent_at: None,
             followed_until: None,
             started: now,
             last_tick: now,
@@ -58,12 +55,6 @@ impl Health {
         let next = pulled_at.filter(|&at| last.is_some_and(|last| at - last <= MAX_PULL_GAP));
         self.followed_until = last.max(next);
         (self.current_at, self.pulled_at, self.missed) = (current_at, pulled_at, Duration::ZERO);
-    }
-
-    /// Records a tide with an own segment that was `sent_at` that time. The replica then has every
-    /// tide from before it.
-    pub fn record_returned_segment(&mut self, sent_at: Instant) {
-        self.returned_sent_at = Some(sent_at);
     }
 
     /// Until when the replica has kept looking for the next tide, since it last had the newest.
@@ -83,9 +74,7 @@ impl Health {
 
     /// Whether the replica has looked for the next tide recently enough to take writes (rule W7).
     pub fn has_pulled_lately(&self, now: Instant) -> bool {
-        // The timer may not have counted a pause.
-        let returned = self.returned_sent_at.filter(|&at| Some(at) > self.resumed_at);
-        let pulled_at = self.current_at.max(self.pulled_at).max(returned);
+        let pulled_at = self.current_at.max(self.pulled_at);
         pulled_at.is_some_and(|at| now - at + self.missed <= MAX_AGE_FOR_WRITES)
     }
 

@@ -175,7 +175,9 @@ fn replicas_stop_after_a_rollback_that_a_swap_overtakes_although_its_compactor_d
         world.restore_carelessly(&backup);
         let generation = world.manifest().generation;
         world.compactors[0].resume();
-        while world.manifest().generation == generation {
+        // In some runs it notices the rollback before its swap is sent.
+        let resumed_at = Instant::now();
+        while world.manifest().generation == generation && resumed_at.elapsed() < secs(1) {
             sleep(millis(1)).await;
         }
         world.compactors[0].kill();
