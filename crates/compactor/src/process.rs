@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use tidemark_bucket::format::{GathererInfo, PlaceList, Role, TideHeader};
 use tidemark_bucket::{Error, Result, Task};
 use tidemark_gatherer::Gatherer;
@@ -15,6 +17,7 @@ use tokio::time::timeout;
 use crate::Status;
 use crate::fold::{FoldTask, TideBuffer};
 use crate::status::StatusTracker;
+use crate::sweep::sweep_unreached;
 
 /// A compactor that resumes after a pause does not need the tides that another has folded.
 const CATCH_UP: CatchUp = CatchUp {
@@ -89,8 +92,10 @@ impl Compactor {
             bucket.require_listed_copies().await.ok();
             bucket.make_requested_listings().await;
         });
+        let lookout = gather_places.clone().look_out_for_quorum(Role::Compactor);
+        let sweeping = sweep_unreached(places.clone(), gather_places.clone(), status.clone());
         let watching_places = vec![
-            env.spawn(gather_places.clone().look_out_for_quorum(Role::Compactor)),
+            env.spawn(join(lookout, sweeping).map(drop)),
             gather_places.report_silence(),
             gather_places.report_spare_places(),
         ];

@@ -107,3 +107,23 @@ fn a_compactor_that_was_replaced_long_ago_takes_no_swept_file_for_lost() {
         world.quiesce().await
     });
 }
+
+#[test]
+fn a_standby_sweeps_the_place_that_the_compactor_cannot_reach() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let clients = Workload::default().start(world);
+        world.link(compacting(world).unwrap(), Sydney).cut_off(Cut::BLACK_HOLE);
+        for _ in 0..2 {
+            sleep(secs(10)).await;
+            let mut old = world.bucket(Sydney).objects();
+            old.retain(|key| matches!(key.original(), ObjectKey::Segment(_)));
+            assert!(!old.is_empty());
+            sleep(secs(20)).await;
+            let left = world.bucket(Sydney).objects();
+            assert_eq!(old.iter().find(|key| left.contains(key)), None);
+        }
+        drop(clients);
+        world.quiesce().await
+    });
+}
