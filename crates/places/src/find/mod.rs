@@ -5,10 +5,12 @@
 //! the database lists, and no place that answers is ahead of the home or has succeeded it.
 //!
 //! - `order` compares one other place with the home, and `survey` all of them.
+//! - `proposed` tells a quorum's new place from a copy.
 //! - `objection` says what has failed, and what the operator can do.
 
 mod objection;
 mod order;
+mod proposed;
 mod survey;
 
 use std::cmp::Reverse;
@@ -25,6 +27,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::objection::Objection;
 pub use self::order::Baseline;
+use self::proposed::is_proposed;
 pub use self::survey::{ANSWER_TIMEOUT, Survey};
 use crate::places::Places;
 use crate::root::Root;
@@ -201,7 +204,14 @@ async fn find(
             break;
         }
     }
-    let objections = [unlisted(Some(&manifest.places)), survey.objections].concat();
+    let mut objections = Vec::new();
+    for objection in unlisted(Some(&manifest.places)) {
+        match &objection {
+            Objection::Unlisted { given, .. } if is_proposed(given, &manifest, &connect).await => {}
+            _ => objections.push(objection),
+        }
+    }
+    objections.extend(survey.objections);
     let nearest = manifest.places.quorum.iter().position(|it| address.is_at(it));
     found.unheard = survey.unheard;
     found.quorum = manifest.places.is_quorum().then(|| (manifest, nearest.unwrap_or(0)));

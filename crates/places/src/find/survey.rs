@@ -14,7 +14,7 @@ use crate::Root;
 /// For a command that would go on without a place, one that has not answered in this time is gone.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A start waits only this long, since a replica must be ready within 10 s while a place hangs.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What some places have said about a [`Baseline`].
 #[derive(Default)]

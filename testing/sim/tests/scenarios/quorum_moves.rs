@@ -137,6 +137,33 @@ fn a_command_that_is_interrupted_again_and_again_ends_its_move() {
 }
 
 #[test]
+fn a_new_place_is_no_copy_although_its_move_was_never_published() {
+    // The new place answers before the others, or after one.
+    for region in [UsEast, London] {
+        run_scenario(quorum(), async |world| {
+            settle(world).await?;
+            let list = world.create_bucket(region);
+            let chosen = async {
+                while !world.manifest().places.is_moving() {
+                    sleep(millis(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = chosen => world.nodes().for_each(Node::pause),
+                ended = world.set_named_places(list.clone()) => panic!("{ended:?}"),
+            }
+            let resume = async {
+                sleep(secs(4)).await;
+                world.nodes().for_each(Node::resume);
+            };
+            tokio::join!(world.set_named_places(list), resume).0.unwrap();
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
 fn replicas_that_slept_while_mirrors_became_a_quorum_follow_without_the_home() {
     run_scenario(mirrors(), async |world| {
         settle(world).await?;
