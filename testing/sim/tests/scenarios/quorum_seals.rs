@@ -17,7 +17,9 @@ async fn save_just_before_seals(world: &World) -> Position {
     let (sydney, mut client) = (&regions(world)[2], world.client());
     client.timeout = secs(60);
     let (saved, ()) = futures::join!(client.write(sydney, set("a", "booked")), async {
-        sydney.pause_at(false, is_segment_put).await;
+        // An idle replica may push an empty segment just before the write arrives.
+        let has_write = |it: &Request| matches!(it, Request::Put { bytes, .. } if bytes.windows(6).any(|it| it == b"booked"));
+        sydney.pause_at(false, move |it| is_segment_put(it) && has_write(it)).await;
         world.compactors[0].pause_at(false, Request::is_seal).await;
         sydney.resume();
     });
