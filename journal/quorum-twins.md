@@ -31,17 +31,12 @@ The periodic look at a quiet log first waited for a slow place too. That delayed
 
 - Twice the PUTs and uploaded bytes for segments, tides and votes. The twins are swept from a listing of the copies. With 60 replicas that makes a write [68% dearer](cost-of-fixes.md#twins-the-check-of-places-and-the-other-fixes-up-to-34cb3399).
 - Six GETs and six PUTs every 2 s for the counters.
-- While a place hangs, the first decision waits until 2.5 s after its last answer. Each process then reads the counters about once a second, and a replica's probes of all places read the twins too.
+- While a place hangs, the first decision waits until 2.5 s after its last answer. Each process then reads the counters about once a second.
 - While a place is slow, strong reads and takeovers wait for it.
 
 ## What is left
 
 - A rollback that nothing shows, while the other holder is down. Two places then hold exactly what they would if nothing had been written.
-- A reader takes the slots of two places for a tide's proof, and does not look at their twins. If the gatherer dies between a slot and its twin, the third place has neither, that slot is lost, and its other holder is down
-  at the takeover, an applied tide is cut off. The readers that applied it exit. To look would double every reader's requests.
-- For the same reason, [one lost seal lets a reader follow a paused gatherer](bugs/paused_gatherer_passes_its_seals_twin.md), although the seal's twin is intact.
-- A reader looks for a tide's twin only while a place is silent. If both holders lose the slot and all three places answer, the database stops at that tide.
-- A request that is under way while a place is emptied and filled again. The model's switch `owner_outlives_loss` shows it. L7 covers a replica. A paused gatherer's tide can still land in an emptied place
-  and in one that missed its seal, until the sweeper has copied that seal to either.
+- A place that takes a seal, is emptied and takes that slot's tide within the 3 s for which [readers trust it](bugs/paused_gatherer_passes_its_seals_twin.md). The model's switch `check_outlives_loss` shows it.
 - A check of the counters is trusted for a second. With a check after each answer, swaps and takeovers beside a dead place missed their deadlines in the simulator.
 - Objects of 9cd28e54 have no twins. They are as safe as they were, until the next snapshot covers them.

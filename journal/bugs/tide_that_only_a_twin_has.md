@@ -4,10 +4,8 @@
 
 **The cause.** A twin only kept the reader from calling the tide absent. It downloaded a tide only once some slot had shown it.
 
-**The fix.** A twin of a tide's size starts the download too (`Held::InTwin`). It is no part of a proof.
+**The fix.** [Every probe asks for the twin](paused_gatherer_passes_its_seals_twin.md), and one of a tide's size starts the download too. At first it did so only while a place was silent, so the database still stopped if both holders lost the slot.
 
-**The test.** `testing/known-bugs/fixed/tide_that_only_a_twin_has_stops_the_quorum.py`.
-
-**Cost.** None while all places answer. So the database still stops if both holders lose the slot and no place is silent (`BOTH=1`).
+**The tests.** `testing/known-bugs/fixed/tide_that_only_a_twin_has_stops_the_quorum.py`, and `a_reader_passes_tides_whose_slots_both_holders_have_lost`.
 
 **Found by** an independent test of the quorum.

@@ -6,7 +6,7 @@ Q2).
 3. US-East loses one of those tides, but not its twin. London is down.
 4. A new compactor and a new replica must read past that tide.
 
-BOTH=1 leaves London up, and has it lose that slot too. That case is a known issue.
+BOTH=1 leaves London up, and has it lose that slot too.
 CONTROL=1 leaves the tide in place.
 """
 

@@ -32,6 +32,8 @@ TABLE = [
     ),
     *((it, "loses", "design", "saved_without_twin sealed_without_twin") for it in TWIN_MODELS),
     ("twin slot", "emptied", "design", "no_marks no_copying seal_keeps_twin owner_outlives_loss"),
+    ("twin slot", "emptied", "", "check_outlives_loss"),
+    ("twin slot", "loses", "", "three_objects_prove"),
     ("twin votes", "emptied", "design", "no_marks accept_unpromised"),
     ("segments", "silent", "drain_by_two", "stored_in_one drain_by_one"),
     ("segments", "forgets 0", "", "drain_by_two"),

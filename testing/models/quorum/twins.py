@@ -1,4 +1,4 @@
-"""Every state of one slot, and of two swaps, with two objects in each place (Q26 to Q28).
+"""Every state of one slot, and of two swaps, with two objects in each place (Q6, Q26 to Q30).
 
 Any place may go unheard at any step, while another loses an object or is emptied. The other models
 take a place's two objects for one, which so never forgets.
@@ -23,25 +23,37 @@ def places_of(objects: frozenset[int], needs_twin: bool) -> set[int]:
     return {n // 2 for n in objects if n % 2 == 0 and (n + 1 in objects or not needs_twin)}
 
 
+def is_proof(objects: frozenset[int]) -> bool:
+    """Q6a: two of the objects are left without any one place. Q1 is a special case."""
+    return all(sum(n // 2 != place for n in objects) >= 2 for place in range(3))
+
+
 class Slot(NamedTuple):
     cells: Cells = (FREE,) * 6
-    # The objects in which the owner has met its entry, and the sealer a seal.
+    # The objects in which the owner or a reader has met the entry, and the sealer a seal.
     stored: frozenset[int] = NOBODY
     sealed: frozenset[int] = NOBODY
     has_ended: bool = False
     fault: int = WHOLE
+    # Whether a check of A's marks is in force (Q30).
+    trusts_a: bool = False
 
 
 def check_slot(switch: str, faults: Faults) -> Outcome:
     def is_saved(slot: Slot) -> bool:
-        return len(places_of(slot.stored, switch != "saved_without_twin")) >= 2
+        if switch == "saved_without_twin":
+            return len(places_of(slot.stored, needs_twin=False)) >= 2
+        if switch == "three_objects_prove":
+            return len(slot.stored) >= 3
+        return is_proof(slot.stored)
 
     def steps(slot: Slot) -> Steps[Slot]:
+        yield "A is checked", slot._replace(trusts_a=slot.fault != GONE_BACK)
         for n, cell in enumerate(slot.cells):
             at = name(n)
             for new in (ENTRY, SEAL) if not cell else ():
                 yield f"{new} lands in {at}", slot._replace(cells=replaced(slot.cells, n, new))
-            if cell == ENTRY and (slot.fault != GONE_BACK or switch == "owner_outlives_loss"):
+            if cell == ENTRY and (n >= 2 or slot.trusts_a or switch == "owner_outlives_loss"):
                 yield f"the owner hears {at}", slot._replace(stored=slot.stored | {n})
             if cell == SEAL:
                 yield f"the sealer hears {at}", slot._replace(sealed=slot.sealed | {n})
@@ -62,9 +74,11 @@ def check_slot(switch: str, faults: Faults) -> Outcome:
 
 
 def emptying_steps(slot: Slot, is_saved: bool, switch: str) -> Steps[Slot]:
-    """No request that is under way outlives the catching up. L7 covers an owner that is so slow."""
+    """No request that is under way outlives the catching up, and no check the emptying."""
     if slot.fault == WHOLE:
-        yield "A is EMPTIED", slot._replace(cells=(FREE, FREE, *slot.cells[2:]), fault=GONE_BACK)
+        cells = (FREE, FREE, *slot.cells[2:])
+        trusts_a = slot.trusts_a and switch == "check_outlives_loss"
+        yield "A is EMPTIED", slot._replace(cells=cells, fault=GONE_BACK, trusts_a=trusts_a)
     elif slot.fault == GONE_BACK:
         others = () if switch == "no_copying" else slot.cells[2:]
         first = slot.cells[0] or (SEAL if SEAL in (slot.cells[1], *others) else FREE)

@@ -135,7 +135,8 @@ impl Ending {
 
 /// What a gatherer remembers of its own work in one term.
 pub(crate) struct Fitness {
-    began: Instant,
+    /// When the takeover began.
+    pub began: Instant,
     /// When the term's loop last ran. This is the time of all measurements.
     now: Instant,
     /// When the term began, or the latest stall ended.

@@ -108,7 +108,10 @@ async fn read_copy(place: Place, id: TideId) -> Result<Option<Tide>> {
     }
 }
 
-async fn unless_late<T>(place: &Place, read: impl Future<Output = Option<T>>) -> Option<T> {
+pub(super) async fn unless_late<T>(
+    place: &Place,
+    read: impl Future<Output = Option<T>>,
+) -> Option<T> {
     let watch = DownloadWatch::default();
     tokio::select! {
         biased;

@@ -1,8 +1,9 @@
 //! The tides of one term in a quorum (rules Q6, Q10 and Q11 in `docs/protocol.md`).
 //!
 //! A probe asks two places. The nearest gets a GET, and the next, the *witness*, a HEAD. The GET is
-//! sent later, so that both answers come at about the same time. Two tides are a proof, and two 404s
-//! a miss. The third place is asked when those fail or disagree for long, or no tide comes.
+//! sent later, so that both answers come at about the same time. Each is asked for the twin too.
+//! Four tides are a proof, and four 404s a miss.
+//! The third place is asked when those fail or disagree for long, or no tide comes.
 //!
 //! A few probes a second also send the third place a HEAD, and do not wait for it. Its 404 makes the
 //! miss an [`Absence`], on which the reader's age rests.
@@ -24,7 +25,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::detour::Detour;
-use super::download::{download, download_settled, probe_anywhere};
+use super::download::{download_settled, probe_anywhere, unless_late};
 use super::requests::{Answer, Expected, Request};
 use super::sightings::{Held, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -41,6 +42,8 @@ const PROOF_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROOF_INTERVAL: Duration = Duration::from_millis(800);
 /// The least time between two fetches that ask the third place only for the reader's age.
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
+/// The least time between two reads of the witness's manifest, once a slot has a seal.
+const SUCCESSOR_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(super) struct QuorumTides {
     quorum: Quorum,
@@ -53,6 +56,8 @@ pub(super) struct QuorumTides {
     last_fetched: Mutex<Instant>,
     /// When a fetch may next ask the third place for the reader's age.
     next_confirming: Mutex<Instant>,
+    /// When the witness's manifest was last read, or else when the reading began.
+    witness_read: Mutex<Instant>,
     absences: mpsc::Sender<Absence>,
 }
 
@@ -63,10 +68,21 @@ impl QuorumTides {
         detours: Arc<[Detour]>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
+        quorum.renew_trust();
         // A term's first tide has all that was written since the last term stopped.
         let (sightings, expected) = (Mutex::default(), Expected::Large.into());
-        let [last_fetched, next_confirming] = [Instant::now(); 2].map(Mutex::new);
-        Self { quorum, term, detours, sightings, expected, last_fetched, next_confirming, absences }
+        let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
+        Self {
+            quorum,
+            term,
+            detours,
+            sightings,
+            expected,
+            last_fetched,
+            next_confirming,
+            witness_read,
+            absences,
+        }
     }
 
     fn id(&self, tide: TideNo) -> TideId {
@@ -102,35 +118,56 @@ impl QuorumTides {
         suffice: impl Fn(&Answers<Answer>) -> bool,
     ) -> Result<Answers<Answer>> {
         let (sent, slot) = (Instant::now(), self.id(tide));
-        // Without the third place, a lost tide shows only in its twin (rule Q26).
-        let asks_twins = first == Subset::ALL
-            && self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead));
-        let request = |place: Place| match request(place.index()) {
-            request if asks_twins => request.send_with_twin(place, slot).left_future(),
-            request => request.send(place, slot).right_future(),
-        };
+        let request = |place: Place| request(place.index()).send(place, slot);
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
-        let held = Vec::from_iter(answers.iter().map(|(place, answer)| (place, answer.held)));
-        self.sightings.lock().record(tide, &held, sent, Instant::now());
+        let held = Vec::from_iter(answers.iter().map(|(place, answer)| (place, answer.both())));
+        self.record(tide, &held, sent);
+        // A reader that gets no answers may miss a seal, so its trust must end.
+        self.quorum.renew_trust();
         let (absences, quorum, unheard) =
             (self.absences.clone(), self.quorum.clone(), answers.unheard());
         rest.finish(move |further| {
-            let mut all = held.iter().map(|it| it.1).chain(further.iter().map(|it| it.held));
-            if !all.all(|it| it == Held::Nothing) {
+            let mut all = held.iter().map(|it| it.1).chain(further.iter().map(Answer::both));
+            if !all.all(|it| it == Held::FREE) {
                 return;
             }
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(absences.try_send(Absence { slot, at: sent })),
-                Some(index) if asks_twins => quorum.env().clone().spawn_detached(async move {
-                    if quorum.check_without(index).await.is_ok() {
-                        absences.try_send(Absence { slot, at: sent }).ok();
-                    }
-                }),
+                Some(index) if first == Subset::ALL => {
+                    quorum.env().clone().spawn_detached(async move {
+                        if quorum.check_without(index).await.is_ok() {
+                            absences.try_send(Absence { slot, at: sent }).ok();
+                        }
+                    })
+                }
                 Some(_) => {}
             }
         });
         Ok(answers)
+    }
+
+    fn record(&self, tide: TideNo, answers: &[(usize, [Held; 2])], sent: Instant) {
+        self.sightings.lock().record(tide, answers, self.trusted_since(sent), sent, Instant::now());
+    }
+
+    fn trusted_since(&self, sent: Instant) -> Subset {
+        let trusted = self.quorum.places().iter().filter(|it| it.is_trusted_since(sent));
+        trusted.map(Place::index).collect()
+    }
+
+    /// Reads the manifest of `witness` in the background, if that is due. A far place gets the next
+    /// term's manifest up to three round trips after the place of its gatherer.
+    fn look_for_successor(&self, witness: &Place) {
+        let mut read = self.witness_read.lock();
+        if read.elapsed() >= SUCCESSOR_INTERVAL {
+            *read = Instant::now();
+            let witness = self.quorum.newest().places()[witness.index()].clone();
+            self.quorum.env().spawn_detached(async move {
+                let patience = MAX_LAG + witness.distance();
+                timeout(patience, witness.bucket().published_manifest()).await.ok();
+            });
+        }
     }
 
     /// Whether a fetch that may well miss should ask the third place too.
@@ -148,11 +185,14 @@ impl QuorumTides {
     async fn ask_pair(
         &self,
         tide: TideNo,
-        pair @ [near, _]: [&Place; 2],
+        pair @ [near, witness]: [&Place; 2],
         counts: bool,
         late_by: Option<Duration>,
     ) -> Result<Answers<Answer>> {
         let before = self.sightings.lock().of(tide);
+        if before.first_sealed.is_some() {
+            self.look_for_successor(witness);
+        }
         // Both of the pair may lack a tide that is stored, if one has forgotten it.
         let is_overdue = self.last_fetched.lock().elapsed() > VERIFY_404_AFTER;
         let (expected, indexes) =
@@ -228,10 +268,10 @@ impl QuorumTides {
     async fn wait_for(&self, near: &Place, id: TideId, patience: Duration) -> Result<Option<Tide>> {
         let began = Instant::now();
         loop {
-            if let Some((held, tide)) = download(near, id).await {
-                let now = Instant::now();
-                self.sightings.lock().record(id.tide, &[(near.index(), held)], now, now);
-                return Ok(Some(tide));
+            let sent = Instant::now();
+            if let Some(answer) = download_with_twin(near, id).await {
+                self.record(id.tide, &[(near.index(), answer.both())], sent);
+                return Ok(answer.tide);
             }
             if began.elapsed() >= patience {
                 self.detours[near.index()].record(false);
@@ -244,10 +284,16 @@ impl QuorumTides {
 
     async fn search_for_proof(&self, tide: TideNo) {
         let mut interval = PROOF_INTERVAL;
-        let is_stored = |it: &Answers<Answer>| it.count(Answer::is_tide) >= Quorum::MAJORITY;
         loop {
+            // Often only the twin in the nearest place was too late for the probe.
+            let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
+            let is_stored = |answers: &Answers<Answer>| {
+                let (mut seen, trusted) = (before, self.trusted_since(sent));
+                answers.iter().for_each(|(place, it)| seen.add(place, it.both(), trusted, sent));
+                seen.is_proof()
+            };
             if let Ok(answers) = self.ask(tide, Subset::ALL, |_| Request::Head, is_stored).await {
-                let lacking = answers.iter().filter(|(_, it)| it.held == Held::Nothing);
+                let lacking = answers.iter().filter(|(_, it)| it.both() == Held::FREE);
                 lacking.for_each(|(place, _)| self.detours[place].record(false));
             }
             if !self.is_proven(tide) && self.sightings.lock().of(tide).first_sealed.is_some() {
@@ -260,6 +306,12 @@ impl QuorumTides {
             interval = MAX_PROOF_INTERVAL.min(2 * interval);
         }
     }
+}
+
+/// The answer of `place`, if it has the tide `id` in its slot and is not late.
+async fn download_with_twin(place: &Place, id: TideId) -> Option<Answer> {
+    let get = Request::Get(Duration::ZERO).send(place.clone(), id);
+    unless_late(place, Box::pin(get).map(Result::ok)).await.filter(|it| it.tide.is_some())
 }
 
 fn count_fallback(place: &Place) {

@@ -1,10 +1,10 @@
-//! The requests for a tide to one place of a quorum.
+//! The requests for a tide to one place of a quorum. Each asks for the slot and for its twin.
 
 use std::time::Duration;
 
 use futures::future::select;
-use tidemark_bucket::Result;
 use tidemark_bucket::format::{Tide, TideId, may_be_seal};
+use tidemark_bucket::{ObjectKey, Result};
 use tidemark_places::Place;
 use tokio::time::sleep;
 
@@ -76,53 +76,65 @@ pub(super) enum Request {
 #[derive(Clone)]
 pub(super) struct Answer {
     pub held: Held,
+    pub twin: Held,
     pub tide: Option<Tide>,
     pub size: Option<u64>,
 }
 
 impl Request {
     pub async fn send(self, place: Place, id: TideId) -> Result<Answer> {
-        let get = async |delay: Duration| {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
-            let (held, tide) = read_in(&place, id).await?;
-            Ok(Answer { held, tide, size: None })
-        };
-        let sized = |held, size| Ok(Answer { held, tide: None, size });
+        if let Self::Get(delay) | Self::GetTwice(delay) = self
+            && !delay.is_zero()
+        {
+            sleep(delay).await;
+        }
         match self {
-            Self::Head => {
-                let size = place.bucket().head(id.key()).await?;
-                sized(Held::of_size(size), size)
+            Self::GetTwice(_) => {
+                let [one, other] = [(); 2].map(|()| Box::pin(self.send_now(&place, id)));
+                select(one, other).await.factor_first().0
             }
-            Self::HeadExpected => match place.bucket().head_expected(id.key()).await? {
-                None => sized(Held::Unknown, None),
-                size => sized(Held::of_size(size), size),
-            },
-            Self::Get(delay) => get(delay).await,
-            Self::GetTwice(delay) => {
-                select(Box::pin(get(delay)), Box::pin(get(delay))).await.factor_first().0
-            }
+            _ => self.send_now(&place, id).await,
         }
     }
 
-    /// As [`Self::send`], but shows an absence only if the slot's twin is absent too.
-    pub async fn send_with_twin(self, place: Place, id: TideId) -> Result<Answer> {
-        let [_, twin] = id.key().with_twin();
-        let (answer, twin) =
-            futures::try_join!(self.send(place.clone(), id), place.bucket().head(twin))?;
-        let held = match (answer.held, Held::of_size(twin)) {
-            (Held::Nothing, Held::Tide(_)) => Held::InTwin,
-            (Held::Nothing, Held::Seal) => Held::Unknown,
-            (held, _) => held,
+    async fn send_now(self, place: &Place, id: TideId) -> Result<Answer> {
+        let [slot, twin] = id.key().with_twin();
+        let in_slot = async {
+            match self {
+                Self::Head | Self::HeadExpected => {
+                    self.head(place, slot).await.map(|(held, size)| (held, None, size))
+                }
+                Self::Get(_) | Self::GetTwice(_) => {
+                    read_in(place, id).await.map(|(held, tide)| (held, tide, None))
+                }
+            }
         };
-        Ok(Answer { held, ..answer })
+        let ((held, tide, size), (twin, twin_size)) =
+            futures::try_join!(in_slot, self.head(place, twin))?;
+        Ok(Answer { held, twin, tide, size: size.or(twin_size) })
+    }
+
+    async fn head(self, place: &Place, key: ObjectKey) -> Result<(Held, Option<u64>)> {
+        let size = match self {
+            Self::HeadExpected => match place.bucket().head_expected(key).await? {
+                None => return Ok((Held::Unknown, None)),
+                size => size,
+            },
+            _ => place.bucket().head(key).await?,
+        };
+        Ok((Held::of_size(size), size))
     }
 }
 
 impl Answer {
+    /// What the slot holds, and what its twin does.
+    pub fn both(&self) -> [Held; 2] {
+        [self.held, self.twin]
+    }
+
+    /// Whether the slot or its twin seems to have the tide.
     pub fn is_tide(&self) -> bool {
-        matches!(self.held, Held::Tide(_))
+        self.both().iter().any(|it| matches!(it, Held::Tide(_)))
     }
 }
 

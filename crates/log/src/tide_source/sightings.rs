@@ -2,7 +2,8 @@
 //! `docs/protocol.md`). No I/O.
 //!
 //! A tide in one place proves nothing, since a takeover that does not reach that place can seal the
-//! others. A seal proves nothing either: only the manifest says where a term ends.
+//! others. Nor do two slots without their twins, since one object may be lost: a tide, or a seal before
+//! it. A seal proves nothing either: only the manifest says where a term ends.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, TideId};
 use tidemark_crdt::TideNo;
-use tidemark_places::Quorum;
+use tidemark_places::{Quorum, Subset};
 use tokio::time::Instant;
 
 /// The times at which a probe is planned and sent may differ by this much through rounding.
@@ -27,10 +28,25 @@ pub(crate) enum Held {
     Seal,
     /// An object of this size, which is the tide unless it is damaged.
     Tide(u64),
-    /// Nothing, but the slot's twin seems to have the tide. That is no part of a proof.
-    InTwin,
     /// Something that shows neither a tide nor its absence.
     Damage,
+}
+
+impl Held {
+    /// A place that has neither the slot nor its twin.
+    pub const FREE: [Self; 2] = [Self::Nothing; 2];
+}
+
+/// Whether these objects of each place prove the tide. Two slots must have it. And whichever place a
+/// takeover does without, it must meet two objects, since one may be lost. An object of another size may
+/// be a damaged seal.
+fn is_proof(places: &[[Option<Held>; 2]]) -> bool {
+    let mut tides = places.iter().flatten().filter(|it| matches!(it, Some(Held::Tide(_))));
+    tides.any(|tide| {
+        let counts = places.iter().map(|both| both.iter().filter(|&it| it == tide).count());
+        let slots = places.iter().filter(|[slot, _]| slot == tide).count();
+        slots >= Quorum::MAJORITY && counts.clone().sum::<usize>() - counts.max().unwrap_or(0) >= 2
+    })
 }
 
 #[derive(Default)]
@@ -42,8 +58,8 @@ pub(super) struct Sightings {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sighting {
-    /// The size that each place has given for the tide.
-    sizes: [Option<u64>; 3],
+    /// The last object that each trusted place has shown in the slot, and in its twin. A seal stays.
+    objects: [[Option<Held>; 2]; 3],
     /// When a place first seemed to have the tide.
     pub first_held: Option<Instant>,
     /// When a place first showed a seal.
@@ -52,25 +68,49 @@ pub(super) struct Sighting {
     absent_at: Option<Instant>,
 }
 
+impl Sighting {
+    /// Adds what `place` holds in the slot and its twin. A tide counts only in a `trusted` place.
+    pub fn add(&mut self, place: usize, both: [Held; 2], trusted: Subset, now: Instant) {
+        for (object, held) in self.objects[place].iter_mut().zip(both) {
+            if held == Held::Seal {
+                self.first_sealed.get_or_insert(now);
+                *object = Some(held);
+            }
+            if let Held::Tide(_) = held {
+                self.first_held.get_or_insert(now);
+                if trusted.contains(place) && *object != Some(Held::Seal) {
+                    *object = Some(held);
+                }
+            }
+        }
+    }
+
+    pub fn is_proof(&self) -> bool {
+        is_proof(&self.objects)
+    }
+}
+
 impl Sightings {
     pub fn of(&self, slot: TideNo) -> Sighting {
         self.slots.get(&slot).copied().unwrap_or_default()
     }
 
-    /// Records the `answers` of some places to a probe of `slot` that was sent at `sent`.
-    pub fn record(&mut self, slot: TideNo, answers: &[(usize, Held)], sent: Instant, now: Instant) {
+    /// Records the `answers` of some places to a probe of `slot` and its twin that was sent at `sent`.
+    /// Only those of the `trusted` places can become a proof.
+    pub fn record(
+        &mut self,
+        slot: TideNo,
+        answers: &[(usize, [Held; 2])],
+        trusted: Subset,
+        sent: Instant,
+        now: Instant,
+    ) {
         let sighting = self.slots.entry(slot).or_default();
-        for &(place, held) in answers {
-            sighting.first_sealed = sighting.first_sealed.or((held == Held::Seal).then_some(now));
-            if let Held::Tide(size) = held {
-                sighting.sizes[place] = Some(size);
-            }
-            if matches!(held, Held::Tide(_) | Held::InTwin) {
-                sighting.first_held.get_or_insert(now);
-            }
+        for &(place, both) in answers {
+            sighting.add(place, both, trusted, now);
         }
         // A takeover may have followed a seal, and so may the next term's tides.
-        if answers.len() >= Quorum::MAJORITY && answers.iter().all(|it| it.1 == Held::Nothing) {
+        if answers.len() >= Quorum::MAJORITY && answers.iter().all(|it| it.1 == Held::FREE) {
             sighting.absent_at = sighting.absent_at.max(Some(sent));
         }
     }
@@ -80,12 +120,9 @@ impl Sightings {
         self.acknowledged = self.acknowledged.max(acknowledged);
     }
 
-    /// Whether the tide of `slot` is known to be stored, or to have been. An object of another size
-    /// may be a damaged seal.
+    /// Whether the tide of `slot` is known to be stored, or to have been.
     pub fn is_stored(&self, slot: TideNo) -> bool {
-        let sizes = self.of(slot).sizes.into_iter().flatten();
-        let holders = |size| sizes.clone().filter(|&it| it == size).count();
-        slot <= self.acknowledged || sizes.clone().any(|size| holders(size) >= Quorum::MAJORITY)
+        slot <= self.acknowledged || self.of(slot).is_proof()
     }
 
     /// Whether a probe of `slot` that was sent at `sent`, or later, showed its tide to be absent.
@@ -122,23 +159,41 @@ mod tests {
 
     #[test]
     fn only_a_second_place_or_an_acknowledgement_shows_that_a_tide_is_stored() {
-        let (mut seen, now) = (Sightings::default(), Instant::now());
-        seen.record(5, &[(0, Tide(90)), (1, Seal), (2, Damage)], now, now);
-        seen.record(5, &[(0, Tide(90)), (1, Tide(4096))], now, now);
+        let (mut seen, now, all) = (Sightings::default(), Instant::now(), Subset::ALL);
+        seen.record(5, &[(0, [Tide(90); 2]), (1, [Seal; 2]), (2, [Damage; 2])], all, now, now);
+        seen.record(5, &[(0, [Tide(90); 2]), (2, [Tide(4096); 2])], all, now, now);
         seen.acknowledge(4);
         assert!(seen.is_stored(4) && !seen.is_stored(5));
-        seen.record(5, &[(2, Tide(90))], now, now);
+        seen.record(5, &[(1, [Tide(90); 2])], all, now, now);
+        assert!(!seen.is_stored(5), "that place has lost its seal");
+        seen.record(5, &[(2, [Tide(90); 2])], Subset::from_iter([0, 1]), now, now);
+        assert!(!seen.is_stored(5), "that place may have gone back");
+        seen.record(5, &[(2, [Tide(90); 2])], all, now, now);
         assert!(seen.is_stored(5));
     }
 
     #[test]
-    fn only_the_404s_of_two_places_show_that_a_tide_is_absent() {
-        let (mut seen, now) = (Sightings::default(), Instant::now());
-        for other in [&[][..], &[(1, Seal)], &[(1, Damage)], &[(1, Nothing), (2, Tide(90))]] {
-            seen.record(5, &[&[(0, Nothing)], other].concat(), now, now);
-            assert!(!seen.was_absent(5, now), "{other:?}");
+    fn a_proof_takes_both_objects_of_two_places_or_one_of_each_place() {
+        let (tide, seal) = (Some(Tide(90)), Some(Seal));
+        for half in [[tide, None], [None, tide], [tide, seal], [seal, tide]] {
+            assert!(!is_proof(&[half, half]) && !is_proof(&[half, [tide; 2]]), "{half:?}");
+            assert!(is_proof(&[half, [tide, None], [tide, None]]), "{half:?}");
         }
-        seen.record(5, &[(0, Nothing), (1, Nothing)], now, now);
+        assert!(is_proof(&[[tide; 2]; 2]) && !is_proof(&[[None, tide]; 3]));
+    }
+
+    #[test]
+    fn only_the_404s_of_two_places_show_that_a_tide_is_absent() {
+        let (mut seen, now, free) = (Sightings::default(), Instant::now(), Held::FREE);
+        seen.record(5, &[(0, free)], Subset::ALL, now, now);
+        for held in [Seal, Damage, Tide(90)] {
+            for other in [[held, Nothing], [Nothing, held]] {
+                seen.record(5, &[(0, free), (1, other)], Subset::ALL, now, now);
+                seen.record(5, &[(0, free), (1, free), (2, other)], Subset::ALL, now, now);
+                assert!(!seen.was_absent(5, now), "{other:?}");
+            }
+        }
+        seen.record(5, &[(0, free), (1, free)], Subset::ALL, now, now);
         assert!(seen.was_absent(5, now) && !seen.was_absent(5, now + 2 * ROUNDING));
     }
 

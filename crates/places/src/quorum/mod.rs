@@ -12,6 +12,7 @@
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
 //! - `decide` says when the answers of two places may show an absence.
 //! - `continuity` finds a place that has been emptied or rolled back, and `catch_up` refills it.
+//! - `trust` says whose answers may prove a tide.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
@@ -32,6 +33,7 @@ mod signals;
 mod slots;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::sync::Arc;
 

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::continuity::LastCheck;
 use super::lateness::Transfer;
+use super::trust::Trust;
 use crate::silence::Silence;
 use crate::spill::{Spill, SpillRate};
 
@@ -101,6 +102,7 @@ struct Shared {
     kinds: Mutex<[KindState; Kind::COUNT]>,
     spill: Mutex<Spill>,
     last_check: LastCheck,
+    trust: Mutex<Trust>,
 }
 
 #[derive(Default)]
@@ -144,8 +146,8 @@ struct Failure {
 impl Place {
     pub(super) fn new(index: usize, name: &str, bucket: Bucket) -> Self {
         bucket.widen_for_quorum();
-        let (kinds, spill, last_check) = Default::default();
-        let shared = Shared { name: name.into(), kinds, spill, last_check };
+        let (kinds, spill, last_check, trust) = Default::default();
+        let shared = Shared { name: name.into(), kinds, spill, last_check, trust };
         Self { index, bucket, shared: Arc::new(shared), transfer: None }
     }
 
@@ -203,6 +205,10 @@ impl Place {
 
     pub(super) fn last_check(&self) -> &LastCheck {
         &self.shared.last_check
+    }
+
+    pub(super) fn trust(&self) -> &Mutex<Trust> {
+        &self.shared.trust
     }
 
     /// Whether the place is short of capacity for tides or segments. Those go around it if they can.

@@ -104,6 +104,33 @@ impl Quorum {
         }
     }
 
+    /// Whether any place has a seal in the slot `key` or its twin. Retries until that is decided, and
+    /// calls `on_failure` before each retry.
+    ///
+    /// As with a reader's proof, two places that have not gone back are enough (rule Q30). A wait for a
+    /// slow place would make the tide so late that its gatherer is replaced.
+    pub async fn has_seal(&self, key: ObjectKey, on_failure: impl Fn()) -> bool {
+        let look = |place: Place| async move {
+            let sizes = try_join_all(key.with_twin().map(|at| place.bucket().head(at))).await?;
+            Ok(sizes.into_iter().flatten().any(may_be_seal))
+        };
+        let is_found = |answers: &Answers<bool>| answers.count(|&it| it) > 0;
+        let attempt = || async {
+            let answers = self.ask_until(Kind::read_of(key), look, is_found).await?;
+            if let Some(index) = answers.unheard().filter(|_| !is_found(&answers)) {
+                self.check_without(index).await?;
+            }
+            Result::<_>::Ok(is_found(&answers))
+        };
+        loop {
+            if let Ok(has_seal) = attempt().await {
+                return has_seal;
+            }
+            on_failure();
+            PUT_BACKOFF.wait(self.env()).await;
+        }
+    }
+
     /// Reads the slot `key` in every place.
     pub async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Verdict<T>> {
         let read = |place| Held::read(place, key);

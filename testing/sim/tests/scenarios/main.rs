@@ -51,6 +51,7 @@ mod quorum_sweeping;
 mod quorum_takeovers;
 mod quorum_throttling;
 mod quorum_tides;
+mod quorum_twins;
 mod random_runs;
 mod replay;
 mod restarts;

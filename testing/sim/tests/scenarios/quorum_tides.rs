@@ -31,7 +31,7 @@ pub async fn settle(world: &World) -> Result<(), Violation> {
     Ok(())
 }
 
-async fn tide_at(world: &World, replica: &Node) -> u64 {
+pub async fn tide_at(world: &World, replica: &Node) -> u64 {
     world.client().read(replica, Vec::new(), Pull::None).await.unwrap().version.tide()
 }
 
