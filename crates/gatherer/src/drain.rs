@@ -6,6 +6,7 @@
 //!
 //! In a quorum the other places are probed, in place of the next slot (rule Q4). A far one nearly
 //! always has a newer segment of a busy log, so there the drain also looks for an absent slot ahead.
+//! Both wait for a slow place. So a strong read's drain that is late asks the owner for its floor.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// While the store throttles, a drain's search waits until this long after that of the last drain.
 const THROTTLED_SEARCH_GAP: Duration = Duration::from_secs(1);
+/// In a quorum, a search is late after this long. That is two round trips to the farthest region.
+const LATE_AFTER: Duration = Duration::from_millis(700);
 
 /// How far a log has been read.
 pub(crate) enum Drained {
@@ -28,6 +31,8 @@ pub(crate) enum Drained {
     ToHole(Seq, Error),
     /// The log has grown, or a request has failed.
     NotYet,
+    /// The search goes on, and the owner should raise its floor meanwhile.
+    Late,
 }
 
 /// The examination of one slot.
@@ -56,6 +61,8 @@ pub(crate) struct LogDrain {
     is_strong: bool,
     /// When the latest search was to begin.
     search_at: Option<Instant>,
+    /// When it is [late](Drained::Late), unless that has been reported.
+    late_at: Option<Instant>,
 }
 
 impl LogDrain {
@@ -70,6 +77,7 @@ impl LogDrain {
             after: 0,
             is_strong: false,
             search_at: None,
+            late_at: None,
         }
     }
 
@@ -87,6 +95,9 @@ impl LogDrain {
             self.search_at = paced.map(|at| at.min(Instant::now() + THROTTLED_SEARCH_GAP));
             self.search_at = self.search_at.max(Some(Instant::now()));
         }
+        // A store that throttles has no room for further segments.
+        let may_ask_owner = is_strong && !is_throttled && !self.log.has_carriers();
+        self.late_at = may_ask_owner.then(|| Instant::now() + LATE_AFTER);
     }
 
     /// Begins to look for an absent slot after `head`.
@@ -152,20 +163,25 @@ impl LogDrain {
     }
 
     /// Waits until a slot has been found free or sealed, and has been examined, or the reader's
-    /// `head` has reached an absent one. The caller must then stop the search or begin it again. Safe
-    /// to cancel.
+    /// `head` has reached an absent one. The caller must then stop the search or begin it again, unless
+    /// it is only late. Safe to cancel.
     pub async fn outcome(&mut self, head: Seq) -> Drained {
         loop {
             if self.is_active() && self.ends_at.take_if(|end| *end <= head).is_some() {
                 return Drained::ToEnd;
             }
             let examination = self.examination.as_mut().filter(|_| self.has_found_end);
+            let late = self.late_at.filter(|_| self.since.is_some()).map(sleep_until);
             tokio::select! {
                 biased;
                 Some(end) = OptionFuture::from(self.look_ahead.as_mut()) => {
                     (self.look_ahead, self.ends_at) = (None, end);
                 }
                 drained = Self::examined(examination) => return drained,
+                Some(()) = OptionFuture::from(late) => {
+                    self.late_at = None;
+                    return Drained::Late;
+                }
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney};
@@ -124,4 +125,28 @@ fn strong_reads_that_overlap_do_not_chase_the_end_of_a_far_log() {
         assert!(slowest < millis(2_100), "a strong read takes {slowest:?}");
         Ok(())
     });
+}
+
+/// The other replicas push nothing by themselves, and each search of their logs waits for that place.
+#[test]
+fn strong_reads_do_not_wait_for_a_slow_place() {
+    for (slow, reading) in [(London, Sydney), (Sydney, London)] {
+        run_scenario(cloud(), async |world| {
+            settle(world).await?;
+            world.bucket(slow).link().delay_answers(millis(2_200), |_| true);
+            sleep(secs(5)).await;
+            let read = async |step| {
+                sleep(millis(700) * step).await;
+                let (sent, mut client) = (Instant::now(), world.client());
+                client.timeout = secs(20);
+                let replica = &world.replicas[reading as usize];
+                client.read(replica, Vec::new(), Pull::Strong).await.unwrap();
+                sent.elapsed()
+            };
+            let slowest = join_all((0..20).map(read)).await.into_iter().max().unwrap();
+            println!("the slowest took {slowest:?}");
+            assert!(slowest < secs(4), "a strong read takes {slowest:?}");
+            Ok(())
+        });
+    }
 }
