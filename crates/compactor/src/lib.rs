@@ -12,7 +12,7 @@
 //!   publishes the tree's files in the manifest, by compare-and-swap.
 //! - `sweep` deletes the objects that a published manifest has made obsolete.
 //!
-//! `process` starts these tasks, and `status` reports on them.
+//! `process` starts these tasks, and `status` reports on them. `spare` counts the places that can be lost.
 //!
 //! Gathering and folding are taken over separately, so they may run in different processes. A
 //! compactor has no state of its own, and may stop or pause at any moment. Section 8 of
@@ -20,9 +20,11 @@
 
 mod fold;
 mod process;
+mod spare;
 mod status;
 mod sweep;
 
 pub use fold::StandIn;
 pub use process::{Compactor, Config};
+pub use spare::SparePlaces;
 pub use status::{Status, Swept};

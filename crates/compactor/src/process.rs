@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::Status;
 use crate::fold::{FoldTask, TideBuffer};
+use crate::spare::report_spare_places;
 use crate::status::StatusTracker;
 use crate::sweep::sweep_unreached;
 
@@ -97,7 +98,7 @@ impl Compactor {
         let watching_places = vec![
             env.spawn(join(lookout, sweeping).map(drop)),
             gather_places.report_silence(),
-            gather_places.report_spare_places(),
+            report_spare_places(gather_places.clone()),
         ];
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {

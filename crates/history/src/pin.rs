@@ -70,3 +70,10 @@ pub fn read_all(
     };
     stream::iter(history.pins.clone()).map(read).buffered(READ_CONCURRENCY)
 }
+
+/// Every pin of `history` that has not been dropped since. While the result is held,
+/// [`Bucket::named_files`](tidemark_bucket::Bucket::named_files) includes their files.
+pub async fn hold_all(places: &Places, history: &History) -> Result<Vec<Arc<Manifest>>> {
+    let read: Vec<_> = read_all(places, history).map(|(_, pinned)| pinned).collect().await;
+    read.into_iter().filter(|it| !matches!(it, Err(Error::Gone(_)))).collect()
+}

@@ -46,8 +46,9 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     let listed = places.at(known.places.version);
     let (places, spare_places) = match listed.as_ref().and_then(Places::quorum) {
         Some(quorum) => {
+            let pins = tidemark_history::pin::hold_all(places, &known.history).await;
             let (places, spare) = super::quorum::look(quorum, &known, head).await;
-            (places, Some(spare))
+            (places, Some(if pins.is_ok() { spare } else { 0 }))
         }
         None => (super::places::look(places, manifest, head).await, None),
     };

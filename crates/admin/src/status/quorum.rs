@@ -39,12 +39,13 @@ pub(super) async fn look(
     // The files of an older manifest may have been swept meanwhile.
     let published = found.iter().flatten().filter_map(|it| it.manifest.as_deref());
     let newest = published.chain([manifest]).max_by_key(|it| it.generation).unwrap_or(manifest);
+    let files = quorum.own().bucket().named_files(newest);
     let has = |it: &Contents, key, size| it.sizes.get(&key) == Some(&size);
 
     let status = |(place, found): (&Place, &Result<Contents>)| {
         let is_local = |region: &str| region.eq_ignore_ascii_case(place.name());
         let found = found.as_ref();
-        let missing = |it| newest.files().filter(|file| !has(it, file.key(), file.size())).count();
+        let missing = |it| files.iter().filter(|file| !has(it, file.key(), file.size())).count();
         PlaceStatus {
             home: head.tide > 1 && head.placement.home == place.index(),
             replicas: head.owners.values().filter(|it| is_local(&it.join.region)).count(),
@@ -58,7 +59,7 @@ pub(super) async fn look(
         }
     };
     let sound = || found.iter().flatten().filter(|it| it.manifest.is_some());
-    let are_stored = newest.files().all(|file| {
+    let are_stored = files.iter().all(|file| {
         sound().filter(|it| has(it, file.key(), file.size())).count() >= Quorum::MAJORITY
     });
     let spare = if are_stored && unfit.is_some() && !manifest.places.is_moving() {

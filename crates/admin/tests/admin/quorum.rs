@@ -382,14 +382,26 @@ async fn a_tide_that_is_damaged_in_every_place_is_not_absent() {
     assert!(matches!(read, Err(tidemark_bucket::Error::Corrupt { .. })));
 }
 
+/// How many places can be lost, by `status` and by the gauge.
+async fn spare(rig: &Rig) -> (Option<usize>, usize) {
+    let by_status = tidemark_admin::status::status(rig.connect()).await.unwrap().spare_places;
+    (by_status, tidemark_compactor::SparePlaces::default().count(&rig.connect()).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_place_is_spare_while_only_one_has_a_file() {
+    let rig = Rig::new().await;
+    let file = rig.manifest().await.files().next().unwrap().key();
+    rig.lose(&[2], file).await;
+    assert_eq!(spare(&rig).await, (Some(1), 1));
+    rig.lose(&[1], file).await;
+    assert_eq!(spare(&rig).await, (Some(0), 0));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_place_that_refuses_writes_is_not_spare() {
     let rig = Rig::new().await;
-    let spare = async || {
-        let by_status = tidemark_admin::status::status(rig.connect()).await.unwrap().spare_places;
-        (by_status, rig.connect().quorum().unwrap().spare_places().await)
-    };
-    assert_eq!(spare().await, (Some(1), 1));
+    assert_eq!(spare(&rig).await, (Some(1), 1));
     let refusing = Intercepted::new(|_| async { Action::Reject }).over(&rig.stores[2]);
     let stores: [Arc<dyn ObjectStore>; 3] =
         [Arc::new(rig.stores[0].clone()), Arc::new(rig.stores[1].clone()), Arc::new(refusing)];
@@ -401,7 +413,7 @@ async fn a_place_that_refuses_writes_is_not_spare() {
     for _ in 0..4 {
         places.quorum().unwrap().keep_continuity().await.unwrap();
     }
-    assert_eq!(spare().await, (Some(0), 0));
+    assert_eq!(spare(&rig).await, (Some(0), 0));
 }
 
 #[tokio::test(start_paused = true)]

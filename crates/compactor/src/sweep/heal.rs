@@ -15,7 +15,7 @@ use tidemark_bucket::format::{File, Manifest, Seal, may_be_seal};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_log::is_exactly_seal;
 use tidemark_places::{Kind, Place, Quorum};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use super::{SweepTask, report_failure};
@@ -42,6 +42,7 @@ pub(super) struct PlaceHealer {
     scrubbed: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// The named files that the last listing lacked. The first is the newest.
     missing: watch::Sender<Vec<File>>,
+    refilled: Arc<Notify>,
 }
 
 impl PlaceHealer {
@@ -54,6 +55,7 @@ impl PlaceHealer {
             seals: seals.clone(),
             scrubbed: Arc::default(),
             missing: watch::Sender::default(),
+            refilled: Arc::default(),
         };
         quorum.places().iter().map(healer).collect()
     }
@@ -81,6 +83,11 @@ impl PlaceHealer {
         {
             report_failure("whole", &error);
         }
+    }
+
+    /// Returns once the place has gone back and caught up. Its last listing is then out of date.
+    pub async fn until_refilled(&self) {
+        self.refilled.notified().await;
     }
 
     pub fn set_missing(&self, files: Vec<File>) {
@@ -237,11 +244,17 @@ impl PlaceHealer {
 }
 
 /// Keeps the marks that show whether a place has gone back, for ever (rules Q27 and Q28).
-pub(super) async fn keep_continuity(quorum: Quorum) {
+pub(super) async fn keep_continuity(quorum: Quorum, healers: Vec<PlaceHealer>) {
     // The first round gives each place a counter, and only the second tells the others of it.
     for round in 0u64.. {
-        if let Err(error) = quorum.keep_continuity().await {
-            tracing::debug!(%error, "some place has missed a round of the continuity marks");
+        match quorum.keep_continuity().await {
+            Ok(refilled) => {
+                let healers = healers.iter().filter(|it| refilled.contains(it.place.index()));
+                healers.for_each(|it| it.refilled.notify_one());
+            }
+            Err(error) => {
+                tracing::debug!(%error, "some place has missed a round of the continuity marks");
+            }
         }
         sleep(CONTINUITY_INTERVAL * u32::from(round > 0)).await;
     }

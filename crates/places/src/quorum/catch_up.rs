@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::continuity::Marks;
 use super::place::DOWN_AFTER;
-use super::{Place, Quorum, Unfit};
+use super::{Place, Quorum, Subset, Unfit};
 
 const COPY_CONCURRENCY: usize = 32;
 /// An operator who gives up a place waits this long for it.
@@ -25,12 +25,15 @@ const LAST_CHANCE: Duration = Duration::from_secs(10);
 
 impl Quorum {
     /// Raises each place's counter, and first refills a place that has gone back. Fails unless all three
-    /// answer, since the third may be the only one that shows or has what was lost.
-    pub async fn keep_continuity(&self) -> Result<()> {
+    /// answer, since the third may be the only one that shows or has what was lost. Returns the places
+    /// that were refilled, and which may still lack files.
+    pub async fn keep_continuity(&self) -> Result<Subset> {
         self.admit_emptied_place().await?;
         let reads = self.places().iter().map(|it| Marks::read(it.clone(), self.version));
         let all = try_join_all(reads).await?;
-        join_all(all.iter().map(|it| self.advance(it, &all))).await.into_iter().collect()
+        let advanced = join_all(all.iter().map(|it| self.advance(it, &all))).await;
+        advanced.into_iter().collect::<Result<()>>()?;
+        Ok(all.iter().filter(|it| it.has_gone_back(&all)).map(|it| it.place().index()).collect())
     }
 
     /// Takes a bucket that shows nothing of the database for a place that has been emptied, so that it

@@ -1,16 +1,15 @@
-//! The metrics that say which places are silent, and whether one more can be lost.
+//! The metric that says which places are silent.
 
 use std::time::Duration;
 
+use tidemark_bucket::Task;
 use tidemark_bucket::format::PlaceList;
-use tidemark_bucket::{ObjectKey, Task};
 use tokio::time::sleep;
 
-use super::{Kind, Place, Quorum};
+use super::{Place, Quorum};
 use crate::Places;
 
 const SILENCE_INTERVAL: Duration = Duration::from_secs(1);
-const SPARE_PLACES_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Places {
     /// Keeps `tidemark_place_silent` up to date while the places are a quorum, until the task is
@@ -33,39 +32,9 @@ impl Places {
         })
     }
 
-    /// Does the same for `tidemark_spare_places`, and asks each place for its manifest for that.
-    pub fn report_spare_places(&self) -> Task<()> {
-        let gauge = |mode| metrics::gauge!("tidemark_spare_places", "mode" => mode);
-        gauge(if self.quorum().is_some() { "quorum" } else { "home" }).set(0);
-        let places = self.clone();
-        self.env().spawn(async move {
-            loop {
-                let spare = places.until_quorum().await.spare_places().await;
-                // Some objects may still be in only one of the new places.
-                gauge("quorum").set(if places.leaving().is_some() { 0.0 } else { spare as f64 });
-                sleep(SPARE_PLACES_INTERVAL).await;
-            }
-        })
-    }
-
-    async fn until_quorum(&self) -> &Quorum {
+    /// The quorum, once the places are one.
+    pub async fn until_quorum(&self) -> &Quorum {
         self.home().until_places(PlaceList::is_quorum).await;
         self.quorum().expect("these places follow the manifest")
-    }
-}
-
-impl Quorum {
-    /// How many places beyond a majority have a manifest, have not gone back, take writes, and are
-    /// silent for no kind of request.
-    pub async fn spare_places(&self) -> usize {
-        let head = |place: Place| async move { place.bucket().head(ObjectKey::Manifest).await };
-        let asked = futures::try_join!(self.ask_all(Kind::Read, head), self.unfit_places());
-        let Ok((sizes, unfit)) = asked else { return 0 };
-        let is_sound = |&(index, size): &(usize, &Option<u64>)| {
-            size.is_some()
-                && !unfit.contains_key(&index)
-                && !self.places()[index].is_silent_for_any()
-        };
-        sizes.iter().filter(is_sound).count().saturating_sub(Self::MAJORITY)
     }
 }

@@ -17,7 +17,7 @@
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
 //! - `files` stores and reads snapshot files (Q12).
-//! - `gauges` has the metrics.
+//! - `gauges` reports silence, and `spare` says whether one more place can be lost.
 
 mod ask;
 mod catch_up;
@@ -31,6 +31,7 @@ mod place;
 mod register;
 mod signals;
 mod slots;
+mod spare;
 #[cfg(test)]
 mod tests;
 mod trust;

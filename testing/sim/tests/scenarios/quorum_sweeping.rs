@@ -7,7 +7,7 @@ use tidemark_sim::{Cut, Node, Region, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::quorum_takeovers::{quorum, settle};
-use crate::{all_ready, expect, run_scenario, secs};
+use crate::{all_ready, expect, run_scenario, secs, set};
 
 fn compacting(world: &World) -> Option<Region> {
     let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
@@ -59,6 +59,21 @@ fn a_place_that_was_emptied_is_filled_again_and_another_can_then_be_destroyed() 
         all_ready(&left).await?;
         left.shows_everything(sydney, Pull::Recent).await?;
         left.quiesce().await
+    });
+}
+
+#[test]
+fn an_emptied_place_does_not_wait_for_the_next_listing_to_get_its_files() {
+    let mut plan = quorum();
+    plan.settings.keep = secs(600);
+    run_scenario(plan, async |world| {
+        settle(world).await?;
+        world.client().write(&world.replicas[0], set("a", "booked")).await.unwrap();
+        sleep(secs(10)).await;
+        let file = world.manifest().files().next().unwrap().key();
+        world.bucket(Sydney).empty();
+        let is_back = || world.bucket(Sydney).objects().contains(&file);
+        expect(world, secs(20), "Sydney has the file", is_back).await
     });
 }
 

@@ -18,13 +18,8 @@ pub(in crate::places) async fn named_files(
     places: &Places,
     manifest: &Manifest,
 ) -> Result<Vec<File>> {
-    let pins = pin::read_all(places, &manifest.history).map(|(_, pinned)| pinned);
-    let held: Vec<_> = pins.collect().await;
-    let is_fault = |it: &&Error| !matches!(it, Error::Gone(_));
-    match held.iter().filter_map(|it| it.as_ref().err()).find(is_fault) {
-        Some(error) => Err(error.clone()),
-        None => Ok(places.home().named_files(manifest)),
-    }
+    let _held = pin::hold_all(places, &manifest.history).await?;
+    Ok(places.home().named_files(manifest))
 }
 
 /// The size of each file and twin in `bucket`.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_bucket::format::{PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result, Task};
+use tidemark_compactor::SparePlaces;
 use tidemark_places::{Places, Quorum};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
@@ -75,16 +76,13 @@ impl Buckets {
         for place in quorum.places() {
             self.add(places, place.name(), "quorum", Some(Ok(place.bucket())));
         }
-        if is_moving {
-            // A new place may not have everything yet.
-            self.report.lock().spare_places = Some(0);
-            return;
-        }
-        let (quorum, report) = (quorum.clone(), self.report.clone());
+        let (all, report) = (places.clone(), self.report.clone());
+        report.lock().spare_places = is_moving.then_some(0);
         self.tasks.push(places.env().spawn(async move {
+            let mut spare = SparePlaces::default();
             loop {
-                let spare = timeout(PROBE_TIMEOUT, quorum.spare_places()).await;
-                report.lock().spare_places = Some(spare.unwrap_or(0));
+                let count = spare.count(&all).await;
+                report.lock().spare_places = Some(count);
                 sleep(PROBE_INTERVAL).await;
             }
         }));
