@@ -13,6 +13,7 @@ Rejected: storing the twin first after a pause, since a PUT that is under way st
 **Failed attempts.** The first version did not require two slots, and a read reported a tide that the oracle did not know. The next ones shifted the seeds, and so met
 [a late takeover](abandoned_takeover_doubles_the_wait.md), [a new place that was refused](unpublished_move_makes_a_place_a_copy.md) and [a late manifest](far_reader_waits_for_its_own_manifest.md).
 The gatherer's look for a seal first waited for a slow place. A term's first tide was then so late that its gatherer offered its place.
+Probes were first timed by the first of a tide's objects, and so often came too soon for a proof.
 
 **The tests.** `quorum_twins.rs` among the scenarios, and `testing/known-bugs/fixed/paused_gatherer_passes_its_seals_twin.py`.
 

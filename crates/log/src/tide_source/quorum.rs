@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Slot, Tide, TideId};
+use tidemark_bucket::format::{Slot, Tide, TideId, may_be_seal};
 use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result};
 use tidemark_crdt::TideNo;
@@ -356,12 +356,17 @@ impl SlotSource<Tide> for QuorumTides {
 
     /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides
     /// would make them seem new, and they would be read at the pace at which they were written.
+    ///
+    /// One object is no hit. The fetches are timed by these probes, and would come too soon for a proof.
     fn size_of(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
         let probe = async move {
             let id = self.id(number_of(key));
             let are_two = |it: &Answers<Answer>| it.iter().count() >= Quorum::MAJORITY;
             let answers = self.ask(id.tide, Subset::ALL, |_| Request::Head, are_two).await?;
-            Ok(answers.iter().find_map(|(_, answer)| answer.size))
+            let objects = answers.iter().flat_map(|(_, it)| it.both());
+            let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
+            let size = answers.iter().find_map(|(_, answer)| answer.size);
+            Ok(size.filter(|&it| is_hit || may_be_seal(it) || self.is_proven(id.tide)))
         };
         probe.boxed()
     }
