@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidemark_replica::Pull;
-use tidemark_sim::Region::{London, Sydney};
+use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{Cut, Latency, Node, Plan, World, lose_scattered_objects};
 use tokio::time::{Instant, sleep};
 
@@ -149,4 +149,17 @@ fn strong_reads_do_not_wait_for_a_slow_place() {
             Ok(())
         });
     }
+}
+
+/// Still open. The gatherer leaves that place, and the tides stop while its seals wait for it.
+#[test]
+#[should_panic(expected = "a strong read takes")]
+fn strong_reads_are_in_time_when_the_home_becomes_slow() {
+    run_scenario(cloud(), async |world| {
+        settle(world).await?;
+        world.bucket(UsEast).link().delay_answers(millis(1_500), |_| true);
+        let slowest = slowest_strong_read(world, sleep(secs(2))).await;
+        assert!(slowest < secs(5), "a strong read takes {slowest:?}");
+        Ok(())
+    });
 }

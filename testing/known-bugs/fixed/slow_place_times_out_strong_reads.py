@@ -2,8 +2,7 @@
 gatherer and the other two buckets are healthy. With that bucket down they take under 2 s. Breaks
 Q1: a quorum is to survive one slow bucket.
 
-The probable cause is `until_late` (places/src/quorum/lateness.rs): its margin grows with the round
-trips, so for a far process this place is never silent, and each step waits for it.
+Each search for a log's end waits for that place, and a read could need two in a row.
 
 CONTROL=1 makes that bucket fail every request instead."""
 
