@@ -138,6 +138,12 @@ fn lost_tides_that_retired_a_log_are_not_taken_for_a_rollback() {
     });
 }
 
+async fn assert_no_file_is_lost(world: &World) {
+    let problems = world.verify().await.unwrap();
+    let names_file = problems.iter().any(|it| matches!(it.key, ObjectKey::File(_)));
+    assert!(!names_file, "files are lost: {problems:?}");
+}
+
 fn swaps(request: &Request) -> bool {
     matches!(request, Request::Put { key: ObjectKey::Manifest, .. })
 }
@@ -155,16 +161,15 @@ fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_ove
         world.restore_carelessly(&backup);
         world.compactors[0].resume();
         all_stop_and_name(world, &[undone]).await?;
-        let problems = world.verify().await.unwrap();
-        assert!(!problems.iter().any(|it| matches!(it.key, ObjectKey::File(_))), "{problems:?}");
+        assert_no_file_is_lost(world).await;
         Ok(())
     });
 }
 
 /// Still open. Only the compactor knows that the lost files had just been stored.
 #[test]
-#[should_panic(expected = "has not stopped")]
-fn replicas_stop_after_a_rollback_that_a_swap_overtakes_although_its_compactor_dies() {
+#[should_panic(expected = "files are lost")]
+fn a_swap_that_follows_a_rollback_is_undone_although_its_compactor_dies() {
     run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
         all_ready(world).await?;
         next_snapshot(world).await?;
@@ -181,6 +186,7 @@ fn replicas_stop_after_a_rollback_that_a_swap_overtakes_although_its_compactor_d
             sleep(millis(1)).await;
         }
         world.compactors[0].kill();
+        assert_no_file_is_lost(world).await;
         all_stop_and_name(world, &[undone]).await
     });
 }
