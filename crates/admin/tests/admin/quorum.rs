@@ -385,7 +385,10 @@ async fn a_tide_that_is_damaged_in_every_place_is_not_absent() {
 /// How many places can be lost, by `status` and by the gauge.
 async fn spare(rig: &Rig) -> (Option<usize>, usize) {
     let by_status = tidemark_admin::status::status(rig.connect()).await.unwrap().spare_places;
-    (by_status, tidemark_compactor::SparePlaces::default().count(&rig.connect()).await)
+    // Every server follows the manifest.
+    let places = rig.connect();
+    places.open_manifest().await.unwrap();
+    (by_status, tidemark_compactor::SparePlaces::default().count(&places).await)
 }
 
 #[tokio::test(start_paused = true)]
