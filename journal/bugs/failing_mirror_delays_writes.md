@@ -8,7 +8,8 @@
 But it began to count when the HEAD was answered, by which time the mirror had already had that time once. Only then did it ask the home for the bytes.
 
 **Fix.** The time counts from the request to the mirror. It is at most 45 ms more than the mirror's fastest answer, so a mirror that has been slow gains little.
-A failing mirror now costs one round trip to the home, and at most 30 ms besides.
+That left one failure in 300 seeds, where the mirror answered 404 and the gatherer was in London.
+So the mirror is also asked half a local round trip earlier, and for a tide that is due, the home is asked as soon as the mirror has failed. A failing mirror now costs about one round trip to the home.
 
 **Test.** `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then`, in `early_tides.rs`.
 

@@ -5,8 +5,8 @@
 //! seal and error that the reader sees is the home's.
 //!
 //! The HEAD is sent when a GET would have been. The mirror is asked later, so that both answers come
-//! at about the same time. If the mirror's is late or useless, the home is asked for the bytes. So a
-//! failing mirror costs one more round trip to the home, and hardly any wait before it.
+//! at about the same time. If the mirror's is late or useless, the home is asked for the bytes. For a
+//! tide that is due, that does not wait for the HEAD. So a failing mirror costs about one round trip.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, maybe_done, pending};
+use futures::future::{BoxFuture, join, maybe_done, pending, select};
 use tidemark_bucket::format::{Entry, Slot, Tide, may_be_seal};
 use tidemark_bucket::{Bucket, DownloadWatch, ObjectKey, Result};
 use tidemark_places::{Places, until_late};
@@ -27,9 +27,9 @@ use super::{TermSource, count_fallback, is_idle_after};
 use crate::read_slot;
 use crate::source::SlotSource;
 
-/// The mirror's answer is planned this much before the home's. A mirror has a tide that much sooner,
-/// since the home stores a copy first.
-const LEAD: Duration = Duration::from_millis(15);
+/// The mirror's answer is planned half a local round trip before the home's, and at least this much.
+/// A mirror has a tide that much sooner, since the home stores a copy first.
+const MIN_LEAD: Duration = Duration::from_millis(15);
 /// A mirror may take as long as it usually does, but at most this much longer than at its fastest.
 const MAX_EXTRA_TIME: Duration = Duration::from_millis(45);
 /// An avoided mirror is used again once it shows a new tide within this time.
@@ -52,18 +52,42 @@ impl HomeTides {
         self.places.local_mirror()?.bucket().ok().cloned()
     }
 
-    async fn fetch_early(&self, mirror: &Bucket, key: ObjectKey) -> Result<Option<Slot<Tide>>> {
+    /// Reads the slot `key`, which `is_expected` to be filled or not.
+    async fn read(
+        self: Arc<Self>,
+        key: ObjectKey,
+        is_expected: bool,
+    ) -> Result<Option<Slot<Tide>>> {
+        let is_used = !self.is_idle.load(Relaxed) && !self.detour.is_avoided();
+        match self.mirror().filter(|_| is_used) {
+            Some(mirror) => Box::pin(self.fetch_early(&mirror, key, is_expected)).await,
+            None => read_slot(self.places.home(), key).await,
+        }
+    }
+
+    async fn fetch_early(
+        &self,
+        mirror: &Bucket,
+        key: ObjectKey,
+        is_expected: bool,
+    ) -> Result<Option<Slot<Tide>>> {
         let (home, watch) = (self.places.home(), DownloadWatch::default());
         let get = |delay| get_after(delay, mirror, key, &watch);
-        let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + LEAD);
+        let lead = MIN_LEAD.max(mirror.min_rtt() / 2);
+        let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + lead);
         let patience = mirror.slow_read_time(key).min(mirror.min_rtt() + MAX_EXTRA_TIME);
         let mut first = pin!(maybe_done(get(delay)));
         let mut late = pin!(maybe_done(async {
             sleep(delay).await;
             until_late(patience, &watch).await;
         }));
+        let mut from_home = pin!(maybe_done(read_slot(home, key)));
         let meanwhile = async {
-            futures::join!(first.as_mut(), late.as_mut());
+            select(first.as_mut(), late.as_mut()).await;
+            if is_expected && !matches!(first.as_mut().output_mut(), Some(Some(_))) {
+                join(first.as_mut(), from_home.as_mut()).await;
+            }
+            first.as_mut().await;
             pending().await
         };
         let size = tokio::select! {
@@ -91,14 +115,14 @@ impl HomeTides {
             () = late => true,
         };
         // The gatherer's PUT may only be a little late, so the mirror can still beat the home.
-        let once_more = async { decode(if is_late { first.await } else { get(LEAD).await }) };
+        let once_more = async { decode(if is_late { first.await } else { get(lead).await }) };
         self.count_fallback(if is_late { "slow_tide" } else { "missing_tide" });
         tokio::select! {
             biased;
             Some(tide) = once_more => Ok(Some(self.on_early(tide))),
-            held = read_slot(home, key) => {
+            () = from_home.as_mut() => {
                 self.detour.record(false);
-                held
+                from_home.take_output().expect("the home has answered")
             }
         }
     }
@@ -119,11 +143,15 @@ impl SlotSource<Tide> for HomeTides {
     }
 
     fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
-        let is_used = !self.is_idle.load(Relaxed) && !self.detour.is_avoided();
-        match self.mirror().filter(|_| is_used) {
-            Some(mirror) => async move { self.fetch_early(&mirror, key).await }.boxed(),
-            None => async move { read_slot(self.places.home(), key).await }.boxed(),
-        }
+        self.read(key, false).boxed()
+    }
+
+    fn fetch_on_time(
+        self: Arc<Self>,
+        key: ObjectKey,
+        _late_by: Duration,
+    ) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
+        self.read(key, true).boxed()
     }
 }
 
