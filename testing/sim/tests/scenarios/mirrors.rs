@@ -243,6 +243,19 @@ fn the_readers_of_a_throttled_mirror_move_only_their_share_to_the_home() {
 }
 
 #[test]
+fn a_throttled_mirror_causes_no_refusal_of_a_few_reads_that_wait_for_one_index() {
+    let mut plan = mirrored();
+    plan.replicas[2].memory = 2_000;
+    run_scenario(plan, async |world| {
+        three_places(world).await?;
+        world.bucket(Sydney).throttle(Partition { writes: 1000, reads: 5 });
+        let reads = try_cold_reads(world, 100, 8).await;
+        assert_eq!(reads.iter().find(|it| it.is_err()), None);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_damaged_file_in_a_mirror_is_read_at_home_and_restored_by_its_reader() {
     run_scenario(mirrored(), async |world| {
         three_places(world).await?;

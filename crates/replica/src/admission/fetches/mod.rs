@@ -81,9 +81,7 @@ impl FetchLimiter {
             return Err(refusal());
         }
         if let Some(interval) = self.places.read_limits(Some(key)).fetch_interval {
-            let (mut next_token_at, now) = (self.next_token_at.lock(), Instant::now());
-            let burst_start = now.checked_sub(BURST).unwrap_or(now);
-            *next_token_at = (next_token_at.max(burst_start) + interval).min(now + MAX_DEBT);
+            self.take_token(interval);
         }
         let ReadLimits { min_rtt, .. } = self.places.read_limits(Some(key));
         let limit = limit_for(min_rtt, self.places.home().sharing_replicas());
@@ -94,17 +92,28 @@ impl FetchLimiter {
         fetch.await
     }
 
-    /// Refuses the current read if the rate is limited, unless the read has been admitted already.
+    fn take_token(&self, interval: Duration) {
+        let (mut next_token_at, now) = (self.next_token_at.lock(), Instant::now());
+        let burst_start = now.checked_sub(BURST).unwrap_or(now);
+        *next_token_at = (next_token_at.max(burst_start) + interval).min(now + MAX_DEBT);
+    }
+
+    /// Refuses the current read if the limited rate has no room for it now, unless it has been
+    /// admitted already.
     pub(crate) async fn refuse_if_limited(&self) -> Result<()> {
-        if self.rate_limit().is_none() || ReadContext::is_for_watch() || ReadContext::always_waits()
-        {
+        let Some(interval) = self.places.read_limits(None).fetch_interval else { return Ok(()) };
+        if ReadContext::is_for_watch() || ReadContext::always_waits() {
             return Ok(());
         }
-        let refuse = || async {
-            metrics::counter!("tidemark_throttled_reads_total").increment(1);
-            false
+        let admit = || async {
+            let has_room = *self.next_token_at.lock() <= Instant::now();
+            match has_room {
+                true => self.take_token(interval),
+                false => metrics::counter!("tidemark_throttled_reads_total").increment(1),
+            }
+            has_room
         };
-        ReadContext::is_admitted(refuse).await.then_some(()).ok_or_else(refusal)
+        ReadContext::is_admitted(admit).await.then_some(()).ok_or_else(refusal)
     }
 
     /// Waits until a fetch that no read waits for may begin. Keep the permit until it has ended.
