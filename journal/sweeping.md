@@ -119,5 +119,6 @@ value. The wait grows beyond that, so that a third, healthy compactor gets its t
 ## Limits
 
 - A delete that was already on its way when a copy was put back still lands. Stop every process first.
-- On Google Cloud Storage the client deletes one object a request, ten at a time for each batch.
-  At 80 ms that is 1,000 a second, short of the peak. S3 and Azure delete in bulk.
+- This list once said that the client deletes one object a request on Google's store, and so only 1,000 a second. That is untrue of `object_store` 0.14.3.
+  It sends each page of 1,000 keys as ten batches at once, and the sweeper has eight or more pages in flight. So a batch may take 2.5 s before 3,000 deletes a second are too many.
+  The imitation of that store takes only batches, so its tests fail if single deletes return. The real store was not measured.
