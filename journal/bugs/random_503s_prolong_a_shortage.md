@@ -1,4 +1,4 @@
-# Open: after a shortage, 1% of random 503s keep the fleet slowed
+# After a shortage, 1% of random 503s kept the fleet slowed
 
 **Found by** [the model of throttling](../throttling.md#known-limits), and then shown on real processes.
 
@@ -16,4 +16,24 @@ Without the share, one process with 3,000 reads a second stayed limited for 55 s
 **Why it failed.** The model then recovered within 25 s, but real processes did not. In three runs on a very busy machine, the gaps were still stretched after 30 s, and 12 to 26% of the cold reads were refused.
 The cause was not found. The model has no writes and no gatherer's requests.
 
-**Test.** `rare_503s_keep_a_fleet_slowed.py` is expected to fail.
+**Fix.** 503s count only for a while after *proof*, which is two more of them than 3.5% of the requests served lately. The first tide with the flag is proof too, and later ones are not.
+When proof has run out, the limit rises, and a real shortage proves itself again. Proof lasts 9 s, or 200 ms for each replica of a throttled fleet, up to 60 s.
+
+It needs a timer because no share separates the two cases: 300 replicas that have adapted to a real shortage get 1.2 to 2.5% of 503s. Only more load does.
+
+| In the model | 503s in a real shortage, 300 replicas (3% allowed) | Seconds until three replicas recover with 1%, median and worst of 100 |
+|---|--:|--:|
+| Before | 2.5% | Never |
+| Only a share of 10% is proof, for 9 s | 10.6% | 17, in one run |
+| A share of 3% and two more, for 9 s | 4.7% | 17, in one run |
+| A share of 3% and one more, for 27 s after a relapse | 2.7% | 20, over 80 |
+| A share of 4% and two more, for longer in a large fleet | 3.0% | 17, 19 |
+
+The last was taken, with 3.5%, which meets every older bound.
+
+**Test.** `fixed/rare_503s_keep_a_fleet_slowed.py`, the scenario `a_few_random_503s_do_not_keep_backpressure_alive_after_a_shortage`, and the model's `a_few_random_503s_do_not_keep_a_fleet_slowed_after_a_shortage`.
+
+**Cost.** A lasting shortage has more 503s: in the last row, 4.6% in place of 2.4% with 30 replicas.
+
+**Still open.** Random 503s delay the recovery by the time that proof lasts, to about 18 s, or over a minute with 300 replicas (`random_503s_do_not_delay_the_recovery_from_a_shortage`).
+With 2% it can take longer, and 3% or more can still count as a shortage that goes on.

@@ -143,8 +143,8 @@ impl Monitor {
         &self.directions[direction as usize].throttling
     }
 
-    pub fn set_fleet_throttled(&mut self, is_throttled: bool) {
-        self.directions.iter_mut().for_each(|it| it.throttling.is_fleet_throttled = is_throttled);
+    pub fn set_fleet_throttled(&mut self, replicas: Option<usize>) {
+        self.directions.iter_mut().for_each(|it| it.throttling.on_tide(replicas, Instant::now()));
     }
 
     /// How long a request of `class` may take before it is hedged.

@@ -102,10 +102,10 @@ impl Bucket {
         self.database.is_throttled.load(Relaxed)
     }
 
-    /// Notes whether the latest tide says that the store is throttling most replicas.
-    pub fn set_fleet_throttled(&self, is_throttled: bool) {
+    /// Notes whether the latest tide says that the store is throttling most of the `replicas`.
+    pub fn set_fleet_throttled(&self, is_throttled: bool, replicas: usize) {
         self.database.is_throttled.store(is_throttled, Relaxed);
-        self.shared.sender.monitor().set_fleet_throttled(is_throttled);
+        self.shared.sender.monitor().set_fleet_throttled(is_throttled.then_some(replicas));
     }
 
     /// This client, but it repeats a throttled GET or HEAD for up to ten seconds.

@@ -408,7 +408,8 @@ impl TideReader {
     }
 
     fn move_to(&self, next: Progress) {
-        self.bucket.set_fleet_throttled(next.send_timing.pressure & SendTiming::THROTTLED != 0);
+        let is_throttled = next.send_timing.pressure & SendTiming::THROTTLED != 0;
+        self.bucket.set_fleet_throttled(is_throttled, next.header.vector.logs.len());
         let retired_logs = self.bucket.retired_logs();
         retired_logs.on_tide(&self.progress.borrow().header.vector, &next.header.vector);
         self.progress.send_replace(Progress { current_at: self.freshness.current_at(), ..next });

@@ -212,6 +212,23 @@ fn backpressure_is_released_when_a_long_shortage_ends() {
 }
 
 #[test]
+fn a_few_random_503s_do_not_keep_backpressure_alive_after_a_shortage() {
+    run_with_writes(async |world| {
+        sleep(secs(1)).await;
+        let usual = usual_tides(world).await;
+        world.throttle(Partition { writes: 1000, reads: 150 });
+        assert!(cold_reads(world, 300, 10).await.len() > 1000);
+
+        world.heal();
+        world.set_fault_rates(FaultRates { unavailable: 0.01, ..FaultRates::default() });
+        cold_reads(world, 300, 25).await;
+        let (tides, errors) = tokio::join!(count_tides(world), cold_reads(world, 300, 5));
+        assert!(tides >= usual * 3 / 4, "{tides} tides, and {usual} before");
+        assert_eq!(errors, []);
+    });
+}
+
+#[test]
 fn a_digest_waits_for_its_turn_while_other_cold_reads_are_refused() {
     run_with_writes(async |world| {
         world.throttle(Partition { writes: 1000, reads: 250 });

@@ -11,6 +11,11 @@
 //! - A large share of its own requests is being throttled. That is a *transient* at first, whose
 //!   limit ends within [`TRANSIENT_TIMEOUT`]. After [`MAX_TRANSIENT`], it is a *shortage*.
 //! - The tides say that most replicas have reported a shortage.
+//!
+//! A fleet that has adapted gets as few 503s as random failures cause. Only more load tells the two
+//! apart. So 503s count only for a while after *proof*: more of them than chance explains, or the
+//! first tide that reports the shortage. Then the limit runs out, and a real shortage gives new proof.
+//! Later tides prove nothing, since the reports would then keep each other alive.
 
 use std::time::Duration;
 
@@ -29,11 +34,19 @@ const SEVERE_SHARE: f64 = 0.25;
 /// With fewer 503s than this, their share is not statistically significant.
 const MIN_THROTTLED_COUNT: f64 = 3.5;
 
+/// The 503s prove a shortage if they exceed this share of the served requests by [`PROOF_MARGIN`].
+const PROOF_SHARE: f64 = 0.035;
+const PROOF_MARGIN: f64 = 2.0;
+/// Proof lasts this long for each replica of a throttled fleet. The more of them share the store, the
+/// more rarely each has proof, and the more 503s they cause together to get it.
+const PROOF_TIME_PER_REPLICA: Duration = Duration::from_millis(200);
+const MAX_PROOF_TIME: Duration = Duration::from_secs(60);
+
 /// An episode is a transient until it has lasted this long.
 const MAX_TRANSIENT: Duration = Duration::from_millis(1050);
 /// An episode has no effect once there has been no 503 for this long.
 const TRANSIENT_TIMEOUT: Duration = Duration::from_millis(500);
-const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(9);
+pub(super) const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(9);
 /// A 503 resumes an episode until this many of its timeouts have passed since the previous 503.
 const TIMEOUTS_REMEMBERED: f64 = 2.5;
 
@@ -110,8 +123,9 @@ pub(super) struct Throttling {
     fetches: DecayingCount,
     throttled: DecayingCount,
     episode: Option<Episode>,
-    /// Whether the latest tide said that the store is throttling most replicas.
-    pub is_fleet_throttled: bool,
+    last_proof: Option<Instant>,
+    /// The number of replicas, if the latest tide said that the store is throttling most of them.
+    throttled_fleet: Option<usize>,
 }
 
 impl Throttling {
@@ -122,7 +136,15 @@ impl Throttling {
             fetches: zero,
             throttled: zero,
             episode: None,
-            is_fleet_throttled: false,
+            last_proof: None,
+            throttled_fleet: None,
+        }
+    }
+
+    /// Notes the number of `replicas`, if the latest tide says that most of them are throttled.
+    pub fn on_tide(&mut self, replicas: Option<usize>, now: Instant) {
+        if std::mem::replace(&mut self.throttled_fleet, replicas).is_none() && replicas.is_some() {
+            self.last_proof = Some(now);
         }
     }
 
@@ -147,7 +169,13 @@ impl Throttling {
     pub fn on_throttled(&mut self, class: RequestClass, sent: Instant, now: Instant) {
         self.throttled.add(now);
         self.episode.take_if(|episode| episode.silence(now) > TIMEOUTS_REMEMBERED);
-        let is_confirmed = self.is_fleet_throttled && self.share(now) >= THROTTLED_SHARE;
+        let by_chance = PROOF_SHARE * self.served.get(now) + PROOF_MARGIN;
+        if self.is_throttling(now) && self.throttled.count >= by_chance {
+            self.last_proof = Some(now);
+        } else if !self.has_proof(now) {
+            return;
+        }
+        let is_confirmed = self.throttled_fleet.is_some() && self.share(now) >= THROTTLED_SHARE;
         let goes_on = self.episode.is_some() && self.is_throttling(now);
         if !(is_confirmed || goes_on || self.is_overloaded(now)) {
             return;
@@ -171,6 +199,11 @@ impl Throttling {
         episode.is_shortage |= is_confirmed || has_lasted;
         episode.is_confirmed |= is_confirmed || has_lasted && is_severe;
         episode.affects_logs |= class.delays_writes();
+    }
+
+    fn has_proof(&self, now: Instant) -> bool {
+        let lasts = PROOF_TIME_PER_REPLICA * self.throttled_fleet.unwrap_or(0) as u32;
+        self.last_proof.is_some_and(|at| now - at < lasts.clamp(SHORTAGE_TIMEOUT, MAX_PROOF_TIME))
     }
 
     fn share(&self, now: Instant) -> f64 {

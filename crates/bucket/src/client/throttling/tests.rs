@@ -72,7 +72,7 @@ fn run_with_tides(
             if is_fleet_throttled { Duration::ZERO } else { since_vote.saturating_add(STEP) };
         for number in (first..first + replicas).map(|number| number % replicas) {
             let Replica { throttling, next_fetch_at, in_flight } = &mut fleet[number];
-            throttling.is_fleet_throttled = is_fleet_throttled;
+            throttling.on_tide(is_fleet_throttled.then_some(replicas), now);
             let distance = Duration::from_millis([12, 86, 210][number % 3]);
             while let Some((sent, class, is_served)) =
                 in_flight.pop_front_if(|(sent, ..)| *sent + distance <= now)
@@ -237,4 +237,36 @@ fn a_limit_on_the_snapshot_alone_needs_no_longer_gaps() {
     let seconds = run(30, 30, |_| 100.0, |now, class| class == TideRead || snapshot(now, class));
     assert!(throttled_share(&seconds[10..]) < 0.05, "{seconds:?}");
     assert!(seconds.iter().all(|it| it.votes == 0), "{seconds:?}");
+}
+
+/// The seconds for which a fleet stays slowed after a shortage, if this `share` of requests still fail.
+fn recovery_time(replicas: usize, demand: f64, share: f64) -> usize {
+    let (mut draws, capacity) = (u64::MAX / 2, [18.0 * replicas as f64; 10]);
+    let mut short = partition(&capacity);
+    let serves = |now: Duration, class| match now.as_secs() < 10 {
+        true => short(now, class),
+        false => draw(&mut draws) > share,
+    };
+    let is_slowed = |it: &Second| 2 * it.votes > replicas || 20 * it.cold_refused > it.cold_served;
+    run(replicas, 200, |_| demand, serves)[10..].iter().rposition(is_slowed).unwrap() + 1
+}
+
+#[test]
+fn a_few_random_503s_do_not_keep_a_fleet_slowed_after_a_shortage() {
+    for (replicas, demand) in [(1, 3000.0), (3, 200.0), (3, 50.0), (30, 100.0)] {
+        for (share, limit) in [(0.005, 20), (0.01, 20), (0.02, 60)] {
+            let took = recovery_time(replicas, demand, share);
+            assert!(took <= limit, "{replicas} replicas take {took} s with {share}");
+        }
+    }
+    let took = recovery_time(300, 25.0, 0.01);
+    assert!(took <= 70, "{took} s");
+}
+
+/// Still open. Without random 503s, the limit ends within 9 s.
+#[test]
+#[should_panic(expected = "recovery takes")]
+fn random_503s_do_not_delay_the_recovery_from_a_shortage() {
+    let took = recovery_time(30, 100.0, 0.01);
+    assert!(took <= 10, "recovery takes {took} s");
 }

@@ -1,6 +1,6 @@
-"""After a real shortage, 1% of random 503s keep a fleet slowed, and its cold reads refused (L9).
+"""After a real shortage, 1% of random 503s kept a fleet slowed, and its cold reads refused (L9).
 
-Each 503 prolongs a shortage while the tides carry its flag (bucket/src/client/throttling/mod.rs).
+Each 503 prolonged a shortage while the tides carried its flag (bucket/src/client/throttling).
 CONTROL=1 has the same random 503s, but no shortage before them."""
 
 import json
