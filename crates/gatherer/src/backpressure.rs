@@ -43,6 +43,8 @@ pub(crate) struct Backpressure {
     /// Whether the gatherer's own requests show a shortage. The replicas' reports come late from a
     /// store that throttles, and replicas that are idle or starting send none.
     pub is_throttled: bool,
+    /// Whether the gatherer's own requests meet a growing queue. Reports would wait in that queue.
+    pub is_queueing: bool,
 }
 
 impl Backpressure {
@@ -56,6 +58,7 @@ impl Backpressure {
             relax_at: Instant::now() + RELAX_INTERVAL,
             admissions: VecDeque::new(),
             is_throttled: false,
+            is_queueing: false,
         }
     }
 
@@ -64,9 +67,11 @@ impl Backpressure {
         self.cause
     }
 
-    /// Whether most of the logs that were read lately say that the store throttles their replicas.
+    /// Whether most of the logs that were read lately say that the store throttles their replicas, by
+    /// 503s or by a queue.
     pub fn are_most_replicas_throttled(&self) -> bool {
-        let is_throttled = |(flags, _): &&(u8, Instant)| flags & SendTiming::THROTTLED != 0;
+        let of_store = SendTiming::THROTTLED | SendTiming::QUEUEING;
+        let is_throttled = |(flags, _): &&(u8, Instant)| flags & of_store != 0;
         2 * self.reports.values().filter(is_throttled).count() > self.reports.len()
     }
 
@@ -99,9 +104,11 @@ impl Backpressure {
         let max_short_of_cpu = (live_logs / SHORT_OF_CPU_ONE_IN).max(1);
         // A store's shortage reaches all its clients. A failing proxy or endpoint reaches only
         // some, and slowing the others would not help them.
-        if self.is_throttled || 2 * count(SendTiming::THROTTLED) > self.reports.len() {
-            (self.cause, self.relax_at) = (SendTiming::THROTTLED, now + RELAX_INTERVAL);
-            gap = MAX_STRETCHED_GAP;
+        let is_throttled =
+            self.is_throttled || 2 * count(SendTiming::THROTTLED) > self.reports.len();
+        if is_throttled || self.is_queueing {
+            self.cause = if is_throttled { SendTiming::THROTTLED } else { SendTiming::QUEUEING };
+            (gap, self.relax_at) = (MAX_STRETCHED_GAP, now + RELAX_INTERVAL);
         } else if count(SendTiming::SHORT_OF_CPU) > max_short_of_cpu && gap <= max_for_cpu {
             self.relax_at = now + RELAX_INTERVAL;
             if now - self.stretched_at >= STRETCH_INTERVAL {

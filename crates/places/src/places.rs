@@ -207,6 +207,12 @@ impl Places {
         &self.list().home
     }
 
+    /// Whether the home [queues](Bucket::is_queueing) its requests, or most places of a quorum do.
+    pub fn are_queueing(&self) -> bool {
+        let queueing = self.deciding_places().filter(|it| it.is_queueing()).count();
+        2 * queueing > self.deciding_places().count()
+    }
+
     /// The client of the home, or that of each place of a quorum.
     pub fn deciding_places(&self) -> impl Iterator<Item = &Bucket> {
         let List { home, quorum, .. } = &**self.list();

@@ -172,7 +172,9 @@ impl Sender {
             self.count_requests(class, 1);
             let result = self.upload(size, pin!(attempt())).await;
             let answer = result.inspect_err(|error| self.note_failure(class, error, sent))?;
-            self.monitor().answered(class, began, sent);
+            let mut monitor = self.monitor();
+            monitor.answered(class, began, sent);
+            monitor.look_for_queue(class, size, sent);
             Ok(answer)
         };
         let (delay, is_doubled) = {
@@ -180,7 +182,7 @@ impl Sender {
             // Every replica waits for each tide's PUT, and there are few of them.
             let is_doubled = class == RequestClass::TideWrite
                 && monitor.is_erratic()
-                && !monitor.is_throttling(Direction::Writes);
+                && !monitor.is_busy(Direction::Writes);
             let transfer = Duration::from_millis((size / HEDGED_BYTES_PER_MS) as u64);
             (monitor.hedge_delay(class) + transfer, is_doubled)
         };

@@ -11,6 +11,7 @@
 //! - `upload` and `download` hedge large bodies, by their progress.
 //! - `race` stores a busy fleet's tides with several PUTs at once.
 //! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
+//! - `queueing` notices a store that is overloaded and sends no 503s.
 //! - `busy_key` waits for a store that limits the writes to one key.
 //! - `priority` says which requests give way while the store throttles.
 //! - `connect` builds the store at an `address`, from the environment's `variables`, with
@@ -48,6 +49,7 @@ mod pins;
 mod pool;
 mod priority;
 mod published;
+mod queueing;
 mod race;
 mod read;
 mod repeated_date;

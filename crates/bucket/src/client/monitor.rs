@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::class::{Direction, RequestClass};
+use super::queueing::Queueing;
 use super::race::Allowance;
 use super::throttling::Throttling;
 use crate::LatencyWindow;
@@ -41,11 +42,14 @@ const SLOW_FILE_BYTES_PER_MS: usize = 200;
 const SLOW_FILE_PUTS: u32 = 3;
 /// Few, since a merge whose reads are slow makes few of them.
 const FILE_READ_SAMPLES: usize = 32;
+/// The latency of a larger upload depends on its size, and so shows no queue.
+const MAX_SIZE_FOR_QUEUEING: usize = 256 << 10;
 
 /// The state of reads, or of writes. A store limits them separately.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct DirectionState {
     throttling: Throttling,
+    queueing: Queueing,
     last_answer: Option<Instant>,
     /// When answers last began again after a [`SILENCE_TIMEOUT`].
     resumed: Option<Instant>,
@@ -77,11 +81,11 @@ pub(super) struct Monitor {
 
 impl Monitor {
     pub fn new() -> Self {
-        let throttling = Throttling::new(Instant::now());
-        let direction = DirectionState { throttling, last_answer: None, resumed: None };
+        let (throttling, queueing) = (Throttling::new(Instant::now()), Queueing::default());
+        let direction = DirectionState { throttling, queueing, last_answer: None, resumed: None };
         Self {
             latencies: std::array::from_fn(|_| LatencyWindow::new(LATENCY_SAMPLES)),
-            directions: [direction; 2],
+            directions: [direction.clone(), direction],
             min_rtt: None,
             log_read_failed_at: None,
             long_download_at: None,
@@ -132,11 +136,16 @@ impl Monitor {
     }
 
     pub fn is_erratic(&self) -> bool {
-        self.outlier_share >= ERRATIC_SHARE
+        self.outlier_share >= ERRATIC_SHARE && !self.is_queueing()
     }
 
     pub fn is_throttling(&self, direction: Direction) -> bool {
         self.throttling(direction).is_throttling(Instant::now())
+    }
+
+    /// Whether the store has no room for extra requests that only save time.
+    pub fn is_busy(&self, direction: Direction) -> bool {
+        self.is_throttling(direction) || self.is_queueing()
     }
 
     pub fn throttling(&self, direction: Direction) -> &Throttling {
@@ -177,6 +186,18 @@ impl Monitor {
             (self.hedge_tokens + HEDGE_TOKENS_PER_ANSWER).min(capacity.max(self.hedge_tokens));
     }
 
+    /// Looks for a queue, after the answer to an attempt that was sent at `sent` with `size` bytes.
+    pub fn look_for_queue(&mut self, class: RequestClass, size: usize, sent: Instant) {
+        if class.delays_writes() && size <= MAX_SIZE_FOR_QUEUEING {
+            let queueing = &mut self.directions[class.direction() as usize].queueing;
+            queueing.on_answer(sent, Instant::now(), self.min_rtt.unwrap_or_default());
+        }
+    }
+
+    pub fn is_queueing(&self) -> bool {
+        self.directions.iter().any(|it| it.queueing.is_shortage(Instant::now()))
+    }
+
     /// Notes that an attempt sent at `sent` got a 503.
     pub fn throttled(&mut self, class: RequestClass, sent: Instant) {
         // These can fail while GET and PUT work. If the store is short of capacity, those show it
@@ -197,8 +218,7 @@ impl Monitor {
         }
         let reserved = if class.delays_writes() { 0.0 } else { RESERVED_HEDGE_TOKENS };
         let is_free = self.last_hedge.is_none_or(|last| last.elapsed() >= FREE_HEDGE_INTERVAL);
-        let has_token =
-            self.hedge_tokens >= reserved + 1.0 && !self.is_throttling(class.direction());
+        let has_token = self.hedge_tokens >= reserved + 1.0 && !self.is_busy(class.direction());
         if is_free || has_token {
             self.hedge_tokens = (self.hedge_tokens - 1.0).max(0.0);
             self.last_hedge = Some(Instant::now());

@@ -8,7 +8,7 @@
 //! | `Background` | the last row holds, or the tides report [`Pressure`] | It waits, or is left out | It shares that of cold reads |
 //!
 //! Reads have a pace only while cold reads are limited. The first two are slower still while a tenth
-//! of the reads get 503.
+//! of the reads get 503. Only logs have a pace on a store that [queues](super::queueing) too.
 //!
 //! A check, such as that of a free slot, sends up to about 80 requests. If one 503 failed it, it
 //! would almost never succeed on a throttled store, and each new attempt would send them all again.
@@ -72,7 +72,10 @@ impl Bucket {
     pub fn pace(&self, priority: Priority) -> Option<Duration> {
         let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
         let reads = monitor.throttling(Direction::Reads);
-        let for_cold_reads = reads.fetch_interval(now)?;
+        let Some(for_cold_reads) = reads.fetch_interval(now) else {
+            return (priority == Priority::Log && monitor.is_queueing())
+                .then_some(MAX_STRETCHED_GAP);
+        };
         Some(match (priority, reads.is_overloaded(now)) {
             (Priority::Log, false) => MAX_STRETCHED_GAP,
             (Priority::Log, true) => 2 * MAX_STRETCHED_GAP,
@@ -95,6 +98,11 @@ impl Bucket {
         let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
         let of = |direction| monitor.throttling(direction).pressure(now);
         of(Direction::Reads).max(of(Direction::Writes))
+    }
+
+    /// Whether requests for tides or segments have lately met a growing queue.
+    pub fn is_queueing(&self) -> bool {
+        self.shared.sender.monitor().is_queueing()
     }
 
     /// Whether the latest tide said that the store is throttling the fleet.

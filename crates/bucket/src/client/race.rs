@@ -69,9 +69,8 @@ impl Bucket {
         let (sender, began, min_rtt) = (&self.shared.sender, Instant::now(), self.min_rtt());
         let (puts, polls) = {
             let monitor = sender.monitor();
-            let is_throttling =
-                monitor.is_throttling(Direction::Writes) || monitor.is_throttling(Direction::Reads);
-            match is_throttling || sender.is_local() || self.is_fleet_throttled() {
+            let is_busy = monitor.is_busy(Direction::Writes) || monitor.is_busy(Direction::Reads);
+            match is_busy || sender.is_local() || self.is_fleet_throttled() {
                 true => (0, 0),
                 false => monitor.race_allowance.extra_requests(body.len(), min_rtt),
             }

@@ -37,6 +37,8 @@ impl SendTiming {
     pub const SHORT_OF_CPU: u8 = 1;
     /// The flag for a store that keeps throttling tides or segments.
     pub const THROTTLED: u8 = 2;
+    /// The flag for a store that queues tides or segments.
+    pub const QUEUEING: u8 = 4;
 }
 
 /// A fencing record. One ends a term's log, and two in a row end a replica's.

@@ -67,6 +67,8 @@ pub(super) struct Conditions {
     pub is_short_of_cpu: bool,
     /// Whether the store is short of capacity for tides or segments.
     pub is_throttled: bool,
+    /// Whether it queues them.
+    pub is_queueing: bool,
     /// The gap that the gatherer asks every replica to keep, while the fleet is under pressure.
     pub min_gap: Duration,
 }
@@ -89,6 +91,7 @@ impl Conditions {
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
         flag(self.is_short_of_cpu, SendTiming::SHORT_OF_CPU)
             | flag(self.is_throttled, SendTiming::THROTTLED)
+            | flag(self.is_queueing, SendTiming::QUEUEING)
     }
 }
 
@@ -182,12 +185,13 @@ impl PushSchedule {
         self.busy_pushes = count(self.busy_pushes, on_schedule.is_some() || was_awaited);
         let timing = conditions.timing();
         // A throttled replica does not wait for a tide to stretch the gap, since none may come.
-        let own_min_gap = if conditions.is_throttled { MAX_STRETCHED_GAP } else { Duration::ZERO };
+        let is_store_short = conditions.is_throttled || conditions.is_queueing;
+        let own_min_gap = if is_store_short { MAX_STRETCHED_GAP } else { Duration::ZERO };
         let by_rate = self.rate.next_gap(now, conditions.writes, &timing);
         let usual = if conditions.is_short_of_cpu { timing.gap } else { by_rate };
         let gap = self.fixed_gap.unwrap_or(usual).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
-        self.may_hurry = self.fixed_gap.is_none() && gap == usual && !conditions.is_throttled;
+        self.may_hurry = self.fixed_gap.is_none() && gap == usual && !is_store_short;
         // After a hurried push, the next is probably hurried too.
         let is_hurried = std::mem::take(&mut self.is_hurried);
         let gap = if is_hurried { Duration::from_millis(BURST_GAP_MS.into()) } else { gap };

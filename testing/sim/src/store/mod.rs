@@ -37,6 +37,6 @@ pub(crate) use objects::Objects;
 pub use objects::{Damage, Request};
 pub use outage::{Failure, RequestKind};
 pub use partial_fault::{Effect, PartialFault};
-pub(crate) use service::Throttle;
 pub use service::{Latency, Partition};
+pub(crate) use service::{Queue, Throttle};
 pub use traffic::Traffic;

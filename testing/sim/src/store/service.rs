@@ -91,6 +91,24 @@ impl Throttle {
     }
 }
 
+/// Serves requests in turn at a fixed rate, and refuses none.
+pub(crate) struct Queue {
+    interval: Duration,
+    free_at: Instant,
+}
+
+impl Queue {
+    pub fn new(rate: u32) -> Self {
+        Self { interval: Duration::from_secs(1) / rate, free_at: Instant::now() }
+    }
+
+    /// Adds a request, and returns how long it must wait.
+    pub(super) fn join(&mut self) -> Duration {
+        self.free_at = self.free_at.max(Instant::now()) + self.interval;
+        self.free_at - Instant::now()
+    }
+}
+
 /// Holds at most one second's tokens.
 struct TokenBucket {
     rate: f64,

@@ -9,7 +9,7 @@ use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo};
 
 use crate::machine::Process;
 use crate::oracle::SharedOracle;
-use crate::store::{BucketId, Network, NodeLink, Objects, Throttle};
+use crate::store::{BucketId, Network, NodeLink, Objects, Queue, Throttle};
 use crate::{
     Cut, Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
 };
@@ -128,6 +128,12 @@ impl SimBucket {
     pub fn throttle(&self, partition: Partition) {
         tracing::info!("FAULT: the bucket{} is one {partition:?}", self.network.suffix());
         *self.network.throttle.lock() = Some(Throttle::new(partition));
+    }
+
+    /// Serves only `rate` requests a second and queues the rest, until the bucket heals.
+    pub fn queue_requests(&self, rate: u32) {
+        tracing::info!("FAULT: the bucket{} queues beyond {rate} a second", self.network.suffix());
+        *self.network.queue.lock() = Some(Queue::new(rate));
     }
 
     /// Makes every request of one `kind` fail, until the bucket heals.

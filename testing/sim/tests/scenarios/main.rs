@@ -38,6 +38,7 @@ mod paused_processes;
 mod paused_replica;
 mod plain_keys;
 mod proposals;
+mod queueing;
 mod quorum_ages;
 mod quorum_deadlines;
 mod quorum_drains;

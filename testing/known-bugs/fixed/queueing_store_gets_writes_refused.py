@@ -1,7 +1,7 @@
 """A store serves under 200 requests a second, and queues the rest without ever answering 503.
-Replicas then fall behind and refuse writes. Breaks L9.
+Replicas then fell behind and refused writes (L9).
 
-Only a 503 or a 429 makes a fleet lengthen its gaps. CONTROL=1 sets gaps of 500 ms by hand."""
+Only a 503 or a 429 made a fleet lengthen its gaps. CONTROL=1 sets gaps of 500 ms by hand."""
 
 import collections
 import os

@@ -1,0 +1,122 @@
+//! Notices a store that queues what it cannot serve, in place of answering 503. No I/O.
+//!
+//! A long latency says nothing, since the store may be far or slow. But while a queue grows, each
+//! request takes longer than those sent just before it. So the latest answers are put into groups, in
+//! the order in which their requests were sent, and each group must be slower than the one before.
+//! A store that turns slow shows one such step, an outage shows falling latencies, and noise no order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::throttling::SHORTAGE_TIMEOUT;
+
+const GROUPS: usize = 4;
+const GROUP_SIZE: usize = 8;
+/// Answers are sampled this often in each latency, so that a queue which grows slowly shows too.
+const SAMPLES_PER_LATENCY: u32 = 8;
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Nearly all of a group must exceed the median of the one before by this much.
+const MIN_STEP: Duration = Duration::from_millis(10);
+/// The last group must have waited this long. A shorter queue costs less time than longer gaps do.
+const MIN_WAIT: Duration = Duration::from_millis(250);
+/// The first and the last group must have been sent this far apart. A burst's queue ends by itself.
+const MIN_GROWTH_TIME: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy)]
+struct Sample {
+    sent: Instant,
+    took: Duration,
+}
+
+/// The latest latencies of one process's reads, or of its small writes.
+#[derive(Clone, Default)]
+pub(super) struct Queueing {
+    samples: VecDeque<Sample>,
+    last_growth: Option<Instant>,
+}
+
+impl Queueing {
+    /// Notes the answer to an attempt that was sent at `sent`. The fastest answers take `min_rtt`.
+    pub fn on_answer(&mut self, sent: Instant, now: Instant, min_rtt: Duration) {
+        let next_sample = |last: &Sample| {
+            last.sent + last.took + MIN_SAMPLE_INTERVAL.max(last.took / SAMPLES_PER_LATENCY)
+        };
+        if self.samples.back().is_some_and(|last| now < next_sample(last)) {
+            return;
+        }
+        let took = now - sent;
+        self.samples.push_back(Sample { sent, took });
+        if self.samples.len() == GROUPS * GROUP_SIZE {
+            if took >= min_rtt + MIN_WAIT && self.has_grown_beyond(min_rtt + MIN_WAIT) {
+                self.last_growth = Some(now);
+            }
+            self.samples.pop_front();
+        }
+    }
+
+    /// Whether a queue has grown lately.
+    pub fn is_shortage(&self, now: Instant) -> bool {
+        self.last_growth.is_some_and(|at| now - at < SHORTAGE_TIMEOUT)
+    }
+
+    fn has_grown_beyond(&self, latency: Duration) -> bool {
+        let mut samples = Vec::from(self.samples.clone());
+        samples.sort_by_key(|it| it.sent);
+        let (groups, _) = samples.as_chunks_mut::<GROUP_SIZE>();
+        let (last, middle) = (GROUPS - 1, GROUP_SIZE / 2);
+        let growth_time = groups[last][middle].sent - groups[0][middle].sent;
+        groups.iter_mut().for_each(|group| group.sort_by_key(|it| it.took));
+        // Not every queue is fair, so one request of each group may have passed the others.
+        let is_step = |pair: &[[Sample; _]]| pair[1][1].took >= pair[0][middle].took + MIN_STEP;
+        growth_time >= MIN_GROWTH_TIME
+            && groups[last][middle].took >= latency
+            && groups.windows(2).all(is_step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends a request every 10 ms for ten minutes. `latency` has the time of sending and a random
+    /// number from 0 to 1. Returns the latency of the answer that first shows a queue. All are seconds.
+    fn latency_when_noticed(latency: impl Fn(f64, f64) -> f64) -> Option<f64> {
+        let request = |number: u64| {
+            let random = xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()) as f64 / u64::MAX as f64;
+            let sent = number as f64 / 100.0;
+            (sent, sent + latency(sent, random))
+        };
+        let mut requests = Vec::from_iter((0..60_000).map(request));
+        requests.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let (mut queueing, start) = (Queueing::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs_f64(seconds);
+        requests.into_iter().find_map(|(sent, answered)| {
+            queueing.on_answer(at(sent), at(answered), Duration::from_millis(20));
+            queueing.is_shortage(at(answered)).then_some(answered - sent)
+        })
+    }
+
+    #[test]
+    fn a_growing_queue_is_noticed_while_it_is_short() {
+        for growth in [0.03, 0.1, 0.5, 1.0, 3.0] {
+            let latency = |sent: f64, random| 0.02 + 0.03 * random + growth * (sent - 5.0).max(0.0);
+            let noticed = latency_when_noticed(latency);
+            assert!(noticed.is_some_and(|it| it < 0.8 + 0.2 * growth), "{growth}: {noticed:?}");
+        }
+    }
+
+    #[test]
+    fn a_store_that_is_far_slow_erratic_or_out_has_no_queue() {
+        let stores: [fn(f64, f64) -> f64; 6] = [
+            |_, random| 0.4 + 0.1 * random,
+            |sent, random| 0.02 + 0.03 * random + if sent % 20.0 > 10.0 { 1.0 } else { 0.0 },
+            |sent, random| 0.02 + random * if sent % 20.0 > 10.0 { 2.0 } else { 0.03 },
+            |_, random| 0.02 - 0.3 * random.ln(),
+            |_, random| if random < 0.3 { 3.0 } else { 0.02 },
+            |sent, random| 0.02 + 0.03 * random + (3.0 - sent % 10.0).max(0.0),
+        ];
+        assert_eq!(stores.map(latency_when_noticed), [None; 6]);
+    }
+}
