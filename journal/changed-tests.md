@@ -1348,3 +1348,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The mock replica of `test_first_write.py` | It crashed at an empty write. It now rejects one without telling the time, as the last release does. | None yet. The assertions are unchanged. |
 | `stored_keys_never_change…` | It pins the unlimited tokens' notice, which a limited token now reads. | None yet. The released names are unchanged. |
 | `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then` | It was an expected failure on one seed. [The bug is fixed](bugs/failing_mirror_delays_writes.md), and a scenario of that name in `early_tides.rs` makes the fault itself. | Stricter. The random runs keep their limit of one second. |
+| The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |

@@ -268,7 +268,7 @@ each round trip. The window now counts only the slots that are missing.
 - If longer gaps leave room for all cold reads, the fleet meets the limit again about every 15 s. In that model it then refuses 13% of them.
 - After a real shortage, a store that goes on failing requests at random keeps the fleet slowed. In the model with a fixed rate of tides, 30 replicas that each want
   100 fetches a second were normal 15 s after the shortage with 0.2% of random 503s, and after 66 s with 0.5%. With 1% they never were, and
-  refused 81% of their cold reads.
+  refused 81% of their cold reads. That was [fixed later](bugs/random_503s_prolong_a_shortage.md).
 - A tide whose PUT is throttled several times is late enough to cause a takeover.
 
 ## No takeover on a throttled store
