@@ -1354,3 +1354,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `any_moment_within_the_history_is_restored…` | It demanded a write that still waited for a takeover, which [a moment may lack](../docs/history.md). It passed unless a second began in that wait. Such a round now takes its moment once a tide has the write. | None yet. Its checks are unchanged. |
 | `swaps_that_land_again_after_a_rollback…` | It now has the short `snapshot-every` that was exempt. | None yet. It is stricter. |
 | `a_lost_tide_whose_copy_is_swept…` | It waited for the sweep of a copy that now stays for `keep`. It deletes the copy itself, once the snapshot has the tide. | None yet. Its checks are unchanged. |
+| The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |
