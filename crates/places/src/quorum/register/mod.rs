@@ -159,6 +159,12 @@ impl Quorum {
         }
     }
 
+    /// When to give up on the swap of at least this `priority` that `votes` show between its steps.
+    pub fn rival_deadline(&self, votes: &Votes, priority: u8) -> Option<Instant> {
+        let rival = rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)?;
+        Some(self.first_seen(rival) + RIVAL_TIMEOUT)
+    }
+
     async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
         self.own().bucket().learn_manifest(chosen)?;
         self.publish(chosen).await
@@ -181,7 +187,19 @@ impl Quorum {
     ) -> Result<Option<Promise>> {
         let is_ours = votes.key == ObjectKey::Vote(self.version);
         let votes = if is_ours { votes } else { self.read_votes().await? };
-        let mut votes = self.wait_for_turn(votes, priority).await?;
+        let votes = self.wait_for_turn(votes, priority).await?;
+        self.promise_now(votes, priority, Duration::ZERO, can_follow).await
+    }
+
+    /// As [`Self::promise`], for a caller that has itself waited for any rival. The store is expected
+    /// to hold each PUT up for `put_delay`.
+    pub async fn promise_now(
+        &self,
+        mut votes: Votes,
+        priority: u8,
+        put_delay: Duration,
+        can_follow: impl Fn(&Manifest) -> bool,
+    ) -> Result<Option<Promise>> {
         if votes.intact().all(|vote| vote.accepted.is_none()) {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
@@ -190,7 +208,8 @@ impl Quorum {
             return self.learn_and_publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
-        if priority <= CROWDED_PRIORITY && !self.promise_first(&mut votes, ballot).await {
+        if priority <= CROWDED_PRIORITY && !self.promise_first(&mut votes, ballot, put_delay).await
+        {
             return Ok(self.give_way().await);
         }
         let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
@@ -276,7 +295,7 @@ impl Quorum {
 
     /// Tries once to promise `ballot` in the first place that has answered. Of all who have read the
     /// same vote there, one wins, and the others then disturb no other place.
-    async fn promise_first(&self, votes: &mut Votes, ballot: Ballot) -> bool {
+    async fn promise_first(&self, votes: &mut Votes, ballot: Ballot, put_delay: Duration) -> bool {
         let is_usable = |&(index, held): &(usize, &Held)| {
             held.vote.is_some() && !self.places()[index].is_silent(Kind::Promise)
         };
@@ -284,7 +303,7 @@ impl Quorum {
         let (place, request) = (&self.places()[index], Request::Promise(ballot));
         let once = held.clone().race(place.bucket(), votes.key, &request);
         let Ok(Ok((held, has_won))) =
-            timeout(FIRST_PROMISE_PATIENCE + place.distance(), once).await
+            timeout(FIRST_PROMISE_PATIENCE + place.distance() + 2 * put_delay, once).await
         else {
             return true;
         };
