@@ -247,10 +247,10 @@ impl Fitness {
     /// The ending of a gatherer that was replaced although it is alive.
     pub fn replaced(&self, seen: &Measurements, why: &'static str) -> Ending {
         // A PUT also times out, or uses up its allowance, while its process is paused.
-        let has_given_up =
-            seen.oldest_put.is_some_and(|put| put.has_given_up && self.running_since <= put.began);
-        let is_stuck = self.is_overdue(seen)
-            || has_failed(seen.oldest_put) && self.running_since <= seen.last_stored;
+        let put = seen.oldest_put.filter(|put| self.running_since <= put.began);
+        let has_given_up = put.is_some_and(|put| put.has_given_up);
+        let is_stuck =
+            self.is_overdue(seen) || has_failed(put) && self.running_since <= seen.last_stored;
         let has_failed = (self.has_offered() || has_given_up || is_stuck) && !self.may_be_shared();
         Ending {
             why,

@@ -93,3 +93,13 @@ fn a_pause_is_not_taken_for_a_bucket_that_cannot_be_read() {
     let ending = fitness.replaced(&healthy(began), "");
     assert!(ending.is_false_takeover && !ending.has_failed);
 }
+
+#[test]
+fn a_put_that_times_out_in_a_pause_is_no_failure_although_the_one_before_it_is_answered() {
+    let began = Instant::now();
+    let (mut fitness, resumed) = (Fitness::new(began), began + READ_TIMEOUT);
+    fitness.on_run(resumed, began + TICK);
+    let put = Put { began, is_small: true, has_failed: true, has_given_up: false };
+    let seen = Measurements { oldest_put: Some(put), ..healthy(resumed) };
+    assert!(!fitness.replaced(&seen, "").has_failed);
+}
