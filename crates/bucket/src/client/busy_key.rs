@@ -34,8 +34,17 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 /// The store has changed nothing, and has given this error, because a key has just been changed.
 pub(super) struct BusyKey(pub Error);
 
+/// Whether the bucket `url` is in a store that documents the limit. A standby may never write a busy
+/// key, and must still give the gatherer time for its own.
+pub(super) fn is_known_to_limit(url: &str, s3_endpoint: Option<String>) -> bool {
+    let hosts = [".r2.cloudflarestorage.com", "storage.googleapis.com"];
+    let endpoint = s3_endpoint.filter(|_| url.starts_with("s3://")).unwrap_or_default();
+    url.starts_with("gs://") || hosts.iter().any(|host| endpoint.contains(host))
+}
+
 impl Bucket {
-    /// How long a PUT may have to wait for its key. It is zero until this client has met such a limit.
+    /// How long a PUT may have to wait for its key. It is zero unless the store is known for such a
+    /// limit, or this client has met one.
     pub fn key_wait(&self) -> Duration {
         (KEY_INTERVAL + PUT_RETRY_INTERVAL) * self.shared.limits_keys.load(Relaxed).into()
     }
@@ -75,5 +84,17 @@ impl Bucket {
                 Err(_) => sleep(interval).await,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn googles_store_and_r2_are_known_by_their_addresses() {
+        let r2 = || Some("https://account.r2.cloudflarestorage.com".into());
+        assert!(is_known_to_limit("gs://a/db", None) && is_known_to_limit("s3://a/db", r2()));
+        assert!(!is_known_to_limit("s3://a/db", None) && !is_known_to_limit("az://a/db", r2()));
     }
 }

@@ -136,7 +136,7 @@ impl Bucket {
             clock: Some(context.clock),
             is_http: true,
             lists_only_from_start: false.into(),
-            limits_keys: false.into(),
+            limits_keys: super::busy_key::is_known_to_limit(url, s3_endpoint(variables)).into(),
             origin: Some((address.clone(), resources)),
             sharing_replicas: 1.into(),
             published: Default::default(),
@@ -208,6 +208,11 @@ fn azure(variables: &Variables) -> MicrosoftAzureBuilder {
     variables.configure("AZURE_", MicrosoftAzureBuilder::new(), MicrosoftAzureBuilder::with_config)
 }
 
+fn s3_endpoint(variables: &Variables) -> Option<String> {
+    let get = |key| s3(variables).get_config_value(&key);
+    get(AmazonS3ConfigKey::S3Endpoint).or(get(AmazonS3ConfigKey::Endpoint))
+}
+
 /// With a malformed endpoint, or plain HTTP that is not allowed, `object_store` fails every request
 /// with only "builder error". An endpoint must also get no secret of another store.
 fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
@@ -219,9 +224,8 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
     variables.check_secrets(cloud).map_err(Error::Misconfigured)?;
     let allow_http = ClientConfigKey::AllowHttp;
     let (endpoint, allowed, variable) = if url.starts_with("s3://") {
-        let get = |key| s3(variables).get_config_value(&key);
-        let endpoint = get(AmazonS3ConfigKey::S3Endpoint).or(get(AmazonS3ConfigKey::Endpoint));
-        (endpoint, get(AmazonS3ConfigKey::Client(allow_http)), "AWS_ALLOW_HTTP")
+        let allowed = s3(variables).get_config_value(&AmazonS3ConfigKey::Client(allow_http));
+        (s3_endpoint(variables), allowed, "AWS_ALLOW_HTTP")
     } else if url.starts_with("az://") {
         let get = |key| azure(variables).get_config_value(&key);
         (get(AzureConfigKey::Endpoint), get(AzureConfigKey::Client(allow_http)), "AZURE_ALLOW_HTTP")
