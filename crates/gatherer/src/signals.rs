@@ -28,6 +28,8 @@ use crate::detector::{FalseTakeovers, Liveness, Silence};
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The bytes a second that a gatherer is expected to store, at the least.
 const MIN_UPLOAD_RATE: f64 = 500_000.0;
+/// A standby may claim this long for a takeover, besides its uploads. With 1,000 logs one took 5 s.
+const TAKEOVER_TIME: Duration = Duration::from_secs(3);
 
 /// An upload may show no progress for twice as long as the last large one did, within these limits.
 const QUIET_TIME: RangeInclusive<Duration> = Duration::from_millis(600)..=Duration::from_secs(2);
@@ -50,6 +52,12 @@ impl UploadAllowance {
             in_all: false_takeovers.allow(time_at(MIN_UPLOAD_RATE)),
             quiet: false_takeovers.allow(quiet + time_at(STORE_RATE)),
         }
+    }
+
+    /// The allowance of a standby that uploads `size` bytes while it ends a quorum's term.
+    pub fn for_takeover(size: usize) -> Self {
+        let in_all = TAKEOVER_TIME + Duration::from_secs_f64(size as f64 / MIN_UPLOAD_RATE);
+        Self { in_all, quiet: in_all }
     }
 }
 
@@ -193,7 +201,7 @@ impl<'a> SignalReader<'a> {
         }
     }
 
-    async fn poll(&mut self) {
+    pub async fn poll(&mut self) {
         let [heartbeat, count] = self.keys.map(|key| read(self.bucket, key));
         let (heartbeat, count) = futures::join!(heartbeat, count);
         if let Ok(Some(count)) = count {

@@ -39,11 +39,12 @@ const FIRST_TIDE_ROUND_TRIPS: u32 = 3;
 /// While a takeover is [overdue](Standing::is_overdue), each successor gets a compactor's timeout
 /// and this many round trips for its first tide.
 const SUCCESSOR_ROUND_TRIPS: u32 = 5;
-/// A quorum with more live logs than this is *very large*. Its compactor needs longer to take over,
-/// and a replica may be too slow to gather at all. See journal/thousand-replicas.md.
+/// In a new database, a takeover's swap competes with two claims and the first snapshot.
+const MAX_QUEUED_SWAPS: u32 = 4;
+/// A quorum with more live logs than this is *very large*. See journal/thousand-replicas.md.
 pub(crate) const MAX_USUAL_LOGS: usize = 400;
-/// Replicas leave a takeover to the compactors this much longer for each log beyond that.
-const HEAD_START_PER_FURTHER_LOG: Duration = Duration::from_millis(20);
+/// A quorum's replica seals only once it has the promise, so it asks for that this much earlier.
+const PROMISE_TIME: Duration = Duration::from_millis(400);
 
 /// What a standby has measured of itself at one moment.
 #[derive(Clone, Copy)]
@@ -110,12 +111,7 @@ impl Standing {
 
     /// Whether the first probes of all logs would delay the requests of a takeover by seconds.
     pub fn is_in_very_large_quorum(self, at: &Progress) -> bool {
-        self.further_logs(at) > 0
-    }
-
-    fn further_logs(self, at: &Progress) -> u32 {
-        let logs = if self.is_in_quorum { at.header.vector.logs.len() } else { 0 };
-        logs.saturating_sub(MAX_USUAL_LOGS) as u32
+        self.is_in_quorum && at.header.vector.logs.len() > MAX_USUAL_LOGS
     }
 
     /// The next value of [`Self::is_overdue`].
@@ -144,20 +140,20 @@ impl Standing {
     }
 
     /// How long a replica lets other replicas go first. A replica near the bucket is the better
-    /// gatherer, so it waits less.
+    /// gatherer, so it waits less. In a quorum each has a bucket near it, and the list's order counts.
     pub(super) fn stagger(self, at: &Progress) -> Duration {
         let (per_log, max) = match self.are_checks_limited {
             true => (THROTTLED_STAGGER_PER_LOG, MAX_THROTTLED_STAGGER),
             false => (STAGGER_PER_LOG, MAX_TAKEOVER_STAGGER),
         };
         let range = (per_log * at.header.vector.logs.len() as u32).clamp(MIN_TAKEOVER_STAGGER, max);
-        let among_replicas = match self.stays_out {
-            true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
-            false => self.round_trip.min(MAX_DISTANCE) + range.mul_f64(self.jitter),
+        let share = match self.is_in_quorum {
+            true => (self.home as f64 + self.jitter) / 3.0,
+            false => self.jitter,
         };
-        match self.role {
-            Role::Compactor => among_replicas,
-            Role::Replica => among_replicas + HEAD_START_PER_FURTHER_LOG * self.further_logs(at),
+        match self.stays_out {
+            true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
+            false => self.round_trip.min(MAX_DISTANCE) + range.mul_f64(share),
         }
     }
 
@@ -221,8 +217,8 @@ impl<'a> Liveness<'a> {
         let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };
         let is_new_term = u32::from(at.term != at.header.term);
         let timeout = timeout + is_new_term * FIRST_TIDE_ROUND_TRIPS * standing.majority_round_trip;
-        // Each heartbeat overwrites the last. A takeover's swap may also wait behind another.
-        let key_waits = (2 * is_new_term).max(self.last_heartbeat.is_some().into());
+        // Each heartbeat overwrites the last. A takeover's swap may also wait behind others.
+        let key_waits = (MAX_QUEUED_SWAPS * is_new_term).max(self.last_heartbeat.is_some().into());
         let timeout = timeout + key_waits * standing.key_wait;
         let head_start = PLACE_HEAD_START * u32::from(standing.is_displaced);
         let waits_anew = at.silence.is_some_and(|(first, _)| first - since < MIN_REPLICA_SILENCE);
@@ -240,6 +236,7 @@ impl<'a> Liveness<'a> {
             }
             Role::Replica => {
                 REPLICA_TAKEOVER_TIMEOUT.max(timeout + COMPACTOR_HEAD_START) + standing.stagger(at)
+                    - PROMISE_TIME * u32::from(standing.is_in_quorum)
             }
         }
     }
@@ -287,10 +284,10 @@ mod tests {
     }
 
     #[test]
-    fn only_in_a_very_large_quorum_do_replicas_wait_long_for_every_compactor() {
+    fn the_size_of_a_quorum_does_not_delay_its_first_replica() {
         let by_size = |role, stays_out| [3, 400, 1_000].map(|logs| timeout(role, stays_out, logs));
         assert_eq!(by_size(Role::Compactor, false), [1, 1, 1]);
-        assert_eq!(by_size(Role::Compactor, true), [4, 5, 5]);
-        assert_eq!(by_size(Role::Replica, false), [3, 3, 15]);
+        assert_eq!(by_size(Role::Compactor, true), [3, 4, 4]);
+        assert_eq!(by_size(Role::Replica, false), [2, 2, 2]);
     }
 }

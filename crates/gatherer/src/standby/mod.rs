@@ -5,6 +5,7 @@
 //! - `wait` finds the slot after the last tide free for longer than the
 //!   [failure detector](crate::detector) allows, or finds an offer. Before it displaces a gatherer
 //!   that is alive, `rehearsal` checks that this process would do better.
+//! - In a quorum, `turn` lets one replica at a time go on.
 //! - `one_bucket` or `quorum` ends the old term and begins a new one, and explains why that is safe.
 //!   `moves` joins the two when the places have changed.
 //! - The new [`Term`] gathers, starting from the last tide's header.
@@ -15,6 +16,7 @@ mod moves;
 mod one_bucket;
 mod quorum;
 mod rehearsal;
+mod turn;
 mod wait;
 
 use std::sync::Arc;
@@ -22,8 +24,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Role, TideHeader};
-use tidemark_bucket::{Bucket, Nonce, Priority, Task};
+use tidemark_bucket::format::{Role, TideHeader, TideId};
+use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_log::Progress;
 use tidemark_places::{Kind, Places, Promise, Quorum};
 use tokio::sync::watch;
@@ -58,6 +60,8 @@ pub(crate) struct Standby {
     stay_out: StayOut,
     /// Once this is filled, the running term should end, and the next begin in the new places.
     pub promise_after_move: Arc<Mutex<Option<Promise>>>,
+    /// The free slot at which this process has last tried to end a quorum's term.
+    last_attempt: Arc<Mutex<Option<TideId>>>,
     /// See [`Standing::jitter`]. It is drawn again for each attempt.
     jitter: f64,
     /// See [`Standing::is_overdue`].
@@ -107,6 +111,7 @@ impl Standby {
             active,
             stay_out,
             promise_after_move: Arc::default(),
+            last_attempt: Arc::default(),
             jitter: 0.0,
             is_overdue: false,
         }
@@ -180,11 +185,8 @@ impl Standby {
             self.leave_home(old.clone(), takeover).await?;
         }
         let old = old.quorum().unwrap_or(quorum);
-        let begun = self.begin_in_quorum(quorum, old, takeover, term).await.inspect_err(|error| {
-            error.raise_alarm();
-            tracing::warn!(%error, "cannot take over");
-        });
-        begun.ok()?.map(Some)
+        let begun = self.begin_in_quorum(quorum, old, takeover, term).await;
+        begun.inspect_err(report_failure).ok()?.map(Some)
     }
 
     /// Runs `term`, which has begun, until it ends.
@@ -252,4 +254,9 @@ impl Standby {
             has_read_trouble: self.bucket.has_read_trouble(),
         }
     }
+}
+
+fn report_failure(error: &Error) {
+    error.raise_alarm();
+    tracing::warn!(%error, "cannot take over");
 }

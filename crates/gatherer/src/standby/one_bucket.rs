@@ -83,7 +83,7 @@ impl Standby {
             let mut progress = self.progress.clone();
             // A compactor has little time to prepare, and is one of few.
             let hurries = self.is_compactor()
-                && at.send_timing.steady
+                && (at.send_timing.steady || at.header.acknowledged + 1 < at.header.tide)
                 && !self.bucket.limits(Priority::Check);
             let examine = async {
                 match hurries {

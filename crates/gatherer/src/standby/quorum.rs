@@ -23,9 +23,10 @@
 //!
 //! The votes and the old term's last tides are read while the standby waits. After that, one round
 //! trip has the seal, the copies and the promise, and a second one chooses the manifest. The first
-//! tide does not wait for its publication.
+//! tide does not wait for its publication. A replica [wins the promise first](super::turn).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -130,17 +131,22 @@ impl Standby {
         let (old, read_up_to) = (end.after.term, end.after.header.tide);
         let (votes, promise) = (end.prepared.votes.take(), end.prepared.promise.take());
         let bid = self.bid(quorum, old);
+        // A replica that is outbid waits for its turn again.
+        let had_turn = takeover.follows_long_silence && promise.is_some();
+        let attempts = if had_turn { 1 } else { MAX_SWAP_ATTEMPTS };
+        let upload = end.prepared.unproven.iter().map(|(_, bytes)| 2 * bytes.len()).sum();
+        let _heartbeats = self.start_heartbeats(old, upload);
         let promising =
             async { if promise.is_some() { Ok(promise) } else { bid.promise(votes).await } };
         // A promise holds only while no other swap is chosen, so it need not follow the seals. But
-        // they stop a live gatherer, and then wait until any conflict over the promise is settled.
+        // they stop a live gatherer, which only the winner of the promise may do.
         let (sealed, promised) = if end.prepared.is_gatherer_alive {
-            let promised = promising.await;
+            let Some(promise) = promising.await? else { return Ok(None) };
             let now = self.progress.borrow().clone();
             if now.term == old {
                 end.after = now;
             }
-            (futures::join!(seal(old_quorum, end), self.bucket.manifest()).0, promised)
+            (futures::join!(seal(old_quorum, end), self.bucket.manifest()).0, Ok(Some(promise)))
         } else {
             futures::join!(seal(old_quorum, end), promising)
         };
@@ -158,7 +164,7 @@ impl Standby {
         }
         let version = self.places.version();
         let term = Term { id: term, first: end.after.header.tide + 1, version, home };
-        let chosen = bid.choose(promised, term).await?;
+        let chosen = bid.choose(promised, term, attempts).await?;
         if chosen.terms.last() != Some(&term) {
             return quorum.publish(&chosen).await.map(|()| None);
         }
@@ -226,7 +232,7 @@ async fn adopt(quorum: Quorum, id: TideId, bytes: Bytes) -> Result<()> {
 /// An attempt to end the term `old` in the manifest.
 pub(super) struct Bid<'a> {
     quorum: &'a Quorum,
-    priority: u8,
+    pub priority: u8,
     old: Nonce,
 }
 
@@ -240,10 +246,22 @@ impl Bid<'_> {
             Some(votes) => votes,
             None => self.quorum.read_votes().await?,
         };
+        self.quorum.promise(votes, self.priority, self.can_follow()).await
+    }
+
+    /// See [`Quorum::promise_now`].
+    pub async fn promise_now(&self, votes: Votes, put_delay: Duration) -> Result<Option<Promise>> {
+        self.quorum.promise_now(votes, self.priority, put_delay, self.can_follow()).await
+    }
+
+    fn can_follow(&self) -> impl Fn(&Manifest) -> bool {
         // The votes may also be older than the term, which has then been chosen since.
         let known = self.known().terms.takeovers;
-        let can_follow = |it: &Manifest| self.is_open(it) || it.terms.takeovers < known;
-        self.quorum.promise(votes, self.priority, can_follow).await
+        move |it| self.is_open(it) || it.terms.takeovers < known
+    }
+
+    pub fn is_still_open(&self) -> bool {
+        self.is_open(&self.known())
     }
 
     /// Proposes `term`, and returns the newest manifest that is then known to be chosen.
@@ -251,15 +269,16 @@ impl Bid<'_> {
         &self,
         mut promised: Result<Option<Promise>>,
         term: Term,
+        attempts: usize,
     ) -> Result<Arc<Manifest>> {
-        for _ in 0..MAX_SWAP_ATTEMPTS {
+        for attempt in 1..=attempts {
             if let Some(promise) = promised? {
                 let change = |found: &Manifest| found.with_term(self.old, term);
                 if let Some(chosen) = self.quorum.choose(promise, change).await? {
                     return Ok(chosen);
                 }
             }
-            if !self.is_open(&self.known()) {
+            if attempt == attempts || !self.is_still_open() {
                 break;
             }
             promised = self.promise(None).await;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Seal, TideHeader};
 use tidemark_bucket::timing::SLOW_READ;
-use tidemark_bucket::{Bucket, Nonce, ObjectKey};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position};
 use tokio::time::timeout;
 
@@ -17,6 +17,7 @@ const CHECKED_TIDES: u64 = 4;
 const CHECKED_PUTS: u64 = 8;
 const REHEARSED_READS: u64 = 16;
 const REHEARSED_MANIFEST_READS: usize = 8;
+static GARBAGE: Bytes = Bytes::from_static(&[0; 2 * Seal::SIZE as usize]);
 
 /// Whether this process would do better than a gatherer whose offer names `logs`.
 pub(super) async fn can_accept_offer(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
@@ -80,7 +81,12 @@ pub(super) async fn can_store_tides(bucket: &Bucket) -> bool {
             (Nonce(bucket.env().random()), manifest.header.tide.saturating_sub(back));
         [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]
     });
-    let body = Bytes::from(vec![0; 2 * Seal::SIZE as usize]);
-    let puts = try_join_all(keys.map(|key| bucket.rehearse_put(key, &body)));
+    let puts = try_join_all(keys.map(|key| bucket.rehearse_put(key, &GARBAGE)));
     matches!(timeout(SLOW_READ, puts).await, Ok(Ok(_)))
+}
+
+/// One of the PUTs of [`can_store_tides`].
+pub(super) async fn rehearse_tide(bucket: &Bucket) -> Result<()> {
+    let folded = bucket.known_manifest().map_or(0, |(manifest, _)| manifest.header.tide);
+    bucket.rehearse_put(ObjectKey::Tide(Nonce(bucket.env().random()), folded), &GARBAGE).await
 }

@@ -9,6 +9,7 @@ use tidemark_log::Progress;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::rehearsal::{can_accept_offer, can_read, can_write, reads_reliably};
+use super::turn::PutDelay;
 use super::{End, Standby, Takeover};
 use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence};
 use crate::reader::Readers;
@@ -147,6 +148,9 @@ impl Standby {
         };
         let mut signals = SignalReader::new(&self.bucket, &silence, poll_interval);
         let usual_deadline = signals.deadline();
+        let old = self.places.of_term(silent.term, &silent.header);
+        let takes_turns = follows_long_silence && old.is_some_and(|it| it.quorum().is_some());
+        let put_delay = self.places.quorum().filter(|_| takes_turns).map(PutDelay::start);
         // A compactor's timeout is so short that the first heartbeat may come at its very end.
         let slack = if self.is_compactor() { Duration::ZERO } else { poll_interval };
         // Usually the gatherer has left no signal, so the standby prepares while it looks for one.
@@ -161,13 +165,16 @@ impl Standby {
         {
             prepared = Err(());
         }
-        let (end, readers) = match prepared {
+        let (mut end, readers) = match prepared {
             Ok((prepared, ())) => prepared,
             // The deadline has not moved, so it was the preparation that gave up.
             Err(()) if signals.deadline() <= usual_deadline => return None,
             // The readers have been dropped, so that they leave the link free for the coming tide.
             Err(()) => self.wait_for_extended_timeout(silent, &mut signals).await?,
         };
+        if let Some(put_delay) = put_delay {
+            end.prepared.promise = Some(self.win_promise(silent, &mut signals, put_delay).await?);
+        }
         let false_takeovers = signals.liveness.false_takeovers;
         Some(Takeover { end, readers, false_takeovers, follows_long_silence })
     }
@@ -222,7 +229,7 @@ impl Standby {
     }
 
     /// Returns when the slot after `at` has been filled, with a tide or a seal.
-    async fn wait_until_filled(&self, at: &Progress) {
+    pub(super) async fn wait_until_filled(&self, at: &Progress) {
         let is_filled = |now: &Progress| now.header.tide > at.header.tide || now.term != at.term;
         self.progress.clone().wait_for(is_filled).await.ok();
     }

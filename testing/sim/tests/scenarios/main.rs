@@ -62,6 +62,7 @@ mod short_memory;
 mod slowest_clock;
 mod slowness;
 mod strong_reads;
+mod takeover_storms;
 mod takeovers;
 mod takeovers_in_a_row;
 mod throttled_recovery;

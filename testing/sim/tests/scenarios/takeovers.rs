@@ -54,7 +54,7 @@ async fn burst_beside_small_writes(world: &World, size: usize) -> impl Sized {
     small
 }
 
-fn is_large_tide(request: &Request) -> bool {
+pub fn is_large_tide(request: &Request) -> bool {
     matches!(request, Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), bytes, .. }
         if bytes.len() > 1 << 20)
 }
