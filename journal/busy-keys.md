@@ -55,9 +55,9 @@ In one run's logs, no compactor began to gather for 6 s. A replica then took ove
 | **The test uses 3 s** | Chosen. Ten runs of ten passed on a busy machine. |
 
 That was not the whole cause: a later run on a quiet machine left three seals. The swaps that open the database, claim the epoch and publish the first snapshot had gone before the first takeover's.
-So the compactor began to gather 4 s after its start, when a replica had just sealed its term. This is open, as `limited_key_causes_takeovers`, and the test now starts one compactor first.
+So the compactor began to gather 4 s after its start, when a replica had just sealed its term. That [has since been fixed](bugs/limited_key_causes_takeovers.md).
 
 ## What is left
 
-A standby that has never had a 429 does not know of the limit. It can replace a live gatherer whose upload takes over about 0.7 s, since heartbeats come only once a second. That costs one takeover.
+A standby that has never had a 429 does not know of the limit, unless the store's address shows it. It can replace a live gatherer whose upload takes over about 0.7 s, since heartbeats come only once a second. That costs one takeover.
 None of this has met the real services, which are said to allow short bursts.

@@ -72,7 +72,7 @@ The engine made it much worse:
 3. Then hundreds of replicas tried to take over. A standby adopts tides while it asks for its promise, so each uploaded copies of about 4 MB to three places.
    The logs have 13,566 stalled uploads and over 3,000 failed takeovers. Two tides were shown in 50 s, and the fleet had not recovered two minutes after the load ended.
 
-**The third is still open.** A replica could adopt only once it has the promise. But adopting can outlast a rival's patience, so one that has adopted would need a higher priority than those that have not.
+The third [has been fixed](bugs/takeovers_overload_the_store.md) in the simulator. This run was not repeated.
 
 In run 1 an idle gatherer also gave way while 1,000 replicas joined.
 
@@ -87,7 +87,7 @@ Three things now differ in a quorum of over 400 logs. They were run only togethe
 
 - The compactor starts its readers only when its term is chosen.
 - Each reader begins with one probe, and not four.
-- Replicas wait 20 ms longer for each further log, which is 15 s in all with 1,000. **That is the price if no compactor is alive.**
+- Replicas wait 20 ms longer for each further log, which is 15 s in all with 1,000. That wait [has since been removed](bugs/takeovers_overload_the_store.md).
 
 In run 9 London's compactor took over after 5.0 s, and no replica gathered. The 85 s after the cut had 728 tides, where run 8 had 31 in 50 s. **The 6 s were still missed by far:**
 

@@ -9,4 +9,7 @@ Each time it sent about 40 requests, and started to read the replicas' logs.
 
 **The test.** `a_compactor_with_a_slow_download_takes_over_before_any_replica`, which was an expected failure.
 
+**A second delay** failed one of 200 seeds of `gatherers_that_die_during_a_long_upload_are_replaced…` by milliseconds. The tides were pipelined but not marked as steady, so the standby looked for their copies a round trip late.
+It now looks at once if the last tide shows that others were in flight.
+
 **Found by** the simulator's scenarios.

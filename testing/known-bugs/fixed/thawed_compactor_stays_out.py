@@ -5,8 +5,8 @@ meanwhile, nobody gathers for 4 to 5 s although a healthy compactor stands by.
 The promise is L3 (operating.md, architecture.md "A takeover"): a standby compactor takes over from
 a dead gatherer in one to two seconds.
 
-The cause: `Fitness::replaced` in crates/gatherer/src/detector/fitness.rs excuses a PUT that timed
-out in a pause only while `last_stored` is from before the pause. An answer that has waited in a
+The cause: `Fitness::replaced` in crates/gatherer/src/detector/fitness.rs excused a PUT that timed
+out in a pause only while `last_stored` was from before the pause. An answer that has waited in a
 socket can move `last_stored` past it. That depends on what was in flight, so there are several
 rounds.
 
