@@ -226,3 +226,38 @@ async fn a_watch_of_keys_needs_no_read_and_no_memory_for_rows() {
         }
     }
 }
+
+/// The first change after `bookmark`, from a watch that is then dropped.
+async fn take_one(replica: &Replica, bookmark: Bookmark) -> (RowKey, Bookmark) {
+    let mut stream = watch(replica, Some(bookmark.to_string().parse().unwrap())).await.unwrap();
+    let (mut keys, bookmark) = follow(&mut stream, 1, Duration::ZERO).await;
+    (keys.pop_first().unwrap(), bookmark)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_leaves_after_each_event_gets_each_row_once() {
+    let pair = Pair::start(Config::default()).await;
+    let first = watch(&pair.near, None).await.unwrap().next().await;
+    let Some(Event::Progress { mut bookmark }) = first else { panic!("{first:?}") };
+    pair.set(0..150, 1, 1).await;
+    sleep(Duration::from_secs(5)).await;
+    let mut told = BTreeSet::new();
+    for replica in [&pair.near, &pair.far].into_iter().cycle().take(150) {
+        // This sorts last, and must not come first for being the replica's own.
+        pair.set([999], 1, 1).await;
+        let key;
+        (key, bookmark) = take_one(replica, bookmark).await;
+        assert!(key.key() != "999" && told.insert(key.clone()), "{key:?} after {}", told.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bookmark_from_amid_a_tide_skips_no_row_of_a_wider_watch() {
+    let pair = Pair::start(Config::default()).await;
+    let prefix = RowKey::prefix("t", "5").unwrap();
+    let mut narrow = pair.far.watch(prefix, None, &RequestOptions::default()).await.unwrap();
+    pair.set(0..100, 1, 1).await;
+    let (_, bookmark) = follow(&mut narrow, 5, Duration::ZERO).await;
+    let mut wide = watch(&pair.far, Some(bookmark)).await.unwrap();
+    assert_eq!(follow(&mut wide, 100, Duration::ZERO).await.0.len(), 100);
+}

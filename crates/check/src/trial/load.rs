@@ -73,7 +73,7 @@ async fn open_watch(
 ) -> Result<Watch, Inconclusive> {
     let deadline = Instant::now() + SHOW_TIMEOUT;
     while Instant::now() < deadline {
-        match replica.watch_keys(table.clone(), resume, &RequestOptions::default()).await {
+        match replica.watch_keys(table.clone(), resume.clone(), &RequestOptions::default()).await {
             Ok(watch) => return Ok(watch),
             Err(_) => sleep(SHOW_POLL_INTERVAL).await,
         }
@@ -100,7 +100,7 @@ async fn note_sightings(
                 return Err(Inconclusive("a replica fell far behind".into()));
             }
             Some(Event::Change { .. } | Event::TooLarge { .. }) => {}
-            None => watch = open_watch(&replica, &table, resume).await?,
+            None => watch = open_watch(&replica, &table, resume.clone()).await?,
         }
     }
 }

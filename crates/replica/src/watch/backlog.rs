@@ -14,7 +14,8 @@ use tidemark_bucket::sst::{KeyRange, Layer, Merge, Readahead, Source};
 use tidemark_crdt::{Position, RowKey, Span, TideNo};
 use tokio::time::Instant;
 
-use super::catch_up::{CatchUp, NotListed};
+use super::catch_up::{CatchUp, Listing, NotListed};
+use super::event::PartialRound;
 use super::{Content, RETRY, STALL_TIMEOUT, Shard};
 use crate::admission::memory::{MemoryEstimate, Priority};
 use crate::cache::{CachedSst, Metered};
@@ -45,8 +46,8 @@ pub(super) type DeliveredEarly = BTreeMap<RowKey, u128>;
 /// Some changed keys, in key order.
 pub(super) struct Batch {
     pub keys: Vec<RowKey>,
-    /// Whether the keys come from this replica's own segments, ahead of their tide.
-    pub early: bool,
+    /// As in [`Listing`], or `None` if the keys come from own segments, ahead of their tide.
+    pub upto: Option<TideNo>,
     /// Once this batch and those before it are delivered, so is every change up to this tide.
     pub completes: Option<TideNo>,
     /// The task that prefetches the rows, or `None` once it has ended.
@@ -93,6 +94,29 @@ impl Backlog {
             batches: VecDeque::new(),
             memory,
         }
+    }
+
+    /// The place after `key`, in a round that ends with the tide `upto`.
+    pub fn place_after(&self, upto: TideNo, key: &RowKey) -> PartialRound {
+        let last_key = key.as_bytes()[self.keys.from.len()..].to_vec();
+        PartialRound { upto, checksum: self.checksum(upto, &last_key), last_key }
+    }
+
+    /// Makes a new backlog begin after `place`, if that is from a watch of the same rows.
+    pub fn begin_after(&mut self, place: Option<&PartialRound>) {
+        let place = place.filter(|it| it.checksum == self.checksum(it.upto, &it.last_key));
+        self.unfinished =
+            place.map(|it| (it.upto, [&self.keys.from[..], &it.last_key, &[0]].concat()));
+    }
+
+    fn checksum(&self, upto: TideNo, last_key: &[u8]) -> [u8; 4] {
+        let bytes = postcard::to_stdvec(&(&self.keys.from, self.shard.numbers(), upto, last_key));
+        crc32fast::hash(&bytes.expect("a vector takes any bytes")).to_le_bytes()
+    }
+
+    /// Whether every change up to `tide` is in a batch, or has been delivered.
+    pub fn has_listed(&self, tide: TideNo) -> bool {
+        self.listed >= tide
     }
 
     /// The batch that is to be delivered next.
@@ -165,7 +189,7 @@ impl Backlog {
             early.remove(key);
         }
         self.own = shown;
-        self.push(rows.into_iter().map(|(key, _)| key).take(max_keys).collect(), true, None);
+        self.push(rows.into_iter().map(|(key, _)| key).take(max_keys).collect(), None, None);
     }
 
     /// Adds up to `max_keys` of the keys that the next tides have changed. Safe to cancel.
@@ -182,16 +206,18 @@ impl Backlog {
             // The replica may know the next tide, but have left it to a bucket that has swept it.
             let upto = self.shared.lock().layers().known_after().max(self.listed + 1);
             let (span, keys) = (Span { after: self.listed, upto }, self.keys.clone());
-            self.catch_up = Some(CatchUp::new(&self.shared, span, keys, self.shard).into());
-            self.unfinished = None;
+            let mut catch_up = CatchUp::new(&self.shared, span, keys, self.shard);
+            if let Some((upto, from)) = self.unfinished.take() {
+                catch_up.skip(upto, from);
+            }
+            self.catch_up = Some(catch_up.into());
         }
         let catch_up = self.catch_up.as_mut().expect("it has just been started");
-        let (keys, completes) = catch_up.next(max_keys).await?;
+        let listing = catch_up.next(max_keys).await?;
         self.catch_up.take_if(|it| it.is_over());
         // A round does not say how often a row has changed.
-        keys.iter().for_each(|key| _ = early.remove(key));
-        self.listed = completes.unwrap_or(self.listed);
-        self.push(keys, false, completes);
+        listing.keys.iter().for_each(|key| _ = early.remove(key));
+        self.push_listing(listing);
         Ok(())
     }
 
@@ -213,9 +239,7 @@ impl Backlog {
             let tides = state.layers().tides_after(self.listed).ok_or(NotListed::TidesLost)?;
             let tides: Vec<_> =
                 tides.take_while(|(tide, _)| *tide <= last).take(MAX_TIDES_PER_ROUND).collect();
-            if self.unfinished.is_none() {
-                last = tides.get(MAX_TIDES_PER_ROUND - 1).map_or(last, |(tide, _)| *tide);
-            }
+            last = tides.get(MAX_TIDES_PER_ROUND - 1).map_or(last, |(tide, _)| *tide);
             (tides.into_iter().map(|(_, rows)| rows.clone()).collect::<Vec<_>>(), last)
         };
         let keys = keys_in(&self.shared, &tides, &range, self.shard, max_keys + 1).await?;
@@ -225,10 +249,14 @@ impl Backlog {
         let mut keys = Vec::from_iter(keys.into_iter().map(|(key, _)| key));
         let next = if keys.len() > max_keys { keys.pop() } else { None };
         self.unfinished = next.map(|next| (last, next.as_bytes().to_vec()));
-        let completes = self.unfinished.is_none().then_some(last);
-        self.listed = completes.unwrap_or(self.listed);
-        self.push(keys, false, completes);
+        self.push_listing(Listing { keys, upto: last, is_complete: self.unfinished.is_none() });
         Ok(())
+    }
+
+    fn push_listing(&mut self, Listing { keys, upto, is_complete }: Listing) {
+        let completes = is_complete.then_some(upto);
+        self.listed = completes.unwrap_or(self.listed);
+        self.push(keys, Some(upto), completes);
     }
 
     /// Of many watches of the same rows, all but the first few find them cached.
@@ -237,14 +265,14 @@ impl Backlog {
         self.content == Content::Rows && !keys.iter().all(|key| state.row_cache().contains(key))
     }
 
-    fn push(&mut self, keys: Vec<RowKey>, early: bool, completes: Option<TideNo>) {
+    fn push(&mut self, keys: Vec<RowKey>, upto: Option<TideNo>, completes: Option<TideNo>) {
         if let (true, Some(last)) = (keys.is_empty(), self.batches.back_mut()) {
             last.completes = last.completes.max(completes);
             return;
         }
         let start = || self.shared.bucket.env().spawn(prefetch(self.shared.clone(), keys.clone()));
         let prefetch = self.needs_prefetch(&keys).then(start);
-        self.batches.push_back(Batch { keys, early, completes, prefetch });
+        self.batches.push_back(Batch { keys, upto, completes, prefetch });
     }
 }
 

@@ -25,14 +25,23 @@ pub(super) enum NotListed {
     TryAgain,
 }
 
+/// The next changed keys, in key order.
+pub(super) struct Listing {
+    pub keys: Vec<RowKey>,
+    /// Every change up to this tide has now been listed, as far as the last of the keys.
+    pub upto: TideNo,
+    /// Whether that holds for all further keys too.
+    pub is_complete: bool,
+}
+
 pub(super) struct CatchUp {
     shared: Arc<Shared>,
     old_keys: Arc<OldKeys>,
     first_key: Vec<u8>,
     /// What is in no round yet.
     left: Wanted,
-    /// The round that is being delivered, and the tide that it completes.
-    current: Option<(Round, Option<TideNo>)>,
+    /// The round that is being delivered, and the tide up to which no earlier key is left out.
+    current: Option<(Round, TideNo)>,
     /// The keys that have been taken out of `current`.
     decoded: VecDeque<RowKey>,
     next: Option<Task<Result<Round, NotListed>>>,
@@ -48,6 +57,11 @@ impl CatchUp {
         Self { shared, old_keys, first_key, left, current, decoded, next }
     }
 
+    /// Leaves out the keys below `from`, whose changes up to the tide `upto` have been listed.
+    pub fn skip(&mut self, upto: TideNo, from: Vec<u8>) {
+        (self.left.last_useful, self.left.keys.from) = (upto, from);
+    }
+
     pub fn is_over(&self) -> bool {
         self.current.is_none() && self.left.span.after >= self.left.span.upto
     }
@@ -57,42 +71,43 @@ impl CatchUp {
         self.next.is_some()
     }
 
-    /// Up to `max_keys` more keys, and the tide that they complete, if any. Safe to cancel.
-    pub async fn next(
-        &mut self,
-        max_keys: usize,
-    ) -> Result<(Vec<RowKey>, Option<TideNo>), NotListed> {
+    /// Up to `max_keys` more keys. Safe to cancel.
+    pub async fn next(&mut self, max_keys: usize) -> Result<Listing, NotListed> {
         if self.current.is_none() {
             let fetched = self.fetch().await;
             self.next = None;
             let round = fetched?;
-            let completes = self.advance(&round);
-            self.current = Some((round, completes));
+            let upto = self.advance(&round);
+            self.current = Some((round, upto));
             if self.left.span.after < self.left.span.upto {
                 self.fetch();
             }
         }
-        let (round, _) = self.current.as_mut().expect("a round has just been fetched");
+        let (round, upto) = self.current.as_mut().expect("a round has just been fetched");
         if self.decoded.is_empty() {
             self.decoded = round.keys.take_some().map_err(|_| NotListed::TidesLost)?.into();
         }
         let keys = self.decoded.drain(..max_keys.min(self.decoded.len())).collect();
-        let is_complete = self.decoded.is_empty() && round.keys.is_empty();
-        Ok((keys, self.current.take_if(|_| is_complete).and_then(|(_, completes)| completes)))
+        let is_used_up = self.decoded.is_empty() && round.keys.is_empty();
+        let listing =
+            Listing { keys, upto: *upto, is_complete: is_used_up && round.until.is_none() };
+        self.current.take_if(|_| is_used_up);
+        Ok(listing)
     }
 
-    /// Sets the next round to begin where `round` ends. Returns the tide that `round` completes, if any.
-    fn advance(&mut self, round: &Round) -> Option<TideNo> {
+    /// Sets the next round to begin where `round` ends. Returns the [`Listing::upto`] of its keys.
+    fn advance(&mut self, round: &Round) -> TideNo {
         let left = &mut self.left;
         let size = if round.lacked_memory { left.size / 4 } else { left.size * 2 };
         left.size = size.clamp(MIN_ROUND_SIZE, MAX_ROUND_SIZE);
         // The rounds that share the keys among them may have covered different tides.
         left.last_useful = left.last_useful.min(round.upto);
         left.keys.from.clone_from(round.until.as_ref().unwrap_or(&self.first_key));
-        round.until.is_none().then(|| {
+        let upto = left.last_useful;
+        if round.until.is_none() {
             left.span.after = std::mem::replace(&mut left.last_useful, TideNo::MAX);
-            left.span.after
-        })
+        }
+        upto
     }
 
     /// The task for the next round, which is started if need be.

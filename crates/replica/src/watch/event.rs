@@ -3,17 +3,33 @@
 use std::fmt;
 use std::str::FromStr;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
 use tidemark_crdt::{RowKey, RowValue, TideNo};
 
 use crate::{Error, Session, Version};
 
 /// A resume token: a position in the stream of changes, from which any replica can continue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bookmark {
     /// Every change up to this tide has been delivered.
     pub(super) tide: TideNo,
     /// The newest version that the client has seen, which may be after `tide`.
     pub(super) session: Session,
+    /// What has been delivered of the tides after `tide`.
+    pub(super) partial: Option<PartialRound>,
+}
+
+/// How far a watch has got within a round, whose keys are delivered in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PartialRound {
+    /// Every change up to this tide has been delivered, for the keys up to `last_key`.
+    pub upto: TideNo,
+    /// Without the watch's prefix.
+    pub last_key: Vec<u8>,
+    /// Also covers the watch's prefix and shard, since this says nothing about other rows.
+    pub checksum: [u8; 4],
 }
 
 impl Bookmark {
@@ -31,7 +47,12 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.tide, self.session)
+        write!(f, "{}", self.tide)?;
+        if let Some(partial) = &self.partial {
+            let bytes = postcard::to_stdvec(partial).map_err(|_| fmt::Error)?;
+            write!(f, "_{}", URL_SAFE_NO_PAD.encode(bytes))?;
+        }
+        write!(f, ".{}", self.session)
     }
 }
 
@@ -40,9 +61,18 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
-            let (tide, session) = text.split_once('.')?;
-            let bookmark = Self { tide: tide.parse().ok()?, session: session.parse().ok()? };
-            (bookmark.tide <= bookmark.session.tide().tide).then_some(bookmark)
+            let (place, session) = text.split_once('.')?;
+            let (tide, partial) = match place.split_once('_') {
+                Some((tide, partial)) => {
+                    (tide, Some(postcard::from_bytes(&URL_SAFE_NO_PAD.decode(partial).ok()?).ok()?))
+                }
+                None => (place, None),
+            };
+            let bookmark =
+                Self { tide: tide.parse().ok()?, session: session.parse().ok()?, partial };
+            let (tide, seen) = (bookmark.tide, bookmark.session.tide().tide);
+            let fits = |partial: &PartialRound| tide < partial.upto && partial.upto <= seen;
+            (tide <= seen && bookmark.partial.as_ref().is_none_or(fits)).then_some(bookmark)
         };
         parse().ok_or_else(|| {
             Error::Invalid("this is not the id of an event; send one unchanged".into())

@@ -106,6 +106,8 @@ pub struct Watch {
     pending_tide: Option<(TideNo, Instant)>,
     /// How many tides the watch was behind at that time.
     lag_then: u64,
+    /// The replica's tide when the watch began.
+    first_tide: TideNo,
     is_resumed: bool,
     ended: bool,
 }
@@ -159,14 +161,17 @@ impl Replica {
             state.version()
         };
         let session = shared.session_at(&version);
-        let delivered = resume.unwrap_or(Bookmark { tide: version.tide(), session });
+        let is_resumed = resume.is_some();
+        let delivered = resume.unwrap_or(Bookmark { tide: version.tide(), session, partial: None });
         let keys = KeyRange::with_prefix(prefix.as_bytes());
-        let own = version.own_segment.filter(|_| resume.is_none());
+        let own = version.own_segment.filter(|_| !is_resumed);
+        let mut backlog = Backlog::new(shared.clone(), keys, content, delivered.tide, own);
+        backlog.begin_after(delivered.partial.as_ref());
         Ok(Watch {
             replica: self.clone(),
             content,
-            backlog: Backlog::new(shared.clone(), keys, content, delivered.tide, own),
-            delivered,
+            backlog,
+            delivered: delivered.clone(),
             delivered_early: DeliveredEarly::new(),
             events: [Event::Progress { bookmark: delivered }].into(),
             memory: shared.answers.empty(Priority::Background),
@@ -177,7 +182,8 @@ impl Replica {
             listing_since: None,
             pending_tide: None,
             lag_then: 0,
-            is_resumed: resume.is_some(),
+            first_tide: version.tide(),
+            is_resumed,
             ended: false,
         })
     }
@@ -204,6 +210,7 @@ impl Watch {
     #[must_use]
     pub fn in_shard(mut self, shard: Shard) -> Self {
         self.backlog.shard = shard;
+        self.backlog.begin_after(self.delivered.partial.as_ref());
         self
     }
 
@@ -236,7 +243,7 @@ impl Watch {
             if Instant::now() >= self.next_heartbeat {
                 self.check_health();
                 if !self.ended {
-                    self.events.push_back(Event::Progress { bookmark: self.delivered });
+                    self.events.push_back(Event::Progress { bookmark: self.delivered.clone() });
                 }
             } else {
                 // Whatever a step waits for, it must not delay the heartbeat.
@@ -328,7 +335,8 @@ impl Watch {
             Content::Keys => MAX_KEYS_PER_BATCH,
         };
         // Without the row, a watch could not tell whether the tide brings a further change to it.
-        if self.content == Content::Rows {
+        // Own writes do not move the bookmark, so they must not come first at every resume.
+        if self.content == Content::Rows && self.backlog.has_listed(self.first_tide) {
             let room = MAX_DELIVERED_EARLY.saturating_sub(self.delivered_early.len());
             self.backlog.list_own(max_keys.min(room), &mut self.delivered_early);
         }
@@ -348,11 +356,11 @@ impl Watch {
 
     fn reset(&mut self) {
         let session = self.current_session();
-        self.delivered = Bookmark { tide: session.tide().tide, session };
+        self.delivered = Bookmark { tide: session.tide().tide, session, partial: None };
         self.delivered_early.clear();
         self.backlog.restart(self.delivered.tide);
         (self.reading_since, self.pending_tide) = (None, None);
-        self.events.push_back(Event::Reset { bookmark: self.delivered });
+        self.events.push_back(Event::Reset { bookmark: self.delivered.clone() });
     }
 
     /// Reads and delivers the next rows of the first batch.
@@ -417,9 +425,11 @@ impl Watch {
             rows.iter().filter_map(Found::row).map(row_memory).sum::<usize>() / rows.len();
         self.row_memory = self.row_memory.midpoint(average.max(TYPICAL_ROW_MEMORY));
         (self.delivered.session, self.memory) = (answer.session, answer.memory);
-        for (key, row) in batch.keys.drain(..rows.len()).zip(rows) {
+        let (upto, keys) = (batch.upto, Vec::from_iter(batch.keys.drain(..rows.len())));
+        for (key, row) in keys.into_iter().zip(rows) {
+            let bookmark = self.pass(&key, upto);
             let hash = || xxh3_128(&postcard::to_stdvec(&row).expect("a vector takes any bytes"));
-            let previous_hash = if batch.early {
+            let previous_hash = if upto.is_none() {
                 self.delivered_early.insert(key.clone(), hash())
             } else {
                 self.delivered_early.remove(&key)
@@ -428,7 +438,7 @@ impl Watch {
             if matches!(row, Found::TooLarge)
                 || previous_hash.is_none_or(|delivered| delivered != hash())
             {
-                let (version, bookmark) = (answer.version.clone(), self.delivered);
+                let version = answer.version.clone();
                 self.events.push_back(match row {
                     Found::Row(row) => Event::Change { key, row, version, bookmark },
                     Found::TooLarge => Event::TooLarge { key, version, bookmark },
@@ -441,30 +451,37 @@ impl Watch {
     fn deliver_keys(&mut self, answer: &ReadResult<Vec<Found>>) {
         let Some(batch) = self.backlog.front() else { return };
         self.delivered.session = answer.session;
-        let event =
-            |key| Event::Key { key, version: answer.version.clone(), bookmark: self.delivered };
-        self.events.extend(batch.keys.drain(..).map(event));
+        let upto = batch.upto;
+        for key in std::mem::take(&mut batch.keys) {
+            let bookmark = self.pass(&key, upto);
+            self.events.push_back(Event::Key { key, version: answer.version.clone(), bookmark });
+        }
     }
 
-    /// Notes that every change up to `tide` has been delivered.
-    ///
-    /// A watch that lags ends only here, just after its bookmark has moved. Otherwise a client that
-    /// is too slow for one large round would always resume before that round.
+    /// Moves the bookmark past `key`, of a batch with the given `upto`, and returns it.
+    fn pass(&mut self, key: &RowKey, upto: Option<TideNo>) -> Bookmark {
+        if let Some(upto) = upto {
+            self.delivered.partial = Some(self.backlog.place_after(upto, key));
+        }
+        self.delivered.clone()
+    }
+
+    /// Notes that every change up to `tide` has been delivered, and ends a watch that lags.
     fn complete(&mut self, tide: TideNo) {
         assert!(tide >= self.delivered.tide, "a bookmark must not go back");
-        self.delivered.tide = tide;
+        (self.delivered.tide, self.delivered.partial) = (tide, None);
         // The replica on which the client resumes must have this tide, even if it changed no row.
         if self.delivered.session.tide().tide < tide {
             self.delivered.session = self.current_session();
         }
         if let Some(event) = self.events.back_mut() {
-            *event.bookmark_mut() = self.delivered;
+            *event.bookmark_mut() = self.delivered.clone();
         }
         self.pending_tide.take_if(|(pending, _)| *pending <= tide);
         let is_late = self.pending_tide.take_if(|(_, since)| since.elapsed() > MAX_LAG).is_some();
         let is_closer = || self.replica.shared.lock().header().tide - tide < self.lag_then;
         if is_late && !(self.is_resumed && is_closer()) {
-            self.events.push_back(Event::Progress { bookmark: self.delivered });
+            self.events.push_back(Event::Progress { bookmark: self.delivered.clone() });
             self.end(Some("lagging"));
         }
     }

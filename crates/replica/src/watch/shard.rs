@@ -28,6 +28,10 @@ impl Shard {
             .ok_or_else(invalid)
     }
 
+    pub(super) fn numbers(self) -> (u32, u32) {
+        (self.index, self.count)
+    }
+
     /// Whether the row with the stored `key` is in this share.
     pub(super) fn contains(self, key: &[u8]) -> bool {
         let within_table = || &key[RowKey::table_prefix(key).map_or(0, <[u8]>::len)..];

@@ -169,7 +169,7 @@ impl Encoder {
 
     fn begin(&mut self, name: &str, bookmark: &Bookmark) -> io::Result<()> {
         self.id.take_if(|(latest, _)| latest != bookmark);
-        let (_, id) = self.id.get_or_insert_with(|| (*bookmark, bookmark.to_string()));
+        let (_, id) = self.id.get_or_insert_with(|| (bookmark.clone(), bookmark.to_string()));
         write!(self.text, "event: {name}\nid: {id}\ndata: ")
     }
 

@@ -67,7 +67,7 @@ impl Watcher {
     pub fn is_current(&self) -> Result<(), String> {
         let (oracle, mirror) = (self.oracle.lock(), self.mirror.lock());
         let all = oracle.counted();
-        mirror.bookmark.ok_or("the watch has not begun")?;
+        mirror.bookmark.as_ref().ok_or("the watch has not begun")?;
         for key in oracle.row_keys().filter(|key| mirror.watches(key)) {
             let told = mirror.told.get(key).cloned();
             let believed = told.unwrap_or_else(|| oracle.row(key, &mirror.baseline));
@@ -94,8 +94,8 @@ async fn listen(replica: Replica, mirror: Arc<Mutex<Mirror>>, oracle: Arc<Shared
     let (prefix, resume) = {
         let mirror = mirror.lock();
         // A client has only the text of a bookmark.
-        let as_sent = |bookmark: Bookmark| bookmark.to_string().parse().expect("a valid bookmark");
-        (mirror.prefix.clone(), mirror.bookmark.map(as_sent))
+        let as_sent = |bookmark: &Bookmark| bookmark.to_string().parse().expect("a valid bookmark");
+        (mirror.prefix.clone(), mirror.bookmark.as_ref().map(as_sent))
     };
     let Ok(mut watch) = replica.watch(prefix, resume, &RequestOptions::default()).await else {
         return;
@@ -111,7 +111,7 @@ impl Mirror {
     }
 
     fn apply(&mut self, event: Event, oracle: &mut Oracle) -> Result<(), Violation> {
-        if let (Event::Reset { .. }, Some(last)) = (&event, self.bookmark) {
+        if let (Event::Reset { .. }, Some(last)) = (&event, &self.bookmark) {
             let tide = last.tide();
             ensure!(oracle.may_reset_after(tide), Watch, "it is reset, though tide {tide} is kept");
             self.resets += 1;

@@ -4,7 +4,7 @@ C5). It is given the same first rows again and again, with no error and no reset
 Cause: the replica closes a connection that has taken no byte for 30 s (`is_too_slow` in
 http/src/timeout_stream.rs). A socket's buffers hold megabytes, and take more only once much of that
 has been read, so a slow reader looks like one that has stopped. The library resumes at its
-bookmark, which moves only at the end of a round (`complete` in replica/src/watch/mod.rs).
+bookmark, which moved only at the end of a round.
 
 To save time, this reads slowly for only 40 s, and then as fast as it can. STEADY=1 never hurries,
 and waits until the watch has begun again twice. CONTROL=1 is fast from the start.
