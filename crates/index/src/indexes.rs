@@ -17,6 +17,7 @@ use crate::changes::Changes;
 use crate::definition::IndexDefinition;
 use crate::entries::Entries;
 use crate::files::{Files, Result};
+use crate::overlay::{Overlay, PageEntries};
 use crate::page_cache::PageCache;
 use crate::recent_rows::RecentRows;
 use crate::search::Search;
@@ -310,20 +311,17 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Adds `changes` that only this reader sees.
-    pub fn add(&mut self, mut changes: Entries) {
-        changes.consolidate();
-        self.tree.add_batch(changes);
+    /// The first entries of the selection of `overlay`, with its changes.
+    pub async fn first(&self, overlay: Overlay<'_>) -> Result<PageEntries> {
+        let Overlay { selection, moved, added: mut page, .. } = overlay;
+        let filled = self.search(selection).fill(&mut page, &moved).await;
+        filled.map(|()| page).map_err(|problem| self.discard(&problem))
     }
 
-    /// The first `limit` entries of `selection`.
-    pub async fn first(&self, selection: &Selection, limit: usize) -> Result<Vec<Vec<u8>>> {
-        self.search(selection).first(limit).await.map_err(|problem| self.discard(&problem))
-    }
-
-    /// The number of entries in `selection`.
-    pub async fn count(&self, selection: &Selection) -> Result<u64> {
-        self.search(selection).count().await.map_err(|problem| self.discard(&problem))
+    /// The number of entries in the selection of `overlay`, with its changes.
+    pub async fn count(&self, overlay: Overlay<'_>) -> Result<u64> {
+        let counted = self.search(overlay.selection).count(overlay.count_change).await;
+        counted.map_err(|problem| self.discard(&problem))
     }
 
     /// Discards the index because of `problem`, and says why the query gets no answer.

@@ -14,7 +14,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `order`, `entries`, `definition`, `selection`, `recent_rows` | From rows to entries, and from a query to a range of them |
+//! | `order`, `entries`, `definition`, `selection`, `overlay`, `recent_rows` | From rows to entries, and from a query to a range of them |
 //! | `page_cache`, `files`, `run`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
 //! | `slot`, `checkpoint`, `indexes`, `changes`, `upkeep` | The life of a replica's indexes: building, saving and discarding |
 
@@ -27,6 +27,7 @@ mod files;
 mod indexes;
 mod merge;
 mod order;
+mod overlay;
 mod page_cache;
 mod recent_rows;
 mod run;
@@ -43,6 +44,7 @@ pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};
 pub use self::order::{are_equal, encode_number};
+pub use self::overlay::{Overlay, PageEntries};
 pub use self::page_cache::PageCache;
 pub use self::recent_rows::RecentRows;
 pub use self::selection::Selection;

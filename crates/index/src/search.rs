@@ -1,7 +1,10 @@
 //! Finding and counting the entries of a selection.
 
+use std::collections::BTreeSet;
+
 use crate::entries::{EntryRange, successor};
 use crate::files::{Files, Result};
+use crate::overlay::PageEntries;
 use crate::selection::Selection;
 use crate::tree::Tree;
 
@@ -20,20 +23,14 @@ pub(crate) struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// The first `limit` entries.
-    pub async fn first(&self, limit: usize) -> Result<Vec<Vec<u8>>> {
-        let mut found = Vec::new();
-        self.visit(|entry| {
-            found.push(entry.to_vec());
-            found.len() < limit
-        })
-        .await?;
-        Ok(found)
+    /// Fills `page` with the first entries, except those of the rows `moved`.
+    pub async fn fill(&self, page: &mut PageEntries, moved: &BTreeSet<&[u8]>) -> Result<()> {
+        self.visit(|entry| moved.contains(self.selection.key_of(entry)) || page.offer(entry)).await
     }
 
-    /// The number of entries. Unless they are filtered, the time does not depend on that number.
-    pub async fn count(&self) -> Result<u64> {
-        let (mut count, range) = (0, &self.selection.range);
+    /// The number of entries plus `change`. Unless they are filtered, it does not visit them.
+    pub async fn count(&self, change: i64) -> Result<u64> {
+        let (mut count, range) = (change, &self.selection.range);
         if self.selection.is_filtered() {
             self.visit(|_| {
                 count += 1;

@@ -6,10 +6,10 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use tidemark_api::Query;
-use tidemark_crdt::{Invalid, Json, RowKey, Text};
+use tidemark_crdt::{Invalid, Json, Row, RowKey, Text};
 
 use crate::definition::{IndexDefinition, push_value};
-use crate::entries::{ABOVE_ALL, EntryRange, starting_with, successor};
+use crate::entries::{ABOVE_ALL, Entries, EntryRange, starting_with, successor};
 
 /// A range of an index's entries, of which only those count whose rows have a key prefix.
 #[derive(Clone, Debug)]
@@ -74,8 +74,20 @@ impl Selection {
 
     /// The row that `entry` stands for, unless the entry is malformed.
     pub fn row_of(&self, entry: &[u8]) -> Option<RowKey> {
-        let key = str::from_utf8(self.definition.split(entry).1).ok()?;
+        let key = str::from_utf8(self.key_of(entry)).ok()?;
         RowKey::new(self.definition.table(), key).ok()
+    }
+
+    pub(crate) fn key_of<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
+        self.definition.split(entry).1
+    }
+
+    /// The entry of the row `key` in the state `row`, if it has one that is selected.
+    pub(crate) fn entry_of(&self, key: &[u8], row: &Row) -> Option<Vec<u8>> {
+        let mut entries = Entries::default();
+        self.definition.add_entry(key, row, 1, &mut entries);
+        let entry = (!entries.is_empty()).then(|| entries.entry(0).to_vec())?;
+        (self.range.contains(&entry) && self.skip_from(&entry).is_none()).then_some(entry)
     }
 
     /// Whether some entries within the range may not count.

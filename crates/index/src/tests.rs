@@ -83,16 +83,26 @@ impl Rig {
         let expected: Vec<_> = expected.into_iter().map(|(key, _)| key.clone()).collect();
 
         let mut query = Query::new("t", "i").from(from).to(to).prefix(prefix);
-        assert_eq!(self.search(&self.selection(&query)).count().await, Ok(expected.len() as u64));
+        assert_eq!(self.search(&self.selection(&query)).count(0).await, Ok(expected.len() as u64));
         let mut found = Vec::new();
         loop {
             let selection = self.selection(&query);
-            let page = self.search(&selection).first(37).await.unwrap();
+            let page = self.first(&selection, 37).await.unwrap();
             found.extend(page.iter().map(|it| selection.row_of(it).unwrap().key().to_owned()));
             let Some(last) = page.last() else { break };
             query.after = Some(selection.cursor_after(last));
         }
         assert_eq!(found, expected);
+    }
+
+    async fn first(
+        &self,
+        selection: &Selection,
+        limit: usize,
+    ) -> Result<BTreeSet<Vec<u8>>, String> {
+        let mut page = crate::Overlay::new(selection, limit).added;
+        self.search(selection).fill(&mut page, &BTreeSet::new()).await?;
+        Ok(page.entries)
     }
 }
 
@@ -145,12 +155,12 @@ async fn the_removed_entries_at_the_front_of_a_queue_are_compacted_away() {
     assert!(Compaction::plan(&rig.tree, &BTreeSet::new(), Policy::FewRuns).is_none());
 
     let all = rig.selection(&Query::new("t", "i"));
-    let front = rig.search(&all).first(1).await.unwrap();
+    let front = rig.first(&all, 1).await.unwrap();
     let range = rig.wasteful_range.lock().take().unwrap();
     rig.compact(Compaction::of_range(&rig.tree, range), usize::MAX).await;
-    assert_eq!(rig.search(&all).first(1).await.unwrap(), front);
+    assert_eq!(rig.first(&all, 1).await.unwrap(), front);
     assert_eq!(*rig.wasteful_range.lock(), None);
-    assert_eq!(rig.search(&all).count().await, Ok(80_000));
+    assert_eq!(rig.search(&all).count(0).await, Ok(80_000));
 }
 
 #[tokio::test]
@@ -165,7 +175,7 @@ async fn any_damaged_byte_of_a_file_is_an_error() {
         let mut damaged = intact.to_vec();
         damaged[at] ^= 1;
         disk.put(key, damaged.into()).await.unwrap();
-        assert!(rig.search(&all).first(1000).await.is_err(), "byte {at}");
+        assert!(rig.first(&all, 1000).await.is_err(), "byte {at}");
     }
 }
 

@@ -6,22 +6,18 @@
 use tidemark_api::Query;
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::RowKey;
-use tidemark_index::{Entries, IndexDefinition, Indexes, Reader, Selection};
+use tidemark_index::{IndexDefinition, Indexes, Overlay, PageEntries, Reader, Selection};
 use tokio::time::{Instant, timeout_at};
 
 use super::page::{Collector, Page};
 use super::pinned::{PinnedRows, ROWS_PER_LOOKUP};
 use super::{RowList, answer, batch_estimate, read_when_fresh};
-use crate::admission::memory::{Priority, charge_or_stop};
+use crate::admission::memory::{Priority, charge_or_stop, refund};
 use crate::index::projected_rows;
 use crate::rows::read_view;
 use crate::shared::Shared;
-use crate::state::{OwnOp, State};
+use crate::state::OwnOp;
 use crate::{Error, ReadResult, Replica, RequestOptions};
-
-/// If the own writes change more bytes of entries than this, and than a build may sort, a query waits
-/// until tides have brought some of them into the index.
-const MAX_OWN_CHANGES: usize = 32 << 20;
 
 impl Replica {
     /// One page of the rows that `query` asks for, at one version.
@@ -95,57 +91,57 @@ impl<'a> Call<'a> {
 
     /// Here and below, `None` means that the query must begin again at a newer version.
     async fn page<R: RowList>(&self) -> Result<Option<ReadResult<Page<R>>>, Error> {
-        let Some((reader, rows, answer)) = self.pin().await? else { return Ok(None) };
-        let entries = self.in_time(reader.first(&self.selection, self.limit + 1)).await?;
-        let wanted = &entries[..entries.len().min(self.limit)];
-        let keys: Vec<_> = wanted.iter().filter_map(|it| self.selection.row_of(it)).collect();
+        let Some((reader, rows, answer)) = self.pin()? else { return Ok(None) };
+        let Some(own) = self.overlay(&rows, self.limit).await? else { return Ok(None) };
+        let PageEntries { entries, has_more, .. } = self.in_time(reader.first(own)).await?;
+        let keys: Vec<_> = entries.iter().filter_map(|it| self.selection.row_of(it)).collect();
 
         let mut collector = Collector::<R>::new(self.limit, self.shared);
         let fetch = rows.visit(self.shared, &keys, &mut collector);
         let Some(has_all) = read_view(self.shared, &rows.view, self.deadline, fetch).await? else {
             return Ok(None);
         };
-        if has_all && collector.len() < wanted.len() {
+        if has_all && collector.len() < entries.len() {
             return Err(Error::NoIndex(reader.discard("it named a row that does not exist")));
         }
-        let (shown, rest) = entries.split_at(collector.len());
-        let last = shown.last().filter(|_| !rest.is_empty());
+        let has_more = has_more || collector.len() < entries.len();
+        let last = entries.iter().take(collector.len()).next_back().filter(|_| has_more);
         let next = last.map(|entry| self.selection.cursor_after(entry));
         Ok(Some(answer.map(|()| Page { next, ..collector.into_page() })))
     }
 
     async fn count(&self) -> Result<Option<ReadResult<u64>>, Error> {
-        let Some((reader, _, answer)) = self.pin().await? else { return Ok(None) };
-        let count = self.in_time(reader.count(&self.selection)).await?;
+        let Some((reader, rows, answer)) = self.pin()? else { return Ok(None) };
+        let Some(own) = self.overlay(&rows, 0).await? else { return Ok(None) };
+        let count = self.in_time(reader.count(own)).await?;
         Ok(Some(answer.map(|()| count)))
     }
 
-    async fn pin(&self) -> Result<Option<Pinned<'a>>, Error> {
-        let (mut reader, rows, answer) = {
-            let state = self.shared.lock();
-            let Some(answer) = answer(self.shared, &state, self.options, ()) else {
-                return Ok(None);
-            };
-            let reader = self.indexes.reader(self.definition, state.header().id());
-            (reader.map_err(Error::NoIndex)?, PinnedRows::new(&state, &self.keys), answer)
-        };
-        let own = read_view(self.shared, &rows.view, self.deadline, self.own_changes(&rows));
-        let Some(own) = own.await? else { return Ok(None) };
-        let Some(own) = own else {
-            let has_moved = |state: &mut State| (state.header().tide > rows.tide).then_some(());
-            self.shared.wait_until(self.deadline, has_moved).await.ok_or(Error::Overloaded)?;
-            return Ok(None);
-        };
-        reader.add(own);
-        Ok(Some((reader, rows, answer)))
+    fn pin(&self) -> Result<Option<Pinned<'a>>, Error> {
+        let state = self.shared.lock();
+        let Some(answer) = answer(self.shared, &state, self.options, ()) else { return Ok(None) };
+        let reader = self.indexes.reader(self.definition, state.header().id());
+        Ok(Some((reader.map_err(Error::NoIndex)?, PinnedRows::new(&state, &self.keys), answer)))
     }
 
-    /// What the own writes among `rows` change in the index, unless that is too much.
-    async fn own_changes(&self, rows: &PinnedRows) -> tidemark_bucket::Result<Option<Entries>> {
+    async fn overlay<'b>(
+        &'b self,
+        rows: &'b PinnedRows,
+        limit: usize,
+    ) -> Result<Option<Overlay<'b>>, Error> {
+        read_view(self.shared, &rows.view, self.deadline, self.own_changes(rows, limit)).await
+    }
+
+    /// What the own writes among `rows` change in a page of `limit` rows, and in the count.
+    async fn own_changes<'b>(
+        &'b self,
+        rows: &'b PinnedRows,
+        limit: usize,
+    ) -> tidemark_bucket::Result<Overlay<'b>> {
         let recent = self.indexes.recent_rows();
         let fields = self.indexes.fields_of(self.definition.table());
         let mut own = rows.own.iter().peekable();
-        let mut changes = Entries::default();
+        let mut changes = Overlay::new(&self.selection, limit);
         while own.peek().is_some() {
             let with_layer = |(key, ops)| (key, OwnOp::layer(ops, rows.tide).projected(&fields));
             let mut layers: Vec<_> = own.by_ref().take(ROWS_PER_LOOKUP).map(with_layer).collect();
@@ -160,18 +156,16 @@ impl<'a> Call<'a> {
                 let mut new = old.clone();
                 new.join(layer, 0);
                 let before = changes.memory();
-                self.definition.add_change(key, &old, &new, &mut changes);
-                if changes.memory() > MAX_OWN_CHANGES.max(self.indexes.sort_memory()) {
-                    return Ok(None);
-                }
-                charge_or_stop(changes.memory() - before).await;
+                changes.change(key, &old, &new);
+                refund(before.saturating_sub(changes.memory()));
+                charge_or_stop(changes.memory().saturating_sub(before)).await;
             }
             // A replica that is behind has many such rows, and its tides must not wait for them.
             if own.peek().is_some() {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(Some(changes))
+        Ok(changes)
     }
 
     async fn in_time<T>(

@@ -1,7 +1,7 @@
 """A cut-off replica fails every query of an index, if its last write changed much of it (I1, P3).
 
 One small write sets `status` in 400 rows that also have an indexed text of 60 kB. `pin` in
-`replica/src/read/query.rs` then waits for a tide, even while none can come, and answers
+`replica/src/read/query.rs` then waited for a tide, even while none could come, and answered
 `overloaded`. Scans still give stale answers. CONTROL=1 changes only 40 rows.
 """
 
