@@ -67,3 +67,31 @@ def test_a_resumed_watch_moves_the_session_to_its_bookmark(
     assert db.session_token is None
     with db.watch("shipments", bookmark=bookmark):
         assert_ahead_of(urls[0], db)
+
+
+def test_the_token_of_a_session_that_only_watches_does_not_grow(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    urls = cluster.start(5)
+    db = connect(urls)
+    with db.watch("shipments") as watch:
+        for replica, url in enumerate(urls):
+            # The first row waits for the watch to arrive. The second is shown ahead of its tide.
+            for key in f"A{replica}", f"B{replica}":
+                with Client(url) as writer:
+                    writer.write([RowId("shipments", key).incr("scans")])
+                next(event for event in watch if isinstance(event, Change) and event.key == key)
+            assert db.session_token == str(watch.bookmark).partition(".")[2]
+            cluster.kill(replica)
+
+
+def test_an_old_bookmark_does_not_move_the_session_back(
+    urls: list[str], connect: type[Client]
+) -> None:
+    db = connect(urls[1])
+    with db.watch("shipments") as watch:
+        bookmark = watch.bookmark
+    db.write([ROW.delete()])
+    after_write = db.session_token
+    with db.watch("shipments", bookmark=bookmark):
+        assert after_write in str(db.session_token).split(".")

@@ -25,6 +25,8 @@ interface Connection {
   readonly parser: EventParser;
   readonly replica: Replica;
   readonly openedAt: number;
+  /** The session's token that the replica has caught up with. */
+  readonly sent: string | undefined;
 }
 
 /**
@@ -143,9 +145,10 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
     const order = last && this.fleet.replicas.orderFrom(last.replica, 1);
     const from = { ...this.options, bookmark: this.#bookmark, signal };
     const call = calls.watch<Exchange>(this.table, from);
+    const sent = this.session.token;
     const { value: stream, replica } = await this.fleet.send(call, this.session, order);
     const parser = new EventParser(this.options.rows ?? true);
-    this.#connection = { stream, parser, replica, openedAt: performance.now() };
+    this.#connection = { stream, parser, replica, openedAt: performance.now(), sent };
     if (signal.aborted) stream.close();
   }
 
@@ -201,11 +204,20 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
     if (message) this.#advanceSession(message);
   }
 
-  /** A bookmark ends with a token for all that the stream has shown. */
-  #advanceSession({ bookmark = "" }: Message | WatchOptions): void {
-    const dot = bookmark.indexOf(".");
-    if (dot >= 0) this.session.advance(undefined, bookmark.slice(dot + 1));
+  /**
+   * A resumed stream first repeats its bookmark's token. Any other is from its replica, and covers
+   * both that token and the one that the request had.
+   */
+  #advanceSession({ bookmark }: Message | WatchOptions): void {
+    const [token, previous] = [tokenOf(bookmark), tokenOf(this.#bookmark)];
+    const covered = [this.#connection?.sent, previous].filter(Boolean).join(".");
+    if (token) this.session.advance(token === previous ? undefined : covered, token);
   }
+}
+
+/** A bookmark ends with a token for all that the stream has shown. */
+function tokenOf(bookmark: string | undefined): string | undefined {
+  return bookmark?.split(".")[1];
 }
 
 /** The message's event, if that shows a row at a version which lacks some of `token`. */

@@ -49,14 +49,19 @@ impl Reader {
     }
 
     /// Starts to read the first outdated rows. `pending` must not change before [`Self::finish`].
-    pub fn start(&mut self, client: Client, pending: &VecDeque<Pending>) {
+    pub fn start(
+        &mut self,
+        client: Client,
+        pending: &VecDeque<Pending>,
+        advance_session: impl Fn(&str),
+    ) {
         let token = client.session_token();
         let outdated = (pending.iter().enumerate())
             .filter_map(|(index, it)| Some((index, it.outdated_row(token.as_deref())?)));
         let (indexes, rows): (Vec<_>, _) = outdated.take(self.limit()).unzip();
         // The answer replaces the events, so it must not be older than any of them.
         for id in indexes.iter().filter_map(|&index| pending[index].id.as_deref()) {
-            client.session.advance_to_bookmark(id);
+            advance_session(id);
         }
         self.reading.spawn(read(client, indexes, rows));
         self.events_since_read = 0;

@@ -39,11 +39,16 @@ impl Session {
         });
     }
 
-    /// Notes the `id` of a watch's message, which ends with a token.
-    pub fn advance_to_bookmark(&self, bookmark: &str) {
-        if let Some((_, token)) = bookmark.split_once('.') {
-            self.advance(None, token);
-        }
+    /// Notes the `id` of a watch's message, which comes after the `bookmark` in a stream that was
+    /// asked for with the token `sent`.
+    ///
+    /// Both end with a token. A resumed stream first repeats that of its bookmark. Any other is from
+    /// its replica, and covers both that token and `sent`.
+    pub fn advance_to_id(&self, sent: Option<&str>, bookmark: Option<&str>, id: &str) {
+        let Some((_, token)) = id.split_once('.') else { return };
+        let previous = bookmark.and_then(|it| Some(it.split_once('.')?.1));
+        let covered = Vec::from_iter(sent.into_iter().chain(previous)).join(".");
+        self.advance((previous != Some(token)).then_some(&covered), token);
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<String>> {

@@ -81,11 +81,13 @@ pub struct Watch {
     subscription: Arc<Subscription>,
     bookmark: Option<String>,
     connection: Option<Connection>,
+    /// The session's token that the latest connection's replica has caught up with.
+    sent: Option<String>,
     /// Where the next search for a replica starts: after the one that last had the watch.
     next_replica: usize,
     /// The search for a replica, if one is under way. It is a task of its own, or a caller who
     /// keeps cancelling `next` would restart it each time, and never get past a paused replica.
-    connecting: JoinSet<Result<(Connection, Option<String>), Error>>,
+    connecting: JoinSet<Result<Connected, Error>>,
     next_connect: Instant,
     /// The messages after the bookmark that have been taken from the connection.
     pending: VecDeque<Pending>,
@@ -141,6 +143,16 @@ struct Connection {
     heartbeat_deadline: Option<Instant>,
 }
 
+/// The result of a search for a replica.
+#[derive(Debug)]
+struct Connected {
+    connection: Connection,
+    /// The session's token in the request.
+    sent: Option<String>,
+    /// For a watch without a bookmark, the stream's first `id`, which says where it began.
+    start: Option<String>,
+}
+
 impl Watch {
     pub(crate) async fn open(
         client: &Client,
@@ -175,6 +187,7 @@ impl Watch {
             }),
             bookmark: bookmark.map(Into::into),
             connection: None,
+            sent: None,
             connecting: JoinSet::new(),
             next_connect: Instant::now(),
             pending: VecDeque::new(),
@@ -244,7 +257,9 @@ impl Watch {
             && timeout_at(deadline, self.receive()).await == Ok(true)
         {}
         let Subscription { fleet, session, .. } = &*self.subscription;
-        self.reader.start(Client { fleet: fleet.clone(), session: session.clone() }, &self.pending);
+        let client = Client { fleet: fleet.clone(), session: session.clone() };
+        let (sent, bookmark) = (self.sent.as_deref(), self.bookmark.as_deref());
+        self.reader.start(client, &self.pending, |id| session.advance_to_id(sent, bookmark, id));
     }
 
     fn decode_event(&self, message: &Message) -> Option<Event> {
@@ -277,8 +292,8 @@ impl Watch {
         }
         let ended = self.connecting.join_next().await.expect("a search is under way");
         let stopped = |why| Error::Usage(format!("the search for a replica was stopped: {why}"));
-        let (connection, start) = ended.map_err(stopped)??;
-        self.connection = Some(connection);
+        let Connected { connection, sent, start } = ended.map_err(stopped)??;
+        (self.connection, self.sent) = (Some(connection), sent);
         self.move_to(start);
         Ok(())
     }
@@ -286,22 +301,19 @@ impl Watch {
     /// Moves the bookmark, and with it the session, if a message had an `id`.
     fn move_to(&mut self, id: Option<String>) {
         if let Some(id) = id {
-            self.subscription.session.advance_to_bookmark(&id);
+            let (sent, bookmark) = (self.sent.as_deref(), self.bookmark.as_deref());
+            self.subscription.session.advance_to_id(sent, bookmark, &id);
             self.bookmark = Some(id);
         }
     }
 }
 
 impl Subscription {
-    /// Finds a replica that takes the watch, from `bookmark` or else from now. In that case it also
-    /// returns the stream's first `id`, which says where the watch began.
-    async fn connect(
-        &self,
-        first: usize,
-        bookmark: Option<&str>,
-    ) -> Result<(Connection, Option<String>), Error> {
+    /// Finds a replica that takes the watch, from `bookmark` or else from now.
+    async fn connect(&self, first: usize, bookmark: Option<&str>) -> Result<Connected, Error> {
         let attempt = |attempt| {
-            let request = Attempt::stream(attempt, &self.path, self.session.token().as_deref());
+            let sent = self.session.token();
+            let request = Attempt::stream(attempt, &self.path, sent.as_deref());
             let mut request = request.query(&[("prefix", &self.prefix)]);
             if self.content == Content::Keys {
                 request = request.query(&[("rows", "false")]);
@@ -325,7 +337,7 @@ impl Subscription {
                     let ended = || attempt.broken(&io::Error::from(io::ErrorKind::UnexpectedEof));
                     start = connection.next_message().await.ok_or_else(ended)?.id;
                 }
-                Ok((connection, start))
+                Ok(Connected { connection, sent, start })
             }
         };
         let rounds = self.fleet.begin(Some(first), Access::Read, ExpectedLatency::Slow);

@@ -36,6 +36,11 @@ class Message:
     was_read_again: bool = False
 
 
+def _token_of(bookmark: str | None) -> str:
+    """A bookmark ends with a token for all that the stream has shown."""
+    return (bookmark or "").partition(".")[2]
+
+
 class WatchCursor:
     """Turns bytes into events, knows where to resume, and moves its client's session."""
 
@@ -61,6 +66,8 @@ class WatchCursor:
         self._start_by = time.monotonic() + fleet.retry_for
         self._origin: Origin | None = None
         self._connected_at = 0.0
+        # The session's token that the stream's replica has caught up with.
+        self._sent: str | None = None
         self._partial_line = bytearray()
         self._fields: dict[bytes, bytes] = {}
         self._messages: deque[Message] = deque()
@@ -78,7 +85,9 @@ class WatchCursor:
             yield max(0.0, self._connected_at + MIN_RECONNECT_INTERVAL - time.monotonic())
         call = _calls.watch(self._table, self._prefix, self.bookmark, self._rows, self._shard)
         self._partial_line, self._fields, self._messages = bytearray(), {}, deque()
+        sent = self.session.token
         response = yield from self._fleet.plan(call, self.session, first)
+        self._sent = sent
         self._origin, self._connected_at = response.request.origin, time.monotonic()
         # No event tells of what lies before the bookmark, so the session's reads must have it. This
         # waits until a replica has accepted the bookmark, since a bad one would fail every call.
@@ -167,9 +176,12 @@ class WatchCursor:
         return message.event
 
     def _advance_session(self, message: Message) -> None:
-        # A bookmark ends with a token for all that the stream has shown.
-        if token := (message.bookmark or "").partition(".")[2]:
-            self.session.advance(None, token)
+        # A resumed stream first repeats its bookmark's token. Any other is from its replica, and
+        # covers both that token and the one that the request had.
+        token, previous = _token_of(message.bookmark), _token_of(self.bookmark)
+        if token:
+            covered = ".".join(filter(None, (self._sent, previous)))
+            self.session.advance(None if token == previous else covered, token)
 
     def _take_line(self, line: bytes) -> None:
         if line:

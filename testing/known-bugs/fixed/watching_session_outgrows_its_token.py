@@ -5,7 +5,7 @@ After about 400 it has 16 KiB. Then Python's `session()` fails, and in Rust read
 Here the replicas restart in turn behind one address.
 
 Cause: `_covering` in Python's _session.py, and `covering` in the other libraries, keep a token for
-every log, however long ago a tide has covered it. Only the answer to a call replaces them.
+every log, however long ago a tide has covered it. Only the answer to a call replaced them.
 CONTROL=1 makes one read now and then.
 """
 
