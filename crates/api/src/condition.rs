@@ -6,9 +6,9 @@ use std::marker::PhantomData;
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text, TideNo};
+use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text, TideNo, limits};
 
-use crate::op::present;
+use crate::{list_of_up_to, present};
 
 /// A condition as the HTTP API encodes it. [`parse_conditions`] checks it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -165,7 +165,8 @@ impl<'de, R: Deserialize<'de>> Deserialize<'de> for IfExists<R> {
             }
 
             fn visit_seq<A: SeqAccess<'de>>(self, rows: A) -> Result<Self::Value, A::Error> {
-                Vec::deserialize(SeqAccessDeserializer::new(rows)).map(IfExists::Rows)
+                list_of_up_to::<{ limits::OPS }, _, _>(SeqAccessDeserializer::new(rows))
+                    .map(IfExists::Rows)
             }
         }
 

@@ -11,6 +11,7 @@
 mod condition;
 mod connection;
 mod error;
+mod list;
 mod op;
 mod pull;
 mod query;
@@ -19,6 +20,7 @@ mod value;
 pub use condition::{IfExists, JsonCondition, JsonRow, parse_conditions};
 pub use connection::{CONNECTION_HEADER, connection_id};
 pub use error::{ApiError, Code, FalseCondition, Outcome, how_to_read_large_row};
+pub use list::list_of_up_to;
 pub use op::{JsonOp, OpKind, parse_batch, present};
 pub use pull::Pull;
 pub use query::Query;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidemark_crdt::{Invalid, Json, RowKey, Text, check_name, limits};
 
-use crate::to_json;
+use crate::{list_of_up_to, to_json};
 
 const DEFAULT_LIMIT: usize = 100;
 
@@ -24,7 +24,7 @@ pub struct Query {
     /// The index's name within the table.
     pub index: Text,
     /// The values of the index's leading fields.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "list_of_up_to::<{ Query::MAX_FIELDS }, _, _>")]
     pub equals: Vec<Json>,
     /// The lowest value of the next field.
     pub from: Option<Json>,
@@ -46,6 +46,9 @@ pub struct Query {
 }
 
 impl Query {
+    /// The most fields of an index. This bounds the size of an entry, and so of a cursor.
+    pub const MAX_FIELDS: usize = 16;
+
     /// Every row in the index `index` of `table`.
     pub fn new(table: &str, index: &str) -> Self {
         let (table, index) = (table.into(), index.into());

@@ -13,8 +13,7 @@ use tidemark_crdt::{Invalid, Json, Row, RowKey, Text, check_name};
 use crate::entries::Entries;
 use crate::order;
 
-/// This bounds the size of an entry, and so of a cursor.
-const MAX_FIELDS: usize = 16;
+const MAX_FIELDS: usize = tidemark_api::Query::MAX_FIELDS;
 
 /// An index over some registers of a table's rows. As text it is `TABLE.NAME=FIELD[,FIELD…]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

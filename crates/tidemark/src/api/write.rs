@@ -1,10 +1,10 @@
 //! `POST /v1/write`
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidemark_access::AuditLog;
 use tidemark_api::{
-    Code, FalseCondition, IfExists, JsonCondition, JsonOp, JsonRow, Outcome, parse_batch,
-    parse_conditions, present,
+    Code, FalseCondition, IfExists, JsonCondition, JsonOp, JsonRow, Outcome, list_of_up_to,
+    parse_batch, parse_conditions,
 };
 use tidemark_crdt::{Batch, Invalid, Position, WriteKey, limits};
 use tidemark_replica::{
@@ -29,11 +29,12 @@ const MAX_SMALL_WRITE: usize = 4 << 10;
 struct WriteRequest {
     /// A write may not both delete a row and change it.
     #[schema(value_type = Vec<schema::Op>, min_items = 1, max_items = 1000)]
+    #[serde(deserialize_with = "list_of_up_to::<{ limits::OPS }, _, _>")]
     ops: Vec<Object<JsonOp>>,
     /// Save the write only if all of these hold. Such writes are linearizable across regions, as
     /// long as no write without `if` changes what they test or change. One may test and change 16
     /// rows in all, and cannot also have `if_exists`.
-    #[serde(rename = "if", default, deserialize_with = "present")]
+    #[serde(rename = "if", default, deserialize_with = "conditions")]
     #[schema(value_type = Vec<schema::Condition>, required = false, min_items = 1, max_items = 16)]
     conditions: Option<Vec<Object<JsonCondition>>>,
     /// Refuse the write unless every row it names exists, so that it cannot re-create one. A list
@@ -41,6 +42,12 @@ struct WriteRequest {
     #[serde(default)]
     #[schema(inline, value_type = schema::IfExists)]
     if_exists: IfExists<Object<JsonRow>>,
+}
+
+fn conditions<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<Vec<Object<JsonCondition>>>, D::Error> {
+    list_of_up_to::<{ limits::CONDITIONS }, _, _>(from).map(Some)
 }
 
 impl WriteRequest {

@@ -1,6 +1,7 @@
 //! Reading many rows at one version.
 
 use serde::{Deserialize, Serialize};
+use tidemark_api::list_of_up_to;
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
 use tidemark_http::{Problem, Response};
 use tidemark_replica::{Pull, Replica, RequestKind, RequestOptions};
@@ -21,6 +22,7 @@ const MAX_READ_REQUEST_SIZE: usize = 8 << 20;
 #[serde(deny_unknown_fields)]
 struct ReadRequest {
     #[schema(value_type = Vec<RowName>, max_items = 1000)]
+    #[serde(deserialize_with = "list_of_up_to::<{ limits::ROWS }, _, _>")]
     rows: Vec<Object<RowName>>,
     /// Wait for nothing: neither for rows, nor for a pull, nor for the session.
     #[serde(default)]
@@ -98,10 +100,6 @@ async fn read_uncached(
 }
 
 fn keys(rows: &[Object<RowName>]) -> Result<Vec<RowKey>, Problem> {
-    if rows.len() > limits::ROWS {
-        let (most, has) = (limits::ROWS, rows.len());
-        return Err(Problem::invalid(format!("a read takes up to {most} rows, not {has}")));
-    }
     let key = |(index, Object(name)): (usize, &Object<RowName>)| {
         RowKey::new(&name.table, &name.key)
             .map_err(|why| Problem::invalid(format!("rows[{index}]: {why}")))
