@@ -51,7 +51,12 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    // A server may be told to reload before it can catch that signal.
+    process::hold_hangups();
     let Cli { command, logs } = Cli::parse();
+    if !matches!(command, Command::Replica(_) | Command::Compactor(_)) {
+        process::release_hangups();
+    }
     // The many processes of a trial would log their every step.
     logs.install(if matches!(command, Command::Check(_)) { "warn" } else { "info" });
     process::raise_open_file_limit();
