@@ -208,3 +208,32 @@ def test_a_replica_that_is_cut_off_gets_no_reads_while_another_is_fresh(cluster,
         with balancer.connect(source) as connection:
             assert call(connection, READ)[1]["row"]
             assert call(connection, *QUERY)[1]["rows"]
+
+
+@pytest.mark.parametrize("parameters", ["", "?timeout_ms=1000"])
+def test_a_read_or_a_query_leaves_a_replica_that_has_just_been_paused(cluster, spawn, parameters):
+    cluster.flags.update({f"replica-{number}": INDEX for number in range(3)})
+    balancer = Balancer(cluster, spawn)
+    for url in cluster.urls:
+        wait_for_index(url)
+
+    def status(source, path, body=None):
+        with balancer.connect(source) as connection:
+            connection.timeout = 30
+            return call(connection, path + parameters, body)[0]
+
+    cluster.pause(0)
+    with ThreadPoolExecutor(len(SOURCES) + 1) as threads:
+        calls = [threads.submit(status, source, "/v1/tables/t/rows") for source in SOURCES]
+        calls.append(threads.submit(status, SOURCES[0], "/v1/query", QUERY[1]))
+    assert {it.result() for it in calls} == {200}
+
+
+@pytest.mark.xfail(strict=True, reason="HAProxy can repeat only a request that fits in its buffer")
+def test_a_large_query_reaches_the_only_replica_with_the_index(cluster, spawn):
+    cluster.flags["replica-1"] = INDEX
+    balancer = Balancer(cluster, spawn)
+    wait_for_index(cluster.urls[1])
+    query = json.dumps({"table": "t", "index": "by_depot", "equals": ["x" * 40_000]})
+    with balancer.connect() as connection:
+        assert call(connection, QUERY[0], query)[0] == 200
