@@ -200,8 +200,8 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
 
   #takeMessage(): void {
     const message = this.#messages.shift();
-    this.#bookmark = message?.bookmark ?? this.#bookmark;
     if (message) this.#advanceSession(message);
+    this.#bookmark = message?.bookmark ?? this.#bookmark;
   }
 
   /**
