@@ -10,7 +10,7 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
-from rig import Rig, premise, until, verdict
+from rig import Rig, call, premise, until, verdict
 
 rig = Rig("none", limit=120)
 rig.init()
@@ -31,7 +31,7 @@ def is_killed(node):
     node.process.send_signal(signal.SIGHUP)
 
     def is_decided():
-        return node.process.poll() is not None or node.api("GET", "/healthz")[0] == 200
+        return node.process.poll() is not None or call(node.port, "GET", "/healthz")[0] == 200
 
     premise(until(is_decided, 30), "the server starts or ends")
     return node.process.poll() is not None

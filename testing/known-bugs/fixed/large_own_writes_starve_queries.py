@@ -55,7 +55,8 @@ stop = threading.Event()
 writer = threading.Thread(target=keep_moving, daemon=True)
 writer.start()
 save(move(KEYS, 0))
-answers = [count(), two_pages()]
+# The rows may move between two pages.
+answers = [count(), two_pages()[:3]]
 stop.set()
 writer.join()
 
@@ -66,5 +67,6 @@ save(move(KEYS[::2], "done"))
 rig.fault("a", cut="drop")
 answers += [count(equals=["open"]), count(equals=["done"], prefix="1")]
 answers += [two_pages(equals=["open"]), two_pages(), two_pages(prefix="99")]
-expected = [1000, KEYS[:6], 500, 50, KEYS[1:12:2], KEYS[:12:2], [*KEYS[990::2], "991"]]
+answers.append(len(ask(equals=["done"], limit=1000).get("rows", [])))
+expected = [1000, KEYS[:3], 500, 50, KEYS[1:12:2], KEYS[:12:2], [*KEYS[990::2], "991"], 500]
 verdict(answers != expected, f"the answers are {answers}")

@@ -165,7 +165,8 @@ async fn backlogs_leave_the_memory_that_a_read_needs() {
     let (prefix, options) = (RowKey::prefix("t", "").unwrap(), RequestOptions::default());
     let mut stalled = Vec::new();
     for _ in 0..40 {
-        let mut watch = replica.watch_keys(prefix.clone(), Some(bookmark), &options).await.unwrap();
+        let mut watch =
+            replica.watch_keys(prefix.clone(), Some(bookmark.clone()), &options).await.unwrap();
         while !matches!(watch.next().await.unwrap(), Event::Key { .. }) {}
         stalled.push(watch);
     }

@@ -4,15 +4,15 @@
 //! requests wait in its own queue, and delay no other token.
 //!
 //! An answer may be larger than half of the pool. It then counts as half, so that other tokens keep
-//! theirs, and only one such answer exists at a time.
+//! theirs, and only one such answer exists at a time. Tokens take turns at that.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::pool::{Pool, Share};
+use super::turns::{Turn, Turns, while_in_use};
 use crate::Caller;
 
 #[derive(Debug)]
@@ -21,8 +21,8 @@ pub(super) struct FairPool {
     half: usize,
     /// The quotas of the tokens that hold memory, or wait for it.
     quotas: Mutex<BTreeMap<Caller, Weak<Pool>>>,
-    /// One permit, for the answer that is larger than it counts as.
-    oversize: Arc<Semaphore>,
+    /// For the one answer that is larger than it counts as.
+    oversize: Turns,
 }
 
 /// Some bytes of a [`FairPool`]. Dropping the share releases them.
@@ -30,8 +30,8 @@ pub(super) struct FairPool {
 pub(super) struct FairShare {
     pool: Arc<FairPool>,
     common: Share,
-    quota: Option<Share>,
-    oversize: Option<OwnedSemaphorePermit>,
+    quota: Option<(Caller, Share)>,
+    oversize: Option<Turn>,
 }
 
 impl FairPool {
@@ -40,7 +40,7 @@ impl FairPool {
             common: Pool::new(capacity),
             half: capacity / 2,
             quotas: Mutex::default(),
-            oversize: Arc::new(Semaphore::new(1)),
+            oversize: Turns::default(),
         })
     }
 
@@ -63,10 +63,10 @@ impl FairPool {
         let (mut counted, mut quota, mut oversize) = (bytes, None, None);
         if let Some(caller) = caller {
             counted = bytes.min(self.half);
-            quota = Some(self.quota_of(caller).try_take(counted)?);
-        }
-        if counted < bytes {
-            oversize = Some(self.oversize.clone().try_acquire_owned().ok()?);
+            if counted < bytes {
+                oversize = Some(self.oversize.try_take(caller)?);
+            }
+            quota = Some((caller, self.quota_of(caller).try_take(counted)?));
         }
         let common = self.common.try_take(counted)?;
         Some(FairShare { pool: self.clone(), common, quota, oversize })
@@ -77,22 +77,22 @@ impl FairPool {
         let (mut counted, mut quota, mut oversize) = (bytes, None, None);
         if let Some(caller) = caller {
             counted = bytes.min(self.half);
-            quota = Some(self.quota_of(caller).take(counted).await);
-        }
-        if counted < bytes {
-            oversize = self.oversize.clone().acquire_owned().await.ok();
+            if counted < bytes {
+                oversize = Some(self.oversize.take(caller).await);
+            }
+            quota = Some((caller, self.quota_of(caller).take(counted).await));
         }
         FairShare { pool: self.clone(), common: self.common.take(counted).await, quota, oversize }
     }
 
+    /// Whether `bytes` must wait for the turns of other tokens, and for none of its own token.
+    pub fn waits_for_other_tokens(&self, caller: Option<Caller>, bytes: usize) -> bool {
+        bytes > self.half && caller.is_some_and(|it| self.oversize.only_others_are_ahead(it))
+    }
+
     fn quota_of(&self, caller: Caller) -> Arc<Pool> {
-        let mut quotas = self.quotas.lock();
-        quotas.get(&caller).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let quota = Pool::quota(if caller.must_share { self.half } else { 2 * self.half });
-            quotas.retain(|_, quota| quota.strong_count() > 0);
-            quotas.insert(caller, Arc::downgrade(&quota));
-            quota
-        })
+        let new = || Pool::quota(if caller.must_share { self.half } else { 2 * self.half });
+        while_in_use(&mut self.quotas.lock(), caller, new)
     }
 }
 
@@ -107,17 +107,17 @@ impl FairShare {
 
     /// Makes the share cover `bytes`, ahead of the queues. Returns false if there is no room.
     pub fn resize(&mut self, bytes: usize) -> bool {
-        let Some(quota) = &mut self.quota else { return self.common.resize(bytes) };
-        let (counted, mut new_permit) = (bytes.min(self.pool.half), None);
+        let Some((caller, quota)) = &mut self.quota else { return self.common.resize(bytes) };
+        let (counted, mut new_turn) = (bytes.min(self.pool.half), None);
         if counted < bytes && self.oversize.is_none() {
-            let Ok(permit) = self.pool.oversize.clone().try_acquire_owned() else { return false };
-            new_permit = Some(permit);
+            let Some(turn) = self.pool.oversize.try_take(*caller) else { return false };
+            new_turn = Some(turn);
         }
         if !(quota.resize(counted) && self.common.resize(counted)) {
             quota.resize(self.common.size());
             return false;
         }
-        self.oversize = self.oversize.take().or(new_permit).filter(|_| counted < bytes);
+        self.oversize = self.oversize.take().or(new_turn).filter(|_| counted < bytes);
         true
     }
 }

@@ -24,7 +24,9 @@
 mod fair_pool;
 mod meter;
 mod pool;
+mod turns;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,8 +122,8 @@ impl AnswerBudget {
         Reservation { budget: self.clone(), priority, caller: Caller::current(), held: None }
     }
 
-    /// Reserves `bytes`. Waits in a FIFO queue, for at most [`WAIT_TIMEOUT`] and not beyond
-    /// `deadline`.
+    /// Reserves `bytes`. Waits in a FIFO queue, not beyond `deadline`, and for at most
+    /// [`WAIT_TIMEOUT`] unless it waits for the turns of other tokens.
     pub(crate) async fn reserve(
         self: &Arc<Self>,
         bytes: usize,
@@ -132,18 +134,34 @@ impl AnswerBudget {
         if reservation.resize(bytes) {
             return Ok(reservation);
         }
-        let deadline = deadline.min(Instant::now() + WAIT_TIMEOUT);
         // Boxed, so that a read which does not wait does not carry the state of the wait.
-        let Ok(share) = Box::pin(timeout_at(deadline, self.wait_for(bytes, priority))).await else {
-            *self.last_refusal.lock() = Some(Instant::now());
-            return Err(Error::Overloaded);
-        };
-        reservation.held = Some(share);
+        reservation.held = Some(Box::pin(self.wait_until(bytes, priority, deadline)).await?);
         Ok(reservation)
     }
 
-    async fn wait_for(&self, bytes: usize, priority: Priority) -> FairShare {
+    async fn wait_until(
+        &self,
+        bytes: usize,
+        priority: Priority,
+        deadline: Instant,
+    ) -> Result<FairShare, Error> {
         let pool = if self.is_small(bytes, priority) { &self.small } else { &self.general };
+        let keeps_its_place = pool.waits_for_other_tokens(Caller::current(), bytes);
+        let mut share = pin!(self.wait_for(pool, bytes, priority));
+        loop {
+            let until = deadline.min(Instant::now() + WAIT_TIMEOUT);
+            if let Ok(share) = timeout_at(until, &mut share).await {
+                return Ok(share);
+            }
+            // This also limits the time that the clients ahead have to read their answers.
+            *self.last_refusal.lock() = Some(Instant::now());
+            if !keeps_its_place || until == deadline {
+                return Err(Error::Overloaded);
+            }
+        }
+    }
+
+    async fn wait_for(&self, pool: &Arc<FairPool>, bytes: usize, priority: Priority) -> FairShare {
         let caller = Caller::current();
         // It does not queue for the small part, where it would keep small requests waiting.
         let spare_room = async {
@@ -230,6 +248,28 @@ mod tests {
 
         drop((huge, rest, small));
         assert_eq!(budget.used(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_huge_answer_waits_for_only_one_of_another_token() {
+        let (budget, deadline) = (AnswerBudget::new(64 << 20), Instant::now() + 20 * WAIT_TIMEOUT);
+        let take = |token, bytes| {
+            let caller = Some(Caller { token, must_share: true });
+            Caller::run(caller, budget.reserve(bytes, Priority::Request, deadline))
+        };
+        let first = take(1, 30 * MIB).await.unwrap();
+        let hold = async {
+            sleep(10 * WAIT_TIMEOUT).await;
+            assert!(budget.is_exhausted());
+            assert!(take(2, 5 * MIB).await.is_ok(), "the wait must not hold its token's quota");
+            drop(first);
+        };
+        let again = async {
+            sleep(WAIT_TIMEOUT * 19 / 2).await;
+            take(1, 30 * MIB).await
+        };
+        let (other, again, ()) = tokio::join!(take(2, 30 * MIB), again, hold);
+        assert!(other.is_ok() && again.is_err());
     }
 
     #[tokio::test(start_paused = true)]
