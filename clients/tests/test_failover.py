@@ -254,3 +254,16 @@ def test_failing_fast_still_settles_a_write_in_doubt(
     threading.Timer(5, cluster.resume, [0]).start()
     db.write([S1.incr("scans")])
     assert scans(connect(cluster.urls)) == 1
+
+
+def test_an_attempt_ends_with_retry_for(
+    cluster: Cluster, connect: type[Client], request: pytest.FixtureRequest
+) -> None:
+    if request.node.callspec.id == "rust":
+        request.applymarker(pytest.mark.xfail(strict=True, reason="it finishes its attempt"))
+    db = connect(cluster.start(1), timeout=10, retry_for=1)
+    cluster.pause(0)
+    began = time.monotonic()
+    with pytest.raises(ReadFailed):
+        db.tables()
+    assert time.monotonic() - began < 8
