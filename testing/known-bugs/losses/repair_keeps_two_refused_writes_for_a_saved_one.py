@@ -1,0 +1,46 @@
+"""`repair` of lost tides keeps two refused writes in place of one that was saved (D1, D2).
+
+An unlimited token and two customers send the same increment under one key at once. The first is
+saved, so the others get `key_reused`. `Counted` (admin/src/repair/proposals.rs) lets a customer's
+attempt stand for the saved one, but that does not exclude the other customer's.
+CONTROL=1 has only one customer.
+"""
+
+from _faults import CONTROL, restart_fleet, settle, start_gatherer, strong_rows, tides_and_copies
+from losing import in_background, kill_all, lose, repair
+from rig import Rig, op, premise, until, verdict
+
+ROOT, ACME, BOLT = (digit * 32 for digit in "123")
+
+
+def tide():
+    return near.get("before")[1].get("version", {}).get("tide", 0)
+
+
+def send(replica, token):
+    headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": "order-17"}
+    body, path = {"ops": [op("incr", "stock", "n", by=1)]}, "/v1/write?timeout_ms=25000"
+    return in_background(lambda: replica.api("POST", path, body, 30, headers)[0])
+
+
+rig = Rig(limit=240)
+rig.init("--snapshot-every=10m")
+start_gatherer(rig)
+(file := rig.folder / "tokens").write_text(f"write {ACME} table=t,a\nwrite {BOLT} table=t,b\n")
+far = rig.replica("far", "sydney", f"--token-file={file}").ready(60)
+near = rig.replica("near").ready(60)
+settle(near)
+first = premise(until(tide, 30), "a read") + 1
+sent = [send(near, ROOT), send(far, ACME), *([] if CONTROL else [send(far, BOLT)])]
+saved, *refused = (wait() for wait in sent)
+premise(saved == 200 and set(refused) == {422}, "only the unlimited token's write is saved")
+last = premise(until(tide, 30), "a read") + 12
+premise(until(lambda: tide() > last + 2, 60), "later tides follow")
+kill_all(rig)
+lose(rig, *tides_and_copies(rig, first, last))
+premise(repair(rig).returncode == 0, "the repair succeeds")
+
+new = restart_fleet(rig)[1]
+premise(strong_rows(new), "a strong read after the repair")
+after = new.count("stock")
+verdict(after != 1, f"one increment was saved, and the counter is {after} after the repair")
