@@ -1,7 +1,6 @@
 //! `gs://` URLs, on an imitation of Google's store that allows one change a second to each key.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -10,9 +9,9 @@ use object_store::gcp::GoogleCloudStorageBuilder;
 use tidemark_acceptance::{Kind, Store, succeed};
 use tidemark_bucket::{Bucket, Env, ObjectKey};
 use tidemark_lab::cluster::{Cluster, ClusterConfig};
-use tidemark_lab::torture::{mixed, scenarios, within};
+use tidemark_lab::torture::scenarios;
 
-use crate::{acquire_permit, config_for};
+use crate::{acquire_permit, cluster_on};
 
 /// `object_store` would otherwise hide each 429, which it does not in the program.
 fn connect_without_retries(store: &Store) -> Result<Bucket> {
@@ -57,15 +56,7 @@ async fn a_busy_key_delays_a_write_and_is_not_taken_for_throttling() -> Result<(
 async fn carries_changes_to_every_region_while_history_is_swept() -> Result<()> {
     let _turn = acquire_permit().await;
     let store = Store::start(Kind::Google).await?;
-    let external = Some(store.database("db"));
-    let cluster = mixed(ClusterConfig { external, ..config_for(&[Kind::Google]) })?;
-    cluster.init().await?;
-    // A new fleet that starts all at once has the known bug `limited_key_causes_takeovers`.
-    cluster.start_all(cluster.compactors().take(1)).await?;
-    let gatherer = async || cluster.compactor_that_is("gathering").await.context("nobody gathers");
-    within(Duration::from_secs(20), gatherer).await?;
-    cluster.start_all(cluster.compactors().skip(1).chain(cluster.replicas())).await?;
-    println!("{}", scenarios::end_to_end(&cluster).await?);
+    println!("{}", scenarios::end_to_end(&cluster_on(&store).await?).await?);
     Ok(())
 }
 

@@ -177,12 +177,8 @@ fn check_no_corruption(test: &TestRun<'_>) {
 /// A cluster whose database retires, folds and sweeps within seconds, so that a short run sees
 /// much of all three.
 pub fn short_intervals() -> ClusterConfig {
-    ClusterConfig { init: intervals_with_snapshot_every("1s"), ..ClusterConfig::default() }
-}
-
-/// The flags of `init` for [`short_intervals`], with this time between two snapshots.
-pub fn intervals_with_snapshot_every(interval: &str) -> Extras {
-    Extras::args(["--retire-after", "5s", "--snapshot-every", interval, "--keep", "2s"])
+    let init = Extras::args(["--retire-after", "5s", "--snapshot-every", "1s", "--keep", "2s"]);
+    ClusterConfig { init, ..ClusterConfig::default() }
 }
 
 /// Starts a [`mixed`] cluster.
