@@ -7,9 +7,10 @@
 //! - `freshness` says how new the last tide is known to be. No I/O.
 //! - `checks` finds out why a slot is free, and restores what is lost.
 //!
-//! `catch_up` and `probes` decide on extra requests. `home_checks`, `loss_watch`, `recheck`,
-//! `copy_probes` and `confirmed` serve only tides that have one home, and `quorum_checks` and
-//! `quorum_age` only those of a quorum. `moves` takes the reader from one list of places to the next.
+//! `catch_up` and `probes` decide on extra requests. `recheck` and `samples` notice a rollback.
+//! `home_checks`, `loss_watch`, `copy_probes` and `confirmed` serve only tides that have one home, and
+//! `quorum_checks` and `quorum_age` only those of a quorum. `moves` takes the reader from one list of
+//! places to the next.
 
 mod catch_up;
 mod checks;
@@ -26,6 +27,7 @@ mod progress;
 mod quorum_age;
 mod quorum_checks;
 mod recheck;
+mod samples;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +50,7 @@ use self::freshness::Freshness;
 use self::loss_watch::LossWatch;
 use self::moves::TermPlaces;
 pub use self::progress::{Progress, Step};
-use self::recheck::recheck_tides;
+pub use self::recheck::Rechecks;
 use crate::holes::check_same_chain;
 use crate::tide_source::TideSources;
 
@@ -63,6 +65,7 @@ pub struct TideReader {
     cursor: Cursor,
     freshness: Freshness,
     checks: Checks,
+    rechecks: Rechecks,
     rechecking: Task<()>,
     /// Only a reader whose tides have one home has this.
     loss_watch: Option<LossWatch>,
@@ -90,11 +93,13 @@ impl TideReader {
         let places = term_places.places.clone();
         let (bucket, head) = (places.home().clone(), slot_after(&header));
         let progress = watch::Sender::new(Progress::after(header, SendTiming::default()));
+        let (rechecks, rechecking) = Rechecks::start(&places, progress.subscribe());
         Self {
             cursor: Cursor::new(TideSources::new(&places), head, catch_up.memory),
             freshness: Freshness::default(),
             loss_watch: places.quorum().is_none().then(|| LossWatch::start(&bucket)),
-            rechecking: bucket.env().spawn(recheck_tides(places.clone(), progress.subscribe())),
+            rechecks,
+            rechecking,
             checks: Checks::new(places),
             term_places,
             copy_probes: None,
@@ -135,6 +140,11 @@ impl TideReader {
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    /// A way to ask this reader whether the bucket still has its tides.
+    pub fn rechecks(&self) -> Rechecks {
+        self.rechecks.clone()
     }
 
     /// Tells the reader that the machine has just been suspended, and that its timer has `missed`
@@ -203,6 +213,7 @@ impl TideReader {
     }
 
     fn on_reached(&mut self, reached: Reached) -> Option<Step> {
+        self.rechecks.on_answer();
         if !matches!(reached, Reached::Miss(_)) {
             self.cancel_search();
         }
@@ -408,10 +419,12 @@ impl TideReader {
     }
 
     fn move_to(&self, next: Progress) {
-        self.bucket.set_fleet_throttled(next.send_timing.pressure & SendTiming::THROTTLED != 0);
+        let is_throttled = next.send_timing.pressure & SendTiming::THROTTLED != 0;
+        self.bucket.set_fleet_throttled(is_throttled, next.header.vector.logs.len());
         let retired_logs = self.bucket.retired_logs();
         retired_logs.on_tide(&self.progress.borrow().header.vector, &next.header.vector);
         self.progress.send_replace(Progress { current_at: self.freshness.current_at(), ..next });
+        self.rechecks.on_tide(&self.progress.borrow().clone());
     }
 }
 

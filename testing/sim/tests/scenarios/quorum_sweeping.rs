@@ -7,7 +7,7 @@ use tidemark_sim::{Cut, Node, Region, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::quorum_takeovers::{quorum, settle};
-use crate::{all_ready, expect, run_scenario, secs};
+use crate::{all_ready, expect, run_scenario, secs, set};
 
 fn compacting(world: &World) -> Option<Region> {
     let is_compacting = |it: &&Node| it.compactor_status().is_some_and(|it| it.compacting);
@@ -63,6 +63,21 @@ fn a_place_that_was_emptied_is_filled_again_and_another_can_then_be_destroyed() 
 }
 
 #[test]
+fn an_emptied_place_does_not_wait_for_the_next_listing_to_get_its_files() {
+    let mut plan = quorum();
+    plan.settings.keep = secs(600);
+    run_scenario(plan, async |world| {
+        settle(world).await?;
+        world.client().write(&world.replicas[0], set("a", "booked")).await.unwrap();
+        sleep(secs(10)).await;
+        let file = world.manifest().files().next().unwrap().key();
+        world.bucket(Sydney).empty();
+        let is_back = || world.bucket(Sydney).objects().contains(&file);
+        expect(world, secs(20), "Sydney has the file", is_back).await
+    });
+}
+
+#[test]
 fn a_place_that_missed_a_seal_gets_it_and_a_paused_gatherer_stays_fenced_after_a_loss() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
@@ -103,6 +118,26 @@ fn a_compactor_that_was_replaced_long_ago_takes_no_swept_file_for_lost() {
         });
         sleep(secs(40)).await;
         assert_eq!(world.alarms(), 0);
+        drop(clients);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_standby_sweeps_the_place_that_the_compactor_cannot_reach() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let clients = Workload::default().start(world);
+        world.link(compacting(world).unwrap(), Sydney).cut_off(Cut::BLACK_HOLE);
+        for _ in 0..2 {
+            sleep(secs(10)).await;
+            let mut old = world.bucket(Sydney).objects();
+            old.retain(|key| matches!(key.original(), ObjectKey::Segment(_)));
+            assert!(!old.is_empty());
+            sleep(secs(20)).await;
+            let left = world.bucket(Sydney).objects();
+            assert_eq!(old.iter().find(|key| left.contains(key)), None);
+        }
         drop(clients);
         world.quiesce().await
     });

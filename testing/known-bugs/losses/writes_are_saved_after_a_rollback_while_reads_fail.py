@@ -1,12 +1,12 @@
-"""For seconds after a rollback, a replica answers "saved" to writes in the old history (B2, O9).
+"""A replica that cannot read the tides answers "saved" to writes just after a rollback (B2, O9).
 
-A save is only a PUT, and those segments lie behind a gap in the log. New processes do not show the
-writes, unless an operator runs `repair`. CONTROL=1 rolls nothing back."""
+A write does not wait for a recheck that fails (log/src/tide_reader/recheck.rs). New processes do
+not show the writes, unless an operator runs `repair`. CONTROL=1 rolls nothing back."""
 
 import time
 
 from _faults import CONTROL, restart_fleet, save, settle, start_gatherer, store_call
-from losing import create, rows_at
+from losing import create, kill_all, rows_at
 from rig import Rig, premise, until, verdict
 
 rig = Rig("none", limit=240)
@@ -18,10 +18,13 @@ store_call(rig, "POST", "backup")
 end = time.time() + 4
 while time.time() < end:
     save(a, "rolled-back")
+rig.fault("all", cut="reset", only="reads", folder="tides")
 if not CONTROL:
     store_call(rig, "POST", "rollback")
 saved = {f"after{n}" for n in range(5) if create(a, f"after{n}") == "saved"}
 
+kill_all(rig)
+rig.fault("all")
 new = restart_fleet(rig)[1]
 premise(until(lambda: rows_at(new, "pull=none"), 60), "a new replica answers")
 until(lambda: saved <= set(rows_at(new, "pull=none") or ()), 15)
