@@ -1355,3 +1355,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `swaps_that_land_again_after_a_rollback…` | It now has the short `snapshot-every` that was exempt. | None yet. It is stricter. |
 | `a_lost_tide_whose_copy_is_swept…` | It waited for the sweep of a copy that now stays for `keep`. It deletes the copy itself, once the snapshot has the tide. | None yet. Its checks are unchanged. |
 | The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |
+| `the_size_of_a_quorum_does_not_delay_its_first_replica` | It replaces `only_in_a_very_large_quorum_do_replicas_wait_long…`, which demanded the wait of 15 s that [broke the promise](bugs/takeovers_overload_the_store.md). | None yet. |
+| `google::carries_changes_to_every_region…` | It takes a snapshot every second again, and starts the fleet as the other stores' tests do. | None yet. These are its first settings. |

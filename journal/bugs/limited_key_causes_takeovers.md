@@ -6,7 +6,7 @@
 
 **The fix.** Google's store and R2 are known by their addresses. A new term gets the time for four swaps.
 
-**The tests.** `testing/known-bugs/fixed/limited_key_causes_takeovers.py` and `googles_store_and_r2_are_known_by_their_addresses`.
+**The tests.** `testing/known-bugs/fixed/limited_key_causes_takeovers.py` and `googles_store_and_r2_are_known_by_their_addresses`. The end-to-end test has its first settings back, and passed six runs of six.
 
 **The cost.** On such a store, a standby that dies between its seal and its first tide is replaced 4.8 s later than elsewhere, where it was up to 2.4 s.
 
