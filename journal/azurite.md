@@ -17,4 +17,7 @@ Some tides' PUTs reached Azurite 2.6 s after their successors, probably because 
 
 Side by side at a load of 110 to 180, two of those scenarios still failed once, because Azurite gave no answer in 4 s. Alone they passed, and the end-to-end one ten more times at a load of 230 to 300.
 
-**What it shows of the product.** Backpressure needs a store that says when it is overloaded. On one that only queues, the operator must set longer gaps. `docs/stores.md` says so.
+**What it showed of the product.** Backpressure needed a store that says when it is overloaded. A fleet now [notices a growing queue](bugs/queueing_store_gets_writes_refused.md) too.
+
+So the tests have the default gaps again. All six passed in seven runs of seven, at a load of 75 to 250 on 32 cores. That was not repeated on a host that takes CPU away.
+The one request in each turn stays: without it, one scenario failed in one run of four, and was not traced.

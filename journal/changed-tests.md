@@ -1349,3 +1349,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `stored_keys_never_change…` | It pins the unlimited tokens' notice, which a limited token now reads. | None yet. The released names are unchanged. |
 | `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then` | It was an expected failure on one seed. [The bug is fixed](bugs/failing_mirror_delays_writes.md), and a scenario of that name in `early_tides.rs` makes the fault itself. | Stricter. The random runs keep their limit of one second. |
 | The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |
+| The scenarios on Azurite | They have [the default gaps again](azurite.md). | Stricter. Azurite still takes one request in each turn, and they still run alone. |

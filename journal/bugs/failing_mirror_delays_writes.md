@@ -11,6 +11,6 @@ But it began to count when the HEAD was answered, by which time the mirror had a
 That left one failure in 300 seeds, where the mirror answered 404 and the gatherer was in London.
 So the mirror is also asked half a local round trip earlier, and for a tide that is due, the home is asked as soon as the mirror has failed. A failing mirror now costs about one round trip to the home.
 
-**Test.** `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then`, in `early_tides.rs`.
+**Test.** `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then`, in `early_tides.rs`. Seeds 0 to 399 of `mirrors` pass, of which six failed before.
 
 **Cost.** A tide whose local GET is among the slowest 4%, or over 45 ms late, may cross the ocean too. The scenarios still get over 90% of their bytes from the mirror.

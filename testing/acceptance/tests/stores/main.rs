@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_acceptance::{Kind, Store};
-use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras};
+use tidemark_lab::cluster::{Cluster, ClusterConfig};
 use tidemark_lab::torture::{
     intervals_with_snapshot_every, scenarios, short_intervals, start_mixed,
 };
@@ -27,14 +27,10 @@ async fn acquire_permit() -> SemaphorePermit<'static> {
     TURNS.acquire().await.expect("the semaphore is never closed")
 }
 
-/// Settings within the limits of these stores: Azurite serves only a few hundred requests a second,
-/// and a snapshot every second would use up the one change that Google's store allows the manifest.
+/// Settings within the limits of these stores: a snapshot every second would use up the one
+/// change that Google's store allows the manifest.
 fn config_for(kinds: &[Kind]) -> ClusterConfig {
     let mut config = short_intervals();
-    if kinds.contains(&Kind::Azurite) {
-        config.compactor = Extras::args(["--tide-gap", "250ms"]);
-        config.replica = Extras::args(["--tide-gap", "250ms", "--push-gap", "250ms"]);
-    }
     if kinds.contains(&Kind::Google) {
         config.init = intervals_with_snapshot_every("3s");
     }
