@@ -14,7 +14,7 @@ use crate::{
 
 /// Has US-East save the rows `names`, one segment after another, and loses the first segment
 /// and the one that carries it, before any gatherer has read them.
-async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
+async fn save_and_lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
     let [us_east, ..] = regions(world);
     all_ready(world).await?;
     world.compactors.iter().for_each(Node::pause);
@@ -29,6 +29,14 @@ async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violat
     lose_pair(world, positions[0]);
     world.compactors.iter().for_each(Node::resume);
     Ok(positions[0])
+}
+
+/// The same after an earlier write, so that the log's mark does not show the loss.
+async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
+    all_ready(world).await?;
+    world.client().write(&regions(world)[0], set("marked", "booked")).await.unwrap();
+    sleep(secs(1)).await;
+    save_and_lose_first_of(world, names).await
 }
 
 fn lose_pair(world: &World, first: Position) {
@@ -143,6 +151,16 @@ fn a_saved_write_survives_the_loss_of_a_dead_owners_last_segment_and_its_carrier
         expect(world, secs(20), "its log is retired", is_retired).await?;
         assert!(shows(world, london, "lost").await, "a saved write is gone");
         Ok(())
+    });
+}
+
+#[test]
+fn the_loss_of_a_dead_owners_first_write_raises_an_alarm() {
+    run_scenario(short_timers(), async |world| {
+        let lost = save_and_lose_first_of(world, &["lost"]).await?;
+        regions(world)[0].kill();
+        let has_alarm = || world.has_alarm_about(ObjectKey::Segment(lost));
+        expect(world, secs(20), "an alarm names the segment", has_alarm).await
     });
 }
 

@@ -1,10 +1,12 @@
 //! The bucket goes back, wholly or in part. Every process that knows better must say so.
 
+use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World,
+    Effect, Failure, FaultRates, Node, PartialFault, Plan, Promise, Request, RequestKind,
+    Violation, Workload, World,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -136,9 +138,18 @@ fn lost_tides_that_retired_a_log_are_not_taken_for_a_rollback() {
     });
 }
 
-/// Still open. The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
+async fn assert_no_file_is_lost(world: &World) {
+    let problems = world.verify().await.unwrap();
+    let names_file = problems.iter().any(|it| matches!(it.key, ObjectKey::File(_)));
+    assert!(!names_file, "files are lost: {problems:?}");
+}
+
+fn swaps(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Manifest, .. })
+}
+
+/// The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
 #[test]
-#[should_panic(expected = "has not stopped")]
 fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_overtakes() {
     run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
         all_ready(world).await?;
@@ -146,12 +157,165 @@ fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_ove
         sleep(secs(8)).await;
         let backup = world.back_up();
         let undone = save(world, &regions(world)[0], "undone").await.unwrap();
-        let swaps = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Manifest, .. });
         world.compactors[0].pause_at(false, swaps).await;
         world.restore_carelessly(&backup);
         world.compactors[0].resume();
+        all_stop_and_name(world, &[undone]).await?;
+        assert_no_file_is_lost(world).await;
+        Ok(())
+    });
+}
+
+/// Still open. Only the compactor knows that the lost files had just been stored.
+#[test]
+#[should_panic(expected = "files are lost")]
+fn a_swap_that_follows_a_rollback_is_undone_although_its_compactor_dies() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        next_snapshot(world).await?;
+        sleep(secs(8)).await;
+        let backup = world.back_up();
+        let undone = save(world, &regions(world)[0], "undone").await.unwrap();
+        world.compactors[0].pause_at(false, swaps).await;
+        world.restore_carelessly(&backup);
+        let generation = world.manifest().generation;
+        world.compactors[0].resume();
+        // In some runs it notices the rollback before its swap is sent.
+        let resumed_at = Instant::now();
+        while world.manifest().generation == generation && resumed_at.elapsed() < secs(1) {
+            sleep(millis(1)).await;
+        }
+        world.compactors[0].kill();
+        assert_no_file_is_lost(world).await;
         all_stop_and_name(world, &[undone]).await
     });
+}
+
+/// The simulator fails any run in which a process exits without a rollback.
+#[test]
+fn one_object_that_is_lost_just_before_a_swap_is_not_taken_for_a_rollback() {
+    for lost in 0..4 {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(secs(8)).await;
+            let (before, epoch) = (world.objects(), world.manifest().epoch);
+            save(world, &regions(world)[0], "kept").await.unwrap();
+            world.compactors[0].pause_at(false, swaps).await;
+            let new_file = world.objects().into_iter().find_map(|key| match key {
+                ObjectKey::File(name) if !before.contains(&key) => Some(name),
+                _ => None,
+            });
+            let ([file, twin], tide) = (new_file.unwrap().keys(), world.newest_tide().id());
+            world.lose([file, twin, tide.key(), tide.copy_key()][lost]);
+            world.compactors[0].resume();
+            for _ in 0..2 {
+                next_snapshot(world).await?;
+            }
+            assert_eq!(world.manifest().epoch, epoch);
+            assert!(shows(world, &regions(world)[2], "kept").await);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn slow_or_failing_reads_after_a_swap_are_not_taken_for_a_rollback() {
+    let effects = [Effect::Late(secs(3)), Effect::Lost, Effect::Unavailable].into_iter();
+    for (effect, prefix) in effects.flat_map(|it| [(it, "snapshots/"), (it, "")]) {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            let (compactor, epoch) = (&world.compactors[0], world.manifest().epoch);
+            save(world, &regions(world)[0], "kept").await.unwrap();
+            compactor.pause_at(false, swaps).await;
+            let reads = PartialFault::denying(RequestKind::Get, prefix);
+            compactor.impair(PartialFault { effect, ..reads });
+            compactor.resume();
+            sleep(secs(10)).await;
+            world.heal();
+            for _ in 0..2 {
+                next_snapshot(world).await?;
+            }
+            assert_eq!(world.manifest().epoch, epoch);
+            Ok(())
+        });
+    }
+}
+
+/// Rolls back one write among others, as soon as it is gathered.
+async fn all_stop_after_briefest_rollback(world: &World, phase: u64) -> Result<(), Violation> {
+    all_ready(world).await?;
+    let _clients = Workload::default().start(world);
+    next_snapshot(world).await?;
+    sleep(millis(1000 + 130 * phase)).await;
+    let backup = world.back_up();
+    let saved = world.client().write(&world.replicas[0], set("undone", "booked")).await.unwrap();
+    while !world.newest_tide().vector.includes(saved.position) {
+        sleep(millis(10)).await;
+    }
+    // The farthest replica reads that tide too, and so is not stopped by the hole itself.
+    sleep(millis(200)).await;
+    world.restore_carelessly(&backup);
+    all_stop_and_name(world, &[ObjectKey::Segment(saved.position)]).await
+}
+
+#[test]
+fn running_processes_stop_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
+    for phase in 0..4 {
+        run_scenario(Plan::default(), async |it| all_stop_after_briefest_rollback(it, phase).await);
+    }
+}
+
+/// Still open. Each of its replicas looks again at only some of the tides.
+#[test]
+#[should_panic(expected = "has not stopped")]
+fn all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
+    let mut plan = Plan::default();
+    plan.replicas = plan.replicas.into_iter().cycle().take(30).collect();
+    // It shows in about one run in eight.
+    for phase in 0..12 {
+        run_scenario(plan.clone(), async |it| all_stop_after_briefest_rollback(it, phase).await);
+    }
+}
+
+#[test]
+fn running_processes_stop_after_a_rollback_while_the_fleet_is_slowed() {
+    let settings = Settings { snapshot_every: secs(600), ..Settings::DEFAULT };
+    run_scenario(Plan { settings, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let _clients = Workload::default().start(world);
+        world.set_fault_rates(FaultRates { unavailable: 0.3, ..FaultRates::default() });
+        sleep(secs(10)).await;
+        world.set_fault_rates(FaultRates { unavailable: 0.1, ..FaultRates::default() });
+        sleep(secs(3)).await;
+        let backup = world.back_up();
+        sleep(secs(3)).await;
+        world.restore_carelessly(&backup);
+        all_stop_and_name(world, &[]).await
+    });
+}
+
+#[test]
+fn no_write_that_is_sent_after_a_rollback_is_reported_as_saved() {
+    // Only one of the replicas has written since the backup.
+    for does_gatherer_live in [true, false] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(secs(1)).await;
+            let backup = world.back_up();
+            save(world, &regions(world)[0], "undone").await.unwrap();
+            sleep(secs(4)).await;
+            if !does_gatherer_live {
+                world.compactors.iter().for_each(Node::kill);
+            }
+            world.restore_carelessly(&backup);
+            let late = world.replicas.iter().map(|replica| save(world, replica, "late"));
+            assert_eq!(join_all(late).await, [None; 3]);
+            all_stop_and_name(world, &[]).await
+        });
+    }
 }
 
 #[test]
@@ -290,4 +454,18 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
             world.quiesce().await
         });
     }
+}
+
+/// Only its own swap counts, since the others may be from before a rollback.
+#[test]
+fn a_far_replica_takes_over_although_manifests_come_faster_than_its_round_trips() {
+    let settings = Settings { snapshot_every: millis(100), ..Settings::DEFAULT };
+    run_scenario(Plan { compactors: 1, settings, ..Plan::default() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        [us_east, london].into_iter().for_each(Node::kill);
+        world.compactors[0].impair(PartialFault::denying(RequestKind::Put, "tides/"));
+        let has_taken_over = || gatherer(world).name() == sydney.name();
+        expect(world, secs(10), "Sydney gathers", has_taken_over).await
+    });
 }
