@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_acceptance::{Kind, Store};
-use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras};
+use tidemark_lab::cluster::{Cluster, ClusterConfig};
 use tidemark_lab::torture::{scenarios, short_intervals, start_mixed};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -25,19 +25,9 @@ async fn acquire_permit() -> SemaphorePermit<'static> {
     TURNS.acquire().await.expect("the semaphore is never closed")
 }
 
-/// Settings within the limits of these stores: Azurite serves only a few hundred requests a second.
-fn config_for(kinds: &[Kind]) -> ClusterConfig {
-    let mut config = short_intervals();
-    if kinds.contains(&Kind::Azurite) {
-        config.compactor = Extras::args(["--tide-gap", "250ms"]);
-        config.replica = Extras::args(["--tide-gap", "250ms", "--push-gap", "250ms"]);
-    }
-    config
-}
-
 async fn cluster_on(store: &Store) -> Result<Cluster> {
     let external = Some(store.database("db"));
-    start_mixed(ClusterConfig { external, ..config_for(&[store.kind()]) }).await
+    start_mixed(ClusterConfig { external, ..short_intervals() }).await
 }
 
 /// What every supported store must pass.
