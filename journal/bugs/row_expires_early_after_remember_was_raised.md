@@ -4,10 +4,12 @@
 
 **Cause.** The gatherer took the keys' horizon plus `remember` for a time that every clock had shown. That time was in the future, so the right clock seemed to have been set back.
 
-**Fix.** Only the horizon itself counts as shown.
+**Fix.** When the slowest clock falls by a minute or more, the header keeps the time that it had shown.
+
+**A failed attempt.** With only the horizon, seed 19 of `clocks` continued a clock that had been set back, and a row stayed.
 
 **Test.** `testing/known-bugs/fixed/row_expires_early_after_remember_was_raised.py`.
 
-**Cost.** If all clocks were set back by less than `remember`, and are corrected just as a replica dies, then rows expire late by that much for a day.
+**Cost.** A few bytes in those headers.
 
 **Found by** an independent test of the core.

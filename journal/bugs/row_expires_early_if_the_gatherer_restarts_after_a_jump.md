@@ -8,6 +8,8 @@
 
 **Tests.** `testing/known-bugs/fixed/row_expires_early_if_the_gatherer_restarts_after_a_jump.py`, and the scenario `the_only_correct_clock_outlasts_its_log_if_all_others_restart_after_their_jump`.
 
+**A second case.** At first the header had that time only if the gatherer's clock had jumped too. An independent test lost a row when the gatherer's was the right one. `fixed/row_expires_early_if_the_right_clock_was_gathering.py` tests it.
+
 **Cost.** A few bytes in those headers. A restart no longer ends the delay of expiry after such a jump.
 
 **Left.** If the gatherer dies before it has cut a tide after the jump, and its successor started after the jump, the jump looks like an outage.

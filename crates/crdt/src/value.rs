@@ -14,6 +14,16 @@ pub(crate) const MEMBER_OVERHEAD: usize = 3;
 /// The bytes that a counter's value counts as, whatever its number of digits.
 pub(crate) const COUNTER_SIZE: usize = 1;
 
+/// The bytes that JSON's escapes add to `text`.
+pub(crate) fn escapes_size(text: &str) -> usize {
+    let added = |byte| match byte {
+        b'"' | b'\\' | 0x08 | b'\t' | b'\n' | 0x0c | b'\r' => 1,
+        ..0x20 => 5,
+        _ => 0,
+    };
+    text.bytes().map(added).sum()
+}
+
 /// A row with no metadata: what a read returns, and a line of an export or an import.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,13 +72,7 @@ impl RowValue {
     /// The bytes that escapes add to [`Self::json_size`]. Registers are stored with theirs.
     pub fn escapes_size(&self) -> usize {
         let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
-        let added = |byte| match byte {
-            b'"' | b'\\' | 0x08 | b'\t' | b'\n' | 0x0c | b'\r' => 1,
-            ..0x20 => 5,
-            _ => 0,
-        };
-        let texts = names.chain(self.sets.values().flatten());
-        texts.map(|text| text.bytes().map(added).sum::<usize>()).sum()
+        names.chain(self.sets.values().flatten()).map(|text| escapes_size(text)).sum()
     }
 
     /// [`Self::json_size`] with its escapes. This is what [`crate::limits::ANSWER`] limits.

@@ -1,7 +1,5 @@
-"""A page of `fields` has 24 MiB, where docs/api.md says that it ends after 4 MiB (D30).
-
-`page` (replica/src/read/large.rs) measures members without their escapes. CONTROL=1 uses members
-that need none."""
+"""A page of `fields` keeps to its limit, although JSON must escape its members (D30).
+CONTROL=1 leaves the trigger out."""
 
 import json
 

@@ -1,9 +1,7 @@
-"""A row is deleted an hour early if the only right clock was the gatherer's at the jump (E4).
+"""No row expires early if the only right clock was the gatherer's when the others jumped (E4).
 
-A replica with a right clock gathers, while all other clocks jump two hours ahead. A compactor
-starts and takes over, and the replica is paused. `note_jump` (gatherer/src/clock.rs) notes a jump
-only if the gatherer's own clock has made it too, so the compactor inherits nothing.
-CONTROL=1 starts the compactor before the jump."""
+A new compactor takes over, and that replica is then paused.
+CONTROL=1 leaves the trigger out."""
 
 import time
 

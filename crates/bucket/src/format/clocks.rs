@@ -17,6 +17,22 @@ pub struct Reading {
     pub uptime_s: u64,
 }
 
+/// A time that a gatherer leaves for its successors. It is stored among the ended readings, with its
+/// number as the uptime.
+#[derive(Clone, Copy, Debug)]
+pub enum TimeNote {
+    /// The time without a jump of the store's clock, while some other clock has not confirmed that.
+    Steady = 0,
+    /// A time that every clock has once shown, until a clock that was set far back has reached it again.
+    Shown = 1,
+}
+
+impl TimeNote {
+    fn is(self, reading: &Reading, left: &Duration) -> bool {
+        left.is_zero() && reading.uptime_s == self as u64
+    }
+}
+
 /// The clocks that count. Those of the live logs are in their [owners](super::Owner).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clocks {
@@ -25,7 +41,7 @@ pub struct Clocks {
     /// The gatherer's wall clock.
     pub gatherer: Reading,
     /// The last readings of the logs that have ended lately, and for how much longer each counts.
-    /// An entry with no time left is no log's, but [the steady time](Self::steady_s).
+    /// An entry with no time left is no log's, but a [`TimeNote`].
     pub ended: BTreeMap<Reading, Duration>,
     /// The lowest time of all clocks that count. Rows and dated keys expire by it. It may fall.
     pub slowest_s: u64,
@@ -47,17 +63,16 @@ impl Clocks {
         self.ended.iter().filter(|(_, left)| !left.is_zero()).map(|(&reading, _)| reading)
     }
 
-    /// The Unix second without a jump that the store's clock and the gatherer's have made, while some
-    /// other clock has not confirmed that jump.
-    pub fn steady_s(&self) -> Option<u64> {
-        self.ended.iter().find(|(_, left)| left.is_zero()).map(|(reading, _)| reading.time_s)
+    /// The Unix second of `note`, if there is one.
+    pub fn noted_s(&self, note: TimeNote) -> Option<u64> {
+        self.ended.iter().find(|(it, left)| note.is(it, left)).map(|(it, _)| it.time_s)
     }
 
-    /// Sets [`Self::steady_s`].
-    pub fn set_steady(&mut self, time_s: Option<u64>) {
-        self.ended.retain(|_, left| !left.is_zero());
+    /// Sets or removes `note`.
+    pub fn set_note(&mut self, note: TimeNote, time_s: Option<u64>) {
+        self.ended.retain(|it, left| !note.is(it, left));
         if let Some(time_s) = time_s {
-            self.ended.entry(Reading { time_s, uptime_s: 0 }).or_default();
+            self.ended.entry(Reading { time_s, uptime_s: note as u64 }).or_default();
         }
     }
 

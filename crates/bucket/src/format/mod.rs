@@ -29,7 +29,7 @@ mod tide_encoder;
 mod vote;
 mod write_times;
 
-pub use clocks::{Clocks, Reading};
+pub use clocks::{Clocks, Reading, TimeNote};
 pub use continuity::Continuity;
 pub use features::Features;
 pub use frame::VERSION;

@@ -4,7 +4,7 @@
 //! In the headers, an outage looks like a jump of all clocks. Only the timer of a process that ran
 //! meanwhile tells them apart.
 
-use tidemark_bucket::format::Clocks;
+use tidemark_bucket::format::{Clocks, TimeNote};
 use tokio::time::Instant;
 
 use super::OwnClocks;
@@ -27,7 +27,7 @@ impl SteadyTime {
     /// Takes on the jump that an earlier gatherer has noted in `last`, its last tide's clocks. This
     /// process may have started after that jump.
     pub fn inherit(&mut self, last: &Clocks, clocks: OwnClocks, timer: Instant) {
-        if let Some(steady_s) = last.steady_s() {
+        if let Some(steady_s) = last.noted_s(TimeNote::Steady) {
             let since_s = (clocks.store_ms / 1000).saturating_sub(last.store.time_s);
             let time_ms = steady_s.saturating_add(since_s).saturating_mul(1000);
             *self = Self { time_ms: time_ms.min(self.by_timer_ms(timer)), at: timer };

@@ -232,7 +232,7 @@ async fn page(
                 next = last.take();
                 break;
             }
-            (count, size) = (count + 1, size + element.visible_size());
+            (count, size) = (count + 1, size + element.answer_size());
             last = Some(element.key().clone());
             row.push(element);
         }
