@@ -106,3 +106,21 @@ def test_a_child_does_not_wait_for_an_answer_that_its_parent_is_decoding(
         finally:
             has_forked.set()
             reading.join()
+
+
+@pytest.mark.xfail(strict=True, reason="the watch stays with the event loop of the parent")
+def test_a_child_continues_an_asynchronous_watch(cluster: Cluster) -> None:
+    db = AsyncClient(cluster.start(1))
+
+    async def take_event() -> None:
+        assert isinstance(await anext(watch), Change)
+
+    with asyncio.Runner() as runner:
+        opening = db.watch("shipments")
+        watch = runner.run(opening.__aenter__())
+        runner.run(db.write([REAL.incr("scans")]))
+        try:
+            run_in_children(lambda: asyncio.run(take_event()))
+        finally:
+            runner.run(opening.__aexit__(None, None, None))
+            runner.run(db.aclose())
