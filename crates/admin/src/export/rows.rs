@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::sst::{Merge, Readahead};
-use tidemark_crdt::{RowValue, TideNo};
+use tidemark_crdt::{RowValue, TideNo, VersionVector};
 
 use super::capture::{Version, capture};
 use super::captured_sst::CapturedLayer;
@@ -21,6 +21,8 @@ pub struct Rows {
     pub database: Nonce,
     /// The last tide that the rows include.
     pub tide: TideNo,
+    /// The segments whose saved writes the rows include. Some may be in no tide up to that one.
+    pub vector: VersionVector,
     merge: Merge,
     selection: Selection,
 }
@@ -37,7 +39,8 @@ impl Rows {
         let layers = Vec::from_iter(version.layers.iter().map(CapturedLayer::readable));
         let merge = Merge::open(store.env(), layers, &options.rows.range(), READAHEAD).await?;
         let selection = options.rows.clone();
-        Ok(Self { database: version.database, tide: version.tide, merge, selection })
+        let Version { database, tide, vector, .. } = version;
+        Ok(Self { database, tide, vector, merge, selection })
     }
 
     /// The next row.

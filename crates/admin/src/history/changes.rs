@@ -7,7 +7,7 @@ use serde::Serialize;
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::Tide;
 use tidemark_bucket::sst::{Block, InMemorySst, Source};
-use tidemark_crdt::{ElementRange, Row, RowChanges, RowKey, Span, TideNo};
+use tidemark_crdt::{Delete, ElementRange, Row, RowChanges, RowKey, Span, TideNo, VersionVector};
 use tidemark_places::Places;
 
 use super::ahead::{Ahead, extra_tide};
@@ -106,19 +106,25 @@ async fn is_before_import(places: &Places, from: &At) -> Result<bool> {
     Ok(read_numbered(places, &head, second).await?.is_some_and(|it| follows_import(&it.header)))
 }
 
-/// Those of `rows` that have been deleted since the tide `after`, whether or not they exist again.
+/// Those of `rows` that have been deleted since the tide `after`, whether or not they exist again. The
+/// saved deletes in the segments of `known` are left out: a snapshot may have them ahead of the tides.
 pub async fn deleted_since(
     places: &Places,
     after: TideNo,
+    known: &VersionVector,
     rows: &Selection,
 ) -> Result<BTreeSet<RowKey>> {
+    // A proposal has the segment 0, and is saved only by its tide.
+    let is_later = |it: &Delete| it.position.seq == 0 || !known.includes(it.position);
     let (mut tides, is_whole) = between(places, after, None).await?;
     is_whole?;
     let mut deleted = BTreeSet::new();
     while let Some(tide) = tides.next().await? {
         for_each_block(&tide, rows, |sst, block| {
-            for (key, _) in block.tombstones(|key| rows.contains(key)) {
-                deleted.insert(row_key(sst, key)?);
+            for (key, tombstone) in block.tombstones(|key| rows.contains(key)) {
+                if tombstone.deletes().iter().any(is_later) {
+                    deleted.insert(row_key(sst, key)?);
+                }
             }
             Ok(())
         })?;

@@ -12,7 +12,7 @@ use tidemark_admin::history::{At, changes};
 use tidemark_admin::{Error, Selection};
 use tidemark_bucket::Env;
 use tidemark_bulk::revert::{Action, Difference, History, Options, Report, revert};
-use tidemark_crdt::{TideNo, check_name};
+use tidemark_crdt::{TideNo, VersionVector, check_name};
 use tidemark_places::Places;
 use tidemark_replica::Session;
 
@@ -94,7 +94,8 @@ impl Args {
             );
             let rows =
                 bar::with_progress(async |bar| Rows::open(&places, &version, bar).await).await?;
-            let history = InBucket { places: &places, rows: &version.rows, tide: rows.tide };
+            let (tide, vector) = (rows.tide, rows.vector.clone());
+            let history = InBucket { places: &places, rows: &version.rows, tide, vector };
             let earlier = stream::try_unfold(rows, async |mut rows| {
                 Ok(rows.next().await.map_err(unreadable)?.map(|row| (row, rows)))
             });
@@ -109,6 +110,7 @@ struct InBucket<'a> {
     places: &'a Places,
     rows: &'a Selection,
     tide: TideNo,
+    vector: VersionVector,
 }
 
 impl History for InBucket<'_> {
@@ -125,7 +127,7 @@ impl History for InBucket<'_> {
         &self,
         tide: TideNo,
     ) -> Result<Option<BTreeSet<String>>, tidemark_bulk::Error> {
-        match changes::deleted_since(self.places, tide, self.rows).await {
+        match changes::deleted_since(self.places, tide, &self.vector, self.rows).await {
             Ok(found) => Ok(Some(found.iter().map(|row| row.key().into()).collect())),
             Err(Error::NotKept(_)) => Ok(None),
             Err(error) => Err(unreadable(error)),
