@@ -2,17 +2,16 @@
 //!
 //! Types go by column, so the file is read twice. It waits in a temporary file meanwhile.
 
-use std::borrow::Cow;
 use std::io::{self, BufReader, Cursor, Read};
 use std::path::Path;
 
-use serde_json::value::RawValue;
 use tidemark_crdt::FieldKind;
 
 use crate::header::Header;
 use crate::layout::{Field, Layout};
 use crate::numbers::{DecimalMark, Evidence, FileEvidence, may_have_thousands_point};
 use crate::records::Record;
+use crate::sets::members;
 use crate::spool::Recorded;
 use crate::table::Table;
 use crate::{BUFFER_SIZE, Notes, Source, Text, json_string, split_head};
@@ -154,7 +153,7 @@ impl Columns {
                          `{text:.50}`"
                     ));
                 }
-                Type::Set => members(text).ok_or_else(|| format!("`{name}` is no JSON array"))?,
+                Type::Set => members(trimmed).map_err(|why| format!("`{name}` {why}"))?.into(),
             };
             fields.push(Field { name: name.into(), json, is_set: false });
         }
@@ -164,14 +163,4 @@ impl Columns {
 
 fn is_count(text: &str) -> bool {
     text.parse().is_ok_and(|it: f64| it.fract() == 0.0) && !may_have_thousands_point(text)
-}
-
-/// A set is a JSON array, or else a list with `,`, `;` or `|` between the members.
-fn members(cell: &str) -> Option<Cow<'_, str>> {
-    if cell.trim_start().starts_with('[') {
-        let array: &RawValue = serde_json::from_str(cell).ok()?;
-        return Some(array.get().replace(['\r', '\n'], " ").into());
-    }
-    let members = cell.split([',', ';', '|']).map(str::trim).filter(|it| !it.is_empty());
-    serde_json::to_string(&Vec::from_iter(members)).ok().map(Into::into)
 }

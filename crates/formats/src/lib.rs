@@ -8,7 +8,7 @@
 //! right line, and nothing here repeats the checks of names, sizes and counts.
 //!
 //! - `records` cuts CSV into cells, `header` finds the delimiter and the columns, `table` picks out
-//!   the rows, and `csv` gives their cells types, with `numbers`.
+//!   the rows, and `csv` gives their cells types, with `numbers` and `sets`.
 //! - `objects` reads one JSON object a line, and `dynamodb` takes the types off an item.
 //! - [`Layout`] says which values are the key, the counters and the sets. `names` makes any name a field's.
 //!
@@ -23,6 +23,7 @@ mod numbers;
 mod objects;
 mod parquet;
 mod records;
+mod sets;
 mod spool;
 mod table;
 #[cfg(test)]

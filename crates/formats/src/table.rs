@@ -9,6 +9,8 @@ use crate::header::{Header, LAST_LINE, names_in, trimmed};
 use crate::layout::Layout;
 use crate::records::{Cell, Record, Records};
 
+const LINE_ENDS: [char; 2] = ['\r', '\n'];
+
 pub(crate) struct Table<R> {
     records: Records<R>,
     columns: Columns,
@@ -50,6 +52,7 @@ impl<R: BufRead> Table<R> {
 
 impl Columns {
     fn is_row(&mut self, record: &Record<'_>) -> Result<bool, String> {
+        self.check_line_breaks(record)?;
         let is_title = |title: &Vec<String>| {
             record.cells.iter().map(|cell| cell.text.trim()).eq(title.iter().map(String::as_str))
         };
@@ -161,46 +164,40 @@ impl Columns {
                 index + 1
             ));
         }
-        let is_padded = || self.header.is_padded || record.is_padded() == Some(true);
-        match record
-            .filled_cells()
-            .find(|it| holds_rows(it.1.text, it.0, count, delimiter, is_padded))
-        {
+        Ok(())
+    }
+
+    /// Fails if a cell of several lines may be several rows. A stray quote makes such a cell, if a later
+    /// one ends with a quote, as `5"` does.
+    fn check_line_breaks(&self, record: &Record<'_>) -> Result<(), String> {
+        let mut long = record.filled_cells().filter(|it| it.1.text.contains(LINE_ENDS));
+        match long.find(|&(index, _)| self.may_hold_rows(record, index)) {
             Some((index, _)) => Err(format!(
-                "the quote of cell {} is closed only on a later line, and each line in it is a whole \
-                 row; close it, or if that is one value, give the file as JSON Lines",
+                "the quote of cell {} is closed only on a later line, and its lines may be rows; \
+                 close it, or if that is one value, give the file as JSON Lines",
                 index + 1
             )),
             None => Ok(()),
         }
     }
+
+    /// Whether any two lines would have enough cells for a row, if the cell `index` had no quotes.
+    fn may_hold_rows(&self, record: &Record<'_>, index: usize) -> bool {
+        let (text, delimiter) = (record.cells[index].text, char::from(self.header.delimiter));
+        let mut cells = Vec::from_iter(text.split(LINE_ENDS).map(|it| it.split(delimiter).count()));
+        cells[0] += index;
+        *cells.last_mut().expect("there is a line") += record.cells.len() - index - 1;
+        // In ordinary text, a space or a line end follows a comma. Rows show a delimiter that has neither
+        // before the closing quote, unless they are padded or that is in their first cell.
+        let is_padded = self.header.is_padded || record.is_padded() == Some(true);
+        let is_text = text.split(delimiter).skip(1).all(|rest| {
+            !is_padded && (rest.starts_with(' ') || index > 0 && rest.starts_with(LINE_ENDS))
+        });
+        let columns = self.order.len();
+        columns == 1 || !is_text && cells.iter().filter(|&&it| it >= columns).count() > 1
+    }
 }
 
 fn is_numeric(cell: &str) -> bool {
     cell.contains(|it: char| it.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
-}
-
-/// Whether the lines of `text`, which is the cell `index` of `count`, would each be a whole row without
-/// its quotes. A stray quote does that if a later cell of its column ends with one, as in `5"`.
-fn holds_rows(
-    text: &str,
-    index: usize,
-    count: usize,
-    delimiter: char,
-    is_padded: impl Fn() -> bool,
-) -> bool {
-    let Some((first, rest)) = text.split_once(['\r', '\n']) else { return false };
-    let (between, last) = rest.rsplit_once(['\r', '\n']).unwrap_or(("", rest));
-    let between = Vec::from_iter(between.split(['\r', '\n']).filter(|it| !it.is_empty()));
-    let are_rows = |cells: &dyn Fn(&str) -> usize| {
-        count > 1
-            && (cells(first), cells(last)) == (count - index, index + 1)
-            && between.iter().all(|line| cells(line) == count)
-    };
-    // In ordinary text, a space follows a comma.
-    let spaced = format!("{delimiter} ");
-    let all_cells = |line: &str| line.split(delimiter).count();
-    let unspaced_cells = |line: &str| all_cells(line) - line.matches(&spaced).count();
-    let is_text = unspaced_cells(text) == 1 && !is_padded();
-    !is_text && (are_rows(&all_cells) || are_rows(&unspaced_cells))
 }

@@ -155,6 +155,46 @@ fn stray_quotes_are_refused_also_around_rows_with_a_space_after_a_comma() {
 }
 
 #[test]
+fn stray_quotes_are_refused_whatever_lies_between_them_and_however_the_rows_end() {
+    let ends = ["", ",", ",,"];
+    for between in ["", " \n", "\t\n2,y,3\n", "2,y\n", "2,y,3,,\n", ",,\n", "Page 2\nid,a,b\n"] {
+        for (header, first, last) in
+            (0..27).map(|it| (ends[it % 3], ends[it / 3 % 3], ends[it / 9]))
+        {
+            let text = format!("id,a,b{header}\n1,\"x,2{first}\n{between}3,5\",4{last}\n");
+            assert!(convert(&*text, &csv()).expect_err(&text).starts_with("line 2: "), "{text:?}");
+        }
+    }
+    for (text, line) in [
+        ("id,a,b\n1,\"x\n2,y,3\n3,5\",4\n", 2),
+        ("id,a,b,\n1,\"x,2,\n3,y,5\",\n", 2),
+        ("id,a\n\"1,\n2\",y\n", 2),
+        ("id\n\"a\nb\n5\"\n", 2),
+        ("id,\"a\n1,5\"\n2,y\n", 1),
+    ] {
+        let said = convert(text, &csv()).expect_err(text);
+        assert!(said.starts_with(&format!("line {line}: the quote of cell")), "{said}");
+    }
+    for value in ["Dear Jo,\nthanks, and bye,\nAl", "{\n \"\"a\"\": 1,\n \"\"b\"\": 2\n}"] {
+        assert_eq!(rows(format!("id,a\n1,\"{value}\"\n"), &csv()).len(), 1);
+    }
+}
+
+#[test]
+fn a_set_in_another_programs_notation_is_refused() {
+    let format = Format::Csv(layout(&["id"], &[], &["tags"]));
+    let file = |cell: &str| format!("id,tags\n1,a\n2,\"{}\"\n", cell.replace('"', "\"\""));
+    for cell in
+        ["{a,b}", " {a}", "{}", "{\"a b\",c}", "(a, b)", "ARRAY[1,2]", "'a','b'", "\"a, b\",c"]
+    {
+        let said = convert(file(cell), &format).expect_err(cell);
+        assert!(said.starts_with("line 3: `tags` has `"), "{said}");
+    }
+    let members = ["(new)", "box (large)", "5\"", "6\"", "'90s", ":)"];
+    assert_eq!(rows(file(&members.join(", ")), &format)[1]["sets"]["tags"], json!(members));
+}
+
+#[test]
 fn the_last_cell_of_a_column_decides_its_type_as_the_first_does() {
     let filler = String::from_iter((0..20_000).map(|it| format!("{it};{:60};;7\n", "x")));
     let text = format!("id;a;kg;zip\n{filler}S1;x;6,5;02134\n");
