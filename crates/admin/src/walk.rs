@@ -53,7 +53,7 @@ pub(crate) struct Walk {
     pub terms: Vec<Nonce>,
     /// What is wrong with the slot at which the walk ended, unless that is free.
     pub damage: Option<Damage>,
-    /// The tides whose copies are read if their slots are free.
+    /// The tides whose copies are read if their slots are free or damaged.
     copies: BTreeSet<ObjectKey>,
     /// In the order in which they were read.
     undecided: Vec<Undecided>,
@@ -90,8 +90,8 @@ impl Walk {
         Self::through_copies(store, BTreeSet::new(), visitor).await
     }
 
-    /// As [`Self::to_end`], but if one of the slots `copies` is free, reads its copy. That tide
-    /// or seal was lost or is yet to be stored, and the next gatherer would store that copy.
+    /// As [`Self::to_end`], but if one of the slots `copies` is free or damaged, reads its copy.
+    /// That tide or seal was lost or is yet to be stored, and the next gatherer would store that copy.
     pub async fn through_copies(
         store: &Store,
         copies: BTreeSet<ObjectKey>,
@@ -99,6 +99,15 @@ impl Walk {
     ) -> Result<Self> {
         let mut walk = Self::at(store.manifest().await?, copies);
         walk.resume(store, visitor).await?;
+        Ok(walk)
+    }
+
+    /// As [`Self::to_end`], but reads the copy of each damaged slot.
+    pub async fn past_damage(store: &Store) -> Result<Self> {
+        let mut walk = Self::to_end(store, &mut ()).await?;
+        while walk.damage.is_some() && walk.copies.insert(walk.end()) {
+            walk.resume(store, &mut ()).await?;
+        }
         Ok(walk)
     }
 
@@ -219,7 +228,11 @@ impl Walk {
     /// Reads the copy of the slot at which the walk ended, if it may. Returns whether it did.
     async fn read_copy(&mut self, store: &Store, visitor: &mut impl Visitor) -> Result<bool> {
         let (key, id) = (self.end(), TideId { term: self.term(), tide: self.head.tide + 1 });
-        if self.damage.is_some() || !self.copies.contains(&key) || !self.follows_seals() {
+        if !self.copies.contains(&key) || !self.follows_seals() {
+            return Ok(false);
+        }
+        // No copy replaces an entry that can be read, and does not fit the chain.
+        if self.damage.is_some() && store.read_intact_tide_slot(id).await?.is_some() {
             return Ok(false);
         }
         match read_copy(store.home(), id).await? {
@@ -233,6 +246,7 @@ impl Walk {
             }
             _ => return Ok(false),
         }
+        self.damage = None;
         Ok(true)
     }
 

@@ -31,7 +31,7 @@ pub async fn header_for(
 /// The tide `id`, which is known to count, unless it has been swept. Its slot may then hold a false
 /// seal.
 pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
-    let Some(quorum) = places.quorum() else { return read_in(places.home(), id, id.key()).await };
+    let Some(quorum) = places.quorum() else { return read_at_home(places.home(), id).await };
     let (own, watch) = (quorum.own(), DownloadWatch::default());
     if own.is_silent(Kind::FileRead) {
         return read_anywhere(quorum, id).await;
@@ -55,6 +55,16 @@ pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
         return Ok(Some(tide));
     }
     found
+}
+
+async fn read_at_home(home: &Bucket, id: TideId) -> Result<Option<Tide>> {
+    match read_in(home, id, id.key()).await {
+        Err(damage @ Error::Corrupt { .. }) => match read_in(home, id, id.copy_key()).await? {
+            None => Err(damage),
+            copy => Ok(copy),
+        },
+        read => read,
+    }
 }
 
 /// A term has one writer, so any place's bytes will do. An adopted tide may be left only as its copy,

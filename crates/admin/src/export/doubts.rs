@@ -9,10 +9,10 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Segment, Slot, TideId};
+use tidemark_bucket::format::{Segment, TideId};
 use tidemark_bucket::{Error as BucketError, ObjectKey};
 use tidemark_crdt::{Position, VersionVector};
-use tidemark_log::store_from_copies;
+use tidemark_log::{FreeSlot, restore_slot, store_from_copies};
 use tidemark_places::Quorum;
 use tokio::time::timeout;
 
@@ -91,8 +91,9 @@ pub(super) async fn make_count(store: &Store, key: ObjectKey) -> Result<()> {
         match (store.quorum(), key) {
             (Some(_), _) => store_in_each_list(store, key).await,
             (None, ObjectKey::Tide(term, tide)) => {
-                let held = store_from_copies(store.home(), &[TideId { term, tide }]).await?;
-                Ok(matches!(held[..], [Some(Slot::Filled(_) | Slot::Sealed(_))]))
+                let (home, slot) = (store.home(), TideId { term, tide });
+                Ok(store_from_copies(home, &[slot]).await?[0].is_some()
+                    || !matches!(restore_slot(home, slot, false).await?, FreeSlot::Lost))
             }
             (None, _) => Ok(false),
         }

@@ -2,7 +2,7 @@
 //!
 //! - [`snapshots`] creates, lists and drops named snapshots, and [`set_window`] changes the setting.
 //! - `moment` finds the version that an [`At`] names: a pinned snapshot, and the `tides` after it.
-//!   `gathered` waits until those have all its writes.
+//!   `gathered` waits until those have all its writes, and `repaired` refuses one that is no longer known.
 //! - [`restore`] makes a new database of such a version, and [`changes`] prints what came between two.
 //! - `cost` says how much all this keeps.
 
@@ -12,6 +12,7 @@ pub mod changes;
 mod cost;
 mod gathered;
 mod moment;
+mod repaired;
 pub mod restore;
 pub mod snapshots;
 mod tides;

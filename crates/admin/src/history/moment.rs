@@ -9,6 +9,7 @@ use tidemark_history::{pin, unswept};
 use tidemark_places::Places;
 
 use super::gathered::{date_ms, wait_for_time};
+use super::repaired::check_is_exact;
 use super::tides::Tides;
 use super::{At, format_time};
 use crate::walk::Walk;
@@ -78,7 +79,7 @@ impl Moment {
 pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<TideHeader>)> {
     let (walk, is_final) = match *at {
         At::Time(time_ms) => wait_for_time(&places.into(), time_ms).await?,
-        _ => (Walk::to_end(&places.into(), &mut ()).await?, true),
+        _ => (Walk::past_damage(&places.into()).await?, true),
     };
     let head = walk.decided().clone();
     let manifest = &walk.manifest;
@@ -103,7 +104,12 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
             "the tides do not reach {at} yet, and some writes wait for a gatherer. Start a \
              compactor and run this again, or give tide:{tide} for the last tide that there is"
         ))),
-        _ if (1..=head.tide).contains(&tide) => Ok((tide, head)),
+        _ if (1..=head.tide).contains(&tide) => {
+            if !matches!(at, At::Snapshot(_)) {
+                Box::pin(check_is_exact(places, &head, at, tide)).await?;
+            }
+            Ok((tide, head))
+        }
         _ => Err(Error::Refused(format!("there is no tide {tide}; the newest is {}", head.tide))),
     }
 }

@@ -145,10 +145,18 @@ impl Store {
         })
     }
 
+    /// What `slot` holds, unless it is free or damaged.
+    pub(crate) async fn read_intact_tide_slot(&self, slot: TideId) -> Result<Option<Slot<Tide>>> {
+        match self.read_slot(slot.key()).await {
+            Err(Error::Corrupt { .. }) => Ok(None),
+            held => held,
+        }
+    }
+
     /// Whether a tide, or else this `seal`, has won `slot`. It is `None` while that is undecided.
     pub(crate) async fn has_won(&self, slot: TideId, seal: Option<Seal>) -> Result<Option<bool>> {
         if self.quorum().is_none() {
-            return Ok(self.read_slot::<Tide>(slot.key()).await?.map(|held| match held {
+            return Ok(self.read_intact_tide_slot(slot).await?.map(|held| match held {
                 Slot::Sealed(held) => seal == Some(held),
                 Slot::Filled(_) => seal.is_none(),
             }));

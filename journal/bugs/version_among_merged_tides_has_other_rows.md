@@ -1,0 +1,15 @@
+# A version among tides that `repair` had merged had other rows
+
+**How it showed.** `--at tide:N` lacked a row that tide N had shown, and a time of the same moment had a later row. Both succeeded.
+
+**Cause.** `repair` puts the writes of all lost tides into the last of them, and leaves the others empty. All get the time of the tide before the loss.
+
+**Fix.** Such a version is refused, with the two nearest tides that are exact (`admin/src/history/repaired.rs`). So is a single tide that `repair` has deduced. It needs no new mark, so it also covers earlier repairs.
+
+**Test.** `fixed/version_among_merged_tides_has_other_rows.py`. It has no deduced tide, and no archived ones.
+
+**Cost.** Finding a version reads some more tides. Archives keep no empty tides, so a time shortly after the loss can be refused needlessly.
+
+**Left.** By reading: a *time* among the lost tides still passes if the tides are archived, and none that `repair` kept after the loss has rows. `repair` should give the merged tide the time of the next one.
+
+**Found by** reading, in an independent test of the operator's tools.
