@@ -39,6 +39,9 @@ pub enum Error {
          init` and use that"
     )]
     AlreadyImported,
+    /// As [`Self::AlreadyImported`], but some copy cannot be stored for this reason.
+    #[error("{}. Not every copy of the earlier import is stored: {}", Self::AlreadyImported, .0)]
+    ImportNotCopied(Box<Self>),
     /// An import needs the time, and the two clocks that it can read are this far apart.
     #[error(
         "this machine's clock and the store's are about {} s apart, so the import cannot tell which \

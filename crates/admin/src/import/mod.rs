@@ -105,9 +105,11 @@ pub async fn import(
     let scratch = Arc::new(Scratch::new(&options.temp)?);
     let Some(claim) = Claim::make(bucket).await? else {
         // That import may have been interrupted after its swap.
-        store_manifest_copy(places).await?;
-        Box::pin(fill_all(places, &*progress)).await?;
-        return Err(Error::AlreadyImported);
+        let stored = store_manifest_copy(places).await;
+        return Err(match stored.and(Box::pin(fill_all(places, &*progress)).await) {
+            Ok(()) => Error::AlreadyImported,
+            Err(why) => Error::ImportNotCopied(why.into()),
+        });
     };
 
     progress.begin("sorting", size);

@@ -10,8 +10,14 @@ pub(crate) fn may_precede_import(manifest: &Manifest) -> bool {
     !manifest.opened && manifest.files().next().is_none()
 }
 
-/// Whether `tide` is the first that a gatherer has cut, and has what only an import leaves: a horizon that
-/// its clocks do not explain, or a backup's retired logs. The former lasts only for `remember`.
+/// Retires the first log in the `vector` of an import. No gatherer can have done that by tide 2.
+pub(super) fn leave_in(vector: &mut VersionVector) {
+    vector.next_log = vector.next_log.max(VersionVector::default().next_log + 1);
+}
+
+/// Whether `tide` is the first that a gatherer has cut, and has what only an import leaves: a retired log.
+/// An earlier release's import of plain rows has left only a horizon that the clocks do not explain, and
+/// that lasts for `remember`.
 pub(crate) fn follows_import(tide: &TideHeader) -> bool {
     let mut by_clocks = KeyWindow::new(tide.keys.remember);
     by_clocks.advance_horizon(tide.clocks.slowest_ms());

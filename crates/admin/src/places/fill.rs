@@ -46,8 +46,40 @@ pub(super) async fn fill(
     had_compactor: bool,
     progress: &dyn Progress,
 ) -> Result<()> {
+    fill_some(places, &places.mirrors(), first, had_compactor, progress).await
+}
+
+/// As [`fill`], but does not wait for a silent mirror to return. The others are filled before it fails.
+pub(super) async fn fill_answering(
+    places: &Places,
+    first: Arc<Manifest>,
+    progress: &dyn Progress,
+) -> Result<()> {
+    let mirrors = places.mirrors();
+    let reads = Vec::from_iter(mirrors.iter().map(|it| it.read_root()));
+    let (mut answering, mut result) = (Vec::new(), Ok(()));
+    for (mirror, answer) in mirrors.iter().zip(join_all(reads).await) {
+        match answer {
+            Ok(_) => answering.push(mirror.clone()),
+            Err(why) => {
+                result =
+                    Err(Error::NotFilled { mirror: mirror.name().into(), why: why.to_string() });
+            }
+        }
+    }
+    let had_compactor = !first.is_vacant();
+    fill_some(places, &answering, first, had_compactor, progress).await.and(result)
+}
+
+async fn fill_some(
+    places: &Places,
+    mirrors: &[Arc<Mirror>],
+    first: Arc<Manifest>,
+    had_compactor: bool,
+    progress: &dyn Progress,
+) -> Result<()> {
     let size: u64 = first.files().map(File::size).sum();
-    let mut all = Vec::from_iter(places.mirrors().iter().map(|it| Filling::new(it.clone(), size)));
+    let mut all = Vec::from_iter(mirrors.iter().map(|it| Filling::new(it.clone(), size)));
     let total = size * all.len() as u64;
     progress.begin("filling", Some(total));
     let patience = compactor_timeout(&first);

@@ -83,7 +83,7 @@ pub async fn set(
     Ok(Changed { before: old.places.clone(), after: list })
 }
 
-/// Gives the snapshot to every mirror, or to every place of a quorum that answers.
+/// Gives the snapshot to every mirror, or every place of a quorum, that answers.
 pub(crate) async fn fill_all(places: &Places, progress: &dyn Progress) -> Result<()> {
     let manifest = places.home().manifest().await?.value;
     let list = &manifest.places;
@@ -92,6 +92,6 @@ pub(crate) async fn fill_all(places: &Places, progress: &dyn Progress) -> Result
     } else if list.mirrors.is_empty() {
         Ok(())
     } else {
-        fill::fill(places, manifest.clone(), !manifest.is_vacant(), progress).await
+        fill::fill_answering(places, manifest.clone(), progress).await
     }
 }

@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tidemark_admin::Error;
+use tidemark_admin::history::set_window;
 use tidemark_admin::import::{Lines, Options, import};
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{Error as BucketError, FileName, Nonce, ObjectKey, Prefix};
@@ -213,6 +214,20 @@ async fn a_replica_that_starts_midway_wins() {
     let result = import(&db.bucket, input, None, &low_memory(), hook).await;
     assert!(matches!(result, Err(Error::NotEmpty(_))));
     assert_empty(&db).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_setting_that_is_changed_midway_is_kept_and_so_are_the_rows() {
+    let (db, window) = (TestDb::new().await, Duration::from_secs(7777));
+    let bucket = db.bucket.clone();
+    let hook = StageHook::with(async move |name| {
+        if name == "storing" {
+            set_window(&(&bucket).into(), window).await.unwrap();
+        }
+    });
+    import(&db.bucket, Cursor::new(lines(10).concat()), None, &low_memory(), hook).await.unwrap();
+    assert_eq!(db.export().await.unwrap(), lines(10).concat());
+    assert_eq!(db.bucket.manifest().await.unwrap().value.history.window, window);
 }
 
 #[tokio::test]
