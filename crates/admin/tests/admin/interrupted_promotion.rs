@@ -142,6 +142,21 @@ async fn it_is_not_repeated_over_a_new_home_that_has_lost_its_manifest_or_gone_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_is_not_taken_for_a_rollback_of_the_new_home() {
+    for stores in &stopped_states().await.0 {
+        let error = stores.promote(2, true).await.unwrap_err();
+        assert!(error.to_string().contains("the home is moving to"), "{error}");
+    }
+    let stores = Stores::new().await;
+    write_rows(&stores.serve(0).await.1, "a", 3).await;
+    let as_mirror = stores.0[1].fork();
+    stores.promote(1, false).await.unwrap();
+    roll_back(&stores.0[1], &as_mirror).await;
+    assert!(matches!(stores.promote(2, false).await, Ok(Promoted::WouldLose(_))));
+    assert!(matches!(stores.promote(2, true).await, Ok(Promoted::Forced(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn of_a_promotion_and_a_move_to_a_quorum_exactly_one_takes_effect() {
     for delay_ms in (0..1000).step_by(50) {
         let stores = Stores::new().await;

@@ -17,7 +17,7 @@ mod last_place;
 mod moving;
 mod slots;
 
-use tidemark_bucket::format::{Features, Manifest, PlaceInfo, PlaceList, Terms};
+use tidemark_bucket::format::{Features, Manifest, MirrorManifest, PlaceInfo, PlaceList, Terms};
 use tidemark_bucket::{Address, Bucket, Nonce, ObjectKey, Revision};
 use tidemark_crdt::TideNo;
 use tidemark_places::{ANSWER_TIMEOUT, Baseline, Objection, Places, Root};
@@ -28,6 +28,7 @@ use self::final_manifest::{check_is_mirror, check_undo, frozen};
 use self::forced::{Survivor, find_survivors};
 pub use self::given::Given;
 use super::examine::unfit;
+use crate::change::read_before_change;
 use crate::{Error, Progress, Result};
 
 /// The small objects that are copied at once.
@@ -94,7 +95,7 @@ pub async fn promote(
     progress: &dyn Progress,
 ) -> Result<Promoted> {
     let target = Target { place, bucket: places.connect(place).map_err(|it| unfit(place, it))? };
-    let root = target.read_root().await?;
+    let root = target.read_settled_root(places, given).await?;
     let own = root.database().zip(root.places().cloned());
     let (database, mut list) = own.or_else(|| given.home_for(place)).ok_or_else(|| {
         unfit(
@@ -211,10 +212,14 @@ impl Promotion<'_> {
                 if it.value.places.version > version
                     && it.value.places.home.as_ref() != Some(place) =>
             {
+                Box::pin(self.check_move_has_ended(&home, &it.value)).await?;
                 return Ok(Step::Follow(it.value.places));
             }
             _ if matches!(self.root, Root::Mirror(it) if it.value.is_former_home()) => {
                 return Err(unfit(place, format!("it is a former home, and {old} answers")));
+            }
+            Root::Mirror(it) if is_mirror_before(&it.value, version) => {
+                return Ok(Step::Force("it has gone back to when it was a mirror".into()));
             }
             Root::Home(manifest) if self.is_ahead_of(&home, &manifest).await? => {
                 return Ok(Step::Force("it has gone back in time".into()));
@@ -254,6 +259,23 @@ impl Target<'_> {
         Root::read(&self.bucket).await.map_err(|error| unfit(self.place, error))
     }
 
+    /// As [`Self::read_root`]. But if the place is the home, no delayed swap of an interrupted command can
+    /// change that afterwards.
+    async fn read_settled_root(&self, places: &Places, given: &Given) -> Result<Root> {
+        let is_home = |it: &Manifest| it.places.home.as_ref() == Some(self.place);
+        match self.read_root().await? {
+            Root::Home(it) if is_home(&it) => given.check(self.place, it.database, &it.places)?,
+            root => return Ok(root),
+        }
+        // A client halts if such a swap comes first, so this has its own.
+        let home = places.connect(self.place)?.into();
+        let settled = Box::pin(read_before_change(&home, is_home)).await;
+        match self.read_root().await? {
+            Root::Home(it) if is_home(&it) => settled.map(|_| Root::Home(it)),
+            root => Ok(root),
+        }
+    }
+
     /// Replaces the mirror's manifest at `revision` with `manifest`. Returns whether that is there.
     async fn publish(&self, manifest: &Manifest, revision: &Revision) -> Result<bool> {
         self.bucket.swap(ObjectKey::Manifest, manifest.encode(), revision).await?;
@@ -279,6 +301,11 @@ impl Target<'_> {
             ..old.clone()
         }
     }
+}
+
+/// Whether `root` is that of a mirror which has not heard of the list `version`.
+fn is_mirror_before(root: &MirrorManifest, version: u32) -> bool {
+    !root.is_former_home() && root.places.version < version
 }
 
 const TOO_SLOW: Error =

@@ -16,15 +16,18 @@
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{
-    Manifest, MirrorManifest, PlaceInfo, PlaceList, TideId, may_be_seal,
+    Manifest, MirrorManifest, PlaceInfo, PlaceList, TideHeader, TideId, may_be_seal,
 };
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Revision};
-use tidemark_places::Root;
+use tidemark_places::{ANSWER_TIMEOUT, Root};
+use tokio::time::timeout;
 
 use super::files::{copy_loss_reports, copy_missing, named_files};
 use super::final_manifest::{check_is_mirror, commit, freeze, frozen};
 use super::slots::{copy_kept_tides, copy_slot, seal_log, seal_tides};
-use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target};
+use super::{
+    COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target, is_mirror_before,
+};
 use crate::places::examine::unfit;
 use crate::walk::Walk;
 use crate::{Error, Result};
@@ -78,7 +81,7 @@ impl Promotion<'_> {
         let logs = head.vector.logs.keys().map(|&log| seal_log(home, &head, log));
         let segments = try_join_all(Vec::from_iter(logs)).await?.concat();
         let (files, sources) = (named_files(&home.into(), &manifest).await?, [to, home]);
-        let last_seal = TideId { tide: head.tide + 1, ..head.id() }.key();
+        let last_seal = seal_after(&head);
         let mut moved = Promoted::Moved(old.clone());
         for _ in 0..MAX_ATTEMPTS {
             let root = target.read_root().await?;
@@ -114,6 +117,27 @@ impl Promotion<'_> {
             }
         }
         Err(TOO_SLOW)
+    }
+
+    /// Fails if the move from the `former` home, which has the final manifest `last`, lacks only its last
+    /// step. The new home is then still a mirror, as it is after a rollback, but nothing need be lost.
+    pub(super) async fn check_move_has_ended(
+        &self,
+        former: &Bucket,
+        last: &MirrorManifest,
+    ) -> Result<()> {
+        let next = last.snapshot.as_ref().filter(|_| last.is_former_home());
+        let Some((next, new)) = next.zip(last.places.home.as_ref()) else { return Ok(()) };
+        let to = self.places.connect(new).map_err(|it| unfit(new, it))?.for_database(self.database);
+        let Ok(Ok(root)) = timeout(ANSWER_TIMEOUT, Root::read(&to)).await else { return Ok(()) };
+        if matches!(&root, Root::Mirror(it) if is_mirror_before(&it.value, next.places.version)) {
+            let (head, _) = seal_tides(former, next).await?;
+            if !may_have_lost_writes(former, &to, &root, next, seal_after(&head)).await? {
+                let why = format!("the home is moving to {new}; promote that to finish the move");
+                return Err(unfit(self.target.place, why));
+            }
+        }
+        Ok(())
     }
 
     /// Whether the target, which has `root`, has been given `manifest`. Fails if it can never get it.
@@ -152,6 +176,10 @@ impl Promotion<'_> {
         let marker = MirrorManifest { database, name, places, snapshot: None };
         Ok(bucket.swap_or_create(ObjectKey::Manifest, marker.encode(), damaged).await?)
     }
+}
+
+fn seal_after(last: &TideHeader) -> ObjectKey {
+    TideId { tide: last.tide + 1, ..last.id() }.key()
 }
 
 /// Whether the target `to`, which has `root`, may have been the home of `next` and has forgotten that.
