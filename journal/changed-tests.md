@@ -1345,3 +1345,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `neither_a_dead_gatherers_late_tide…`, `a_database_that_is_in_use_or_has_rows_is_refused` | They expect the true age of 2,900 ms, and the error `AlreadyImported`. | As strict. |
 | The random runs of the kind `restore`, with mirrors | After the home is put back, a mirror's later snapshot is given up, as [the rule demands](bugs/restore_runs_kept_mirrors_ahead.md). | The oracle is unchanged, and 18 more seeds run. |
 | `a_compactor_with_a_slow_download_takes_over_before_any_replica` | Tides grew by a few bytes, which changed these runs. Seed 28 must now pass. The expected failure has seed 30, in which the term is not sealed after 3.09 s. | None yet. Of seeds 0 to 299, four fail on `9cd28e54`, because a replica gathers first. Now only seed 30 does, at another check, and its cause was not traced. |
+| `verify_and_repair_do_not_take_the_start_of_a_move_for_lost_votes` | It expected `verify` to refuse during a move, which was [a bug](bugs/verify_refuses_during_an_interrupted_move.md). `verify` must now find nothing, and then a damaged tide. | None yet. `repair` must still refuse. |

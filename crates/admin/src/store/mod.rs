@@ -31,7 +31,7 @@ pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::Chain;
 pub(crate) use self::merge::{Holding, Object};
 use self::moving::OtherList;
-pub(crate) use self::moving::refuse_during_move;
+pub(crate) use self::moving::{is_due_to_move, refuse_during_move};
 
 /// No region is this far away, so the only place that never answers sooner counts as silent.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);

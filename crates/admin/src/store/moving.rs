@@ -13,6 +13,9 @@ use tidemark_places::{Kind, Place, Quorum};
 
 use super::{Chain, Store};
 
+const IS_MOVING: &str =
+    "the database is moving to other places; run this again when that has ended";
+
 /// The other list of a move.
 #[derive(Clone)]
 pub(super) enum OtherList {
@@ -35,8 +38,12 @@ fn lies_in_two_lists(Manifest { places, header, .. }: &Manifest) -> bool {
 }
 
 fn is_moving() -> Error {
-    let why = "the database is moving to other places; run this again when that has ended";
-    Error::Misconfigured(why.into())
+    Error::Misconfigured(IS_MOVING.into())
+}
+
+/// Whether `error` is that of [`refuse_during_move`].
+pub(crate) fn is_due_to_move(error: &Error) -> bool {
+    matches!(error, Error::Misconfigured(why) if why == IS_MOVING)
 }
 
 impl Store {
@@ -59,6 +66,11 @@ impl Store {
             }
             None => Self { other: Some(OtherList::Unused(quorum.clone())), ..old },
         })
+    }
+
+    /// Whether this reads a database whose slots lie in two lists of places.
+    pub(crate) fn is_across_move(&self) -> bool {
+        self.other.is_some()
     }
 
     /// A store for each list of places in which this one reads.

@@ -39,7 +39,8 @@ pub(crate) use self::redundancy::{Cure, WeakSlot, find_weak_slots};
 pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::votes::Register;
 use crate::Store;
-use crate::{Progress, Result};
+use crate::store::is_due_to_move;
+use crate::{Error, Progress, Result};
 
 /// What was checked, and what was found.
 #[derive(Clone, Debug, Default)]
@@ -64,6 +65,8 @@ pub struct Report {
     pub problems: Vec<Problem>,
     /// Whether all the bad objects only wait for the sweeper, so that `repair` has nothing to do.
     pub is_harmless: bool,
+    /// Whether the votes and the second copies of slots were not checked, because of a move.
+    pub is_moving: bool,
     /// What earlier databases have left under the same prefix. It does no harm.
     pub other_databases: Vec<OtherDatabase>,
     /// The places of a quorum that did not answer, and so were not checked.
@@ -93,7 +96,12 @@ pub struct OtherDatabase {
 pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Result<Report> {
     let store = store.into();
     store.admit_emptied_place().await?;
-    let (store, problem) = &check_manifest(store).await?;
+    let (store, problem) = &match check_manifest(store.clone()).await {
+        Err(Error::Bucket(error)) if is_due_to_move(&error) => (store.across_move().await?, None),
+        checked => checked?,
+    };
+    // Neither list has a second copy of everything then, and the new one's votes start empty.
+    let is_moving = store.is_across_move();
     if let Some(problem) = problem.clone() {
         return Ok(Report { problems: vec![problem], ..Report::default() });
     }
@@ -102,13 +110,18 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
     for problem in &history.problems {
         is_harmless = is_harmless && history.is_harmless(store, problem).await?;
     }
-    let bad_copy = check_manifest_copy(store, &history).await?;
+    let (bad_copy, weak_slots) = match is_moving {
+        true => (None, Vec::new()),
+        false => {
+            (check_manifest_copy(store, &history).await?, find_weak_slots(store, &history).await?)
+        }
+    };
     let (weak_slots, unproven): (Vec<_>, Vec<_>) =
-        find_weak_slots(store, &history).await?.into_iter().partition(|it| it.is_certain);
+        weak_slots.into_iter().partition(|it| it.is_certain);
     let History { walk, tides, segments, mut problems, .. } = history;
     is_harmless &= weak_slots.iter().all(|it| it.cure.is_none());
     problems.extend(weak_slots.into_iter().map(|it| it.problem));
-    if let Some(quorum) = store.quorum() {
+    if let Some(quorum) = store.quorum().filter(|_| !is_moving) {
         let weaknesses = Register::read(store, quorum).await?.weaknesses();
         is_harmless &= weaknesses.is_empty();
         problems.extend(weaknesses);
@@ -144,6 +157,7 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
         segments,
         problems,
         is_harmless,
+        is_moving,
         other_databases,
         unreached: store.unreached(),
         uncopied: counts,

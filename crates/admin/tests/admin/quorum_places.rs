@@ -118,6 +118,7 @@ async fn a_move_without_a_compactor_shows_in_the_status_and_ends_once_one_runs()
     assert!(error.to_string().contains("no compactor makes snapshots"), "{error}");
     let moving = status(find().await).await.unwrap();
     assert_eq!((moving.spare_places, moving.moving_from.len()), (Some(0), 3));
+    assert_eq!(verify(&find().await, Arc::new(())).await.unwrap().problems, []);
 
     let _servers = stores.serve(1).await;
     set(&find().await, &[2, 1, 0].map(place), &()).await.unwrap();
@@ -139,11 +140,19 @@ async fn verify_and_repair_do_not_take_the_start_of_a_move_for_lost_votes() {
     let error = set(&find().await, &list, &()).await.unwrap_err();
     assert!(error.to_string().contains("no compactor makes snapshots"), "{error}");
 
-    let verified = verify(&find().await, Arc::new(())).await.map(drop);
-    let repaired = repair(&find().await, true, Arc::new(())).await.map(drop);
-    for error in [verified.unwrap_err(), repaired.unwrap_err()] {
-        assert!(error.to_string().contains("is moving to other places"), "{error}");
+    let report = verify(&find().await, Arc::new(())).await.unwrap();
+    assert!(report.is_moving && report.problems.is_empty() && report.tides > 0, "{report:?}");
+    let error = repair(&find().await, true, Arc::new(())).await.unwrap_err();
+    assert!(error.to_string().contains("is moving to other places"), "{error}");
+
+    let manifest = find().await.home().manifest().await.unwrap().value;
+    let next = tidemark_bucket::ObjectKey::Tide(manifest.terms.last().unwrap().id, report.tide + 1);
+    for index in 0..3 {
+        let bucket = stores.connect(&place(index).url).unwrap().for_database(manifest.database);
+        bucket.put(next, vec![7; 500].into()).await.unwrap();
     }
+    let problems = verify(&find().await, Arc::new(())).await.unwrap().problems;
+    assert!(problems.iter().any(|it| it.key == next), "{problems:?}");
 }
 
 #[tokio::test(start_paused = true)]

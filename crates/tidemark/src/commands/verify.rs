@@ -55,11 +55,21 @@ impl Args {
                 let count = report.in_one_place.len();
                 say!("Objects that only one place was seen to have: {count}, such as {first}.");
             }
+            if report.is_moving {
+                say!(
+                    "The database is moving to other places, so its votes, and the second copies of \
+                     its tides and segments, were not checked."
+                );
+            }
             let is_exposed = !report.uncopied.is_empty() || !report.in_one_place.is_empty();
             let mut problems = report.problems;
             problems.sort_by_key(|problem| !problem.needed);
             problems.iter().for_each(|problem| say!("{problem}"));
             let damaged = match &problems[..] {
+                [] if report.is_moving => {
+                    say!("Nothing is found to be lost. Run this again when the move has ended.");
+                    return Ok(());
+                }
                 [] if !report.unreached.is_empty() || is_exposed => {
                     say!("Nothing is found to be lost, but the database has no place to spare.");
                     return Ok(());

@@ -1,0 +1,15 @@
+# `verify` refused during an interrupted move
+
+**How it showed.** With no compactor to end a move, `verify` checked nothing.
+
+**Cause.** It read one list of places, and the logs lay in two.
+
+**Fix.** It reads both lists, [as `export` does](export_refuses_during_an_interrupted_move.md), and checks every tide, segment and file.
+
+**Test.** `fixed/verify_refuses_during_an_interrupted_move.py`, and `verify_and_repair_do_not_take_the_start_of_a_move…`.
+
+**Cost.** It does not check the votes or the second copies of slots then. It says so, and does not call the database intact.
+
+**Left.** `repair` and the history's commands still refuse: `tools/repair_refuses_during_an_interrupted_move.py`.
+
+**Found by** an independent test.
