@@ -57,14 +57,15 @@ pub async fn read(places: &Places, id: TideId) -> Result<Option<Tide>> {
     found
 }
 
+/// The copy is kept as long as the tide, and stands in if that is lost or damaged.
 async fn read_at_home(home: &Bucket, id: TideId) -> Result<Option<Tide>> {
-    match read_in(home, id, id.key()).await {
-        Err(damage @ Error::Corrupt { .. }) => match read_in(home, id, id.copy_key()).await? {
-            None => Err(damage),
-            copy => Ok(copy),
-        },
-        read => read,
+    let in_slot = read_in(home, id, id.key()).await;
+    if matches!(in_slot, Ok(None) | Err(Error::Corrupt { .. }))
+        && let Some(tide) = read_in(home, id, id.copy_key()).await?
+    {
+        return Ok(Some(tide));
     }
+    in_slot
 }
 
 /// A term has one writer, so any place's bytes will do. An adopted tide may be left only as its copy,

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::Role;
+use tidemark_bucket::format::{Role, TideId};
 use tidemark_bucket::timing::{MAX_AGE_FOR_WRITES, MAX_FRESH_AGE, RETURN_DELAY};
 use tidemark_bucket::{Nonce, ObjectKey, Priority};
 use tidemark_log::Progress;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::rehearsal::{can_accept_offer, can_read, can_write, reads_reliably};
+use super::turn::PutDelay;
 use super::{End, Standby, Takeover};
 use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence};
 use crate::reader::Readers;
@@ -27,6 +28,10 @@ pub(super) struct Watch {
     asked: Option<Nonce>,
     /// The term that this process has tried to begin, without success.
     pub not_begun: Option<Nonce>,
+    /// The last free slot at which it has looked for an abandoned swap.
+    votes_read_at: Option<TideId>,
+    /// The latest probe of the silence for which it has last prepared.
+    prepared_after: Option<Instant>,
 }
 
 /// When a standby starts to read the replicas' logs.
@@ -65,7 +70,13 @@ impl Standby {
             }
             self.is_overdue = self.standing().is_overdue_at(&at);
             let standing = self.standing();
-            if let Some(silence) = standing.long_silence(&at, watch.asked == Some(at.term)) {
+            self.notice_abandoned_swap(&at, &mut watch.votes_read_at);
+            // A reader that is downloading the next tide still reports the silence before it.
+            // Preparing again and again would take the link from that download.
+            let last_probe = at.silence.map(|(_, last)| last);
+            if let Some(silence) = standing.long_silence(&at, watch.asked == Some(at.term))
+                && std::mem::replace(&mut watch.prepared_after, last_probe) != last_probe
+            {
                 return self.wait_for_timeout(silence).await;
             }
             match watch.offers.respond(&at, standing, Instant::now()) {
@@ -137,6 +148,9 @@ impl Standby {
         };
         let mut signals = SignalReader::new(&self.bucket, &silence, poll_interval);
         let usual_deadline = signals.deadline();
+        let old = self.places.of_term(silent.term, &silent.header);
+        let takes_turns = follows_long_silence && old.is_some_and(|it| it.quorum().is_some());
+        let put_delay = self.places.quorum().filter(|_| takes_turns).map(PutDelay::start);
         // A compactor's timeout is so short that the first heartbeat may come at its very end.
         let slack = if self.is_compactor() { Duration::ZERO } else { poll_interval };
         // Usually the gatherer has left no signal, so the standby prepares while it looks for one.
@@ -151,13 +165,16 @@ impl Standby {
         {
             prepared = Err(());
         }
-        let (end, readers) = match prepared {
+        let (mut end, readers) = match prepared {
             Ok((prepared, ())) => prepared,
             // The deadline has not moved, so it was the preparation that gave up.
             Err(()) if signals.deadline() <= usual_deadline => return None,
             // The readers have been dropped, so that they leave the link free for the coming tide.
             Err(()) => self.wait_for_extended_timeout(silent, &mut signals).await?,
         };
+        if let Some(put_delay) = put_delay {
+            end.prepared.promise = Some(self.win_promise(silent, &mut signals, put_delay).await?);
+        }
         let false_takeovers = signals.liveness.false_takeovers;
         Some(Takeover { end, readers, false_takeovers, follows_long_silence })
     }
@@ -212,7 +229,7 @@ impl Standby {
     }
 
     /// Returns when the slot after `at` has been filled, with a tide or a seal.
-    async fn wait_until_filled(&self, at: &Progress) {
+    pub(super) async fn wait_until_filled(&self, at: &Progress) {
         let is_filled = |now: &Progress| now.header.tide > at.header.tide || now.term != at.term;
         self.progress.clone().wait_for(is_filled).await.ok();
     }

@@ -12,11 +12,12 @@
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
 //! - `decide` says when the answers of two places may show an absence.
 //! - `continuity` finds a place that has been emptied or rolled back, and `catch_up` refills it.
+//! - `trust` says whose answers may prove a tide.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
 //! - `files` stores and reads snapshot files (Q12).
-//! - `gauges` has the metrics.
+//! - `gauges` reports silence, and `spare` says whether one more place can be lost.
 
 mod ask;
 mod catch_up;
@@ -30,8 +31,10 @@ mod place;
 mod register;
 mod signals;
 mod slots;
+mod spare;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::sync::Arc;
 

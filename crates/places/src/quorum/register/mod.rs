@@ -146,6 +146,37 @@ impl Quorum {
         self.read_votes().await?.newest(self.own().bucket()).map(drop)
     }
 
+    /// Deals with a swap whose proposer may have died: publishes its manifest if that is chosen, and
+    /// otherwise begins the wait that a later swap of this process owes it.
+    pub async fn notice_abandoned_swap(&self) -> Result<()> {
+        let votes = self.read_votes().await?;
+        if let Some(rival) = rules::unfinished(votes.intact()) {
+            self.first_seen(rival);
+        }
+        match votes.chosen().filter(|it| it.rank() > votes.known.rank()) {
+            Some(chosen) => self.learn_and_publish(chosen).await,
+            None => Ok(()),
+        }
+    }
+
+    /// When to give up on the swap of at least this `priority` that `votes` show between its steps.
+    pub fn rival_deadline(&self, votes: &Votes, priority: u8) -> Option<Instant> {
+        let rival = rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)?;
+        Some(self.first_seen(rival) + RIVAL_TIMEOUT)
+    }
+
+    async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
+        self.own().bucket().learn_manifest(chosen)?;
+        self.publish(chosen).await
+    }
+
+    /// When this process first saw the swap of `rival` between its steps.
+    fn first_seen(&self, rival: Ballot) -> Instant {
+        let mut seen = self.clients.unfinished_swap.lock();
+        seen.take_if(|(ballot, _)| *ballot != rival);
+        seen.get_or_insert((rival, Instant::now())).1
+    }
+
     /// Step 2. Returns `None` if this swap is outbid, or if the votes already show a chosen manifest
     /// that it cannot `follow`. That one is then published, and no rival is disturbed.
     pub async fn promise(
@@ -156,17 +187,29 @@ impl Quorum {
     ) -> Result<Option<Promise>> {
         let is_ours = votes.key == ObjectKey::Vote(self.version);
         let votes = if is_ours { votes } else { self.read_votes().await? };
-        let mut votes = self.wait_for_turn(votes, priority).await?;
+        let votes = self.wait_for_turn(votes, priority).await?;
+        self.promise_now(votes, priority, Duration::ZERO, can_follow).await
+    }
+
+    /// As [`Self::promise`], for a caller that has itself waited for any rival. The store is expected
+    /// to hold each PUT up for `put_delay`.
+    pub async fn promise_now(
+        &self,
+        mut votes: Votes,
+        priority: u8,
+        put_delay: Duration,
+        can_follow: impl Fn(&Manifest) -> bool,
+    ) -> Result<Option<Promise>> {
         if votes.intact().all(|vote| vote.accepted.is_none()) {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
         let can_follow = |it: &Manifest| it.places.version == self.version && can_follow(it);
         if let Some(chosen) = votes.chosen().filter(|it| !can_follow(it)) {
-            self.own().bucket().learn_manifest(chosen)?;
-            return self.publish(chosen).await.map(|()| None);
+            return self.learn_and_publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
-        if priority <= CROWDED_PRIORITY && !self.promise_first(&mut votes, ballot).await {
+        if priority <= CROWDED_PRIORITY && !self.promise_first(&mut votes, ballot, put_delay).await
+        {
             return Ok(self.give_way().await);
         }
         let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
@@ -252,7 +295,7 @@ impl Quorum {
 
     /// Tries once to promise `ballot` in the first place that has answered. Of all who have read the
     /// same vote there, one wins, and the others then disturb no other place.
-    async fn promise_first(&self, votes: &mut Votes, ballot: Ballot) -> bool {
+    async fn promise_first(&self, votes: &mut Votes, ballot: Ballot, put_delay: Duration) -> bool {
         let is_usable = |&(index, held): &(usize, &Held)| {
             held.vote.is_some() && !self.places()[index].is_silent(Kind::Promise)
         };
@@ -260,7 +303,7 @@ impl Quorum {
         let (place, request) = (&self.places()[index], Request::Promise(ballot));
         let once = held.clone().race(place.bucket(), votes.key, &request);
         let Ok(Ok((held, has_won))) =
-            timeout(FIRST_PROMISE_PATIENCE + place.distance(), once).await
+            timeout(FIRST_PROMISE_PATIENCE + place.distance() + 2 * put_delay, once).await
         else {
             return true;
         };
@@ -277,7 +320,8 @@ impl Quorum {
             awaited.take_if(|(ballot, _)| *ballot != rival);
             let yields = priority == USUAL_PRIORITY && rival.priority > priority;
             let limit = RIVAL_TIMEOUT + TAKEOVER_HEAD_START * u32::from(yields);
-            let deadline = || (rival, Instant::now() + limit + self.env().jittered(limit / 4));
+            let deadline =
+                || (rival, self.first_seen(rival) + limit + self.env().jittered(limit / 4));
             if Instant::now() >= awaited.get_or_insert_with(deadline).1 {
                 break;
             }
