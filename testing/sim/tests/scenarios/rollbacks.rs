@@ -178,13 +178,9 @@ fn a_swap_that_follows_a_rollback_is_undone_although_its_compactor_dies() {
         let undone = save(world, &regions(world)[0], "undone").await.unwrap();
         world.compactors[0].pause_at(false, swaps).await;
         world.restore_carelessly(&backup);
-        let generation = world.manifest().generation;
         world.compactors[0].resume();
-        // In some runs it notices the rollback before its swap is sent.
-        let resumed_at = Instant::now();
-        while world.manifest().generation == generation && resumed_at.elapsed() < secs(1) {
-            sleep(millis(1)).await;
-        }
+        let checks = |it: &Request| matches!(it, Request::Get { key: ObjectKey::FileTwin(_), .. });
+        world.compactors[0].pause_at(false, checks).await;
         world.compactors[0].kill();
         assert_no_file_is_lost(world).await;
         all_stop_and_name(world, &[undone]).await
