@@ -8,10 +8,8 @@ use tidemark_places::Places;
 
 use super::At;
 use super::tides::Tides;
+use crate::repair::REPAIR_GATHERER;
 use crate::{Error, Result};
-
-/// The name of the gatherer in the terms that `repair` begins.
-pub(crate) const REPAIR_GATHERER: &str = "repair";
 
 /// Fails if `repair` may have moved writes from one side to the other of the end of `tide`, which is
 /// the last of the version `at`.

@@ -92,6 +92,12 @@ fn failing_mirrors_change_no_answer_and_are_filled_again() {
     assert!(total.saved > 2_000 && total.answers > 5_000, "{total:?}");
 }
 
+/// Most requests to Sydney's mirror fail or are late.
+#[test]
+fn a_write_shows_within_a_second_in_a_random_run_with_a_failing_mirror() {
+    tally_on(false, Kind::Mirrors, 128..129);
+}
+
 #[test]
 fn other_kinds_of_random_run_pass_with_mirrors() {
     for kind in [Kind::Slow, Kind::Loss, Kind::Restore, Kind::Clocks, Kind::Keyed, Kind::Partial] {
