@@ -1351,7 +1351,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then` | It was an expected failure on one seed. [The bug is fixed](bugs/failing_mirror_delays_writes.md), and a scenario of that name in `early_tides.rs` makes the fault itself. | Stricter. The random runs keep their limit of one second. |
 | `a_replica_that_is_stuck_at_a_lost_tide_stops_taking_writes` | The other processes now look at that tide again and put it back, so nobody was stuck. They may no longer store that key. | None yet. Its checks are unchanged. |
 | The scenarios that use `lose_first_of` or `make_hole` | They lost the log's first write, which now has a mark. Three then missed their case, and the others no longer needed the evidence that they test. Both functions now save another write first. | None yet. A new test demands the alarm for the first. |
-| `any_moment_within_the_history_is_restored…` | It demanded a write that still waited for a takeover, which [a moment may lack](../docs/history.md). It passed unless a second began in that wait. Such a round now takes its moment once a tide has the write. | None yet. Its checks are unchanged. |
+| `any_moment_within_the_history_is_restored…` | It demanded a write that still waited for a takeover, which [a moment may lack](../docs/history.md). It passed unless a second began in that wait. The three rounds after a restart now wait up to 1 s more, until a tide has the write. | None yet. Its checks are unchanged. |
 | `swaps_that_land_again_after_a_rollback…` | It now has the short `snapshot-every` that was exempt. | None yet. It is stricter. |
 | `a_lost_tide_whose_copy_is_swept…` | It waited for the sweep of a copy that now stays for `keep`. It deletes the copy itself, once the snapshot has the tide. | None yet. Its checks are unchanged. |
 | The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |

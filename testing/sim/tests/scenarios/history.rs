@@ -158,8 +158,9 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
             sleep(millis(700)).await;
             let rest_of_round = sleep(millis(1_300));
             // A moment may lack the writes that wait for a takeover.
-            while !world.newest_tide().vector.includes(saved.position) {
-                sleep(millis(10)).await;
+            if round % 13 == 6 {
+                let is_gathered = || world.newest_tide().vector.includes(saved.position);
+                expect(world, secs(1), "the write is gathered", is_gathered).await?;
             }
             times.push(world.true_time_ms());
             rest_of_round.await;
