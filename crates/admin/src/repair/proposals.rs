@@ -41,12 +41,22 @@ pub(super) async fn retain_accepted<'a>(
         write.rows().for_each(|row| writers.entry(row).or_default().push(at));
     }
     let is_accepted = |write: &Write| accepted.contains(&std::ptr::from_ref(write));
+    let rivals = |at: usize| writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
     let has_rival = |at: usize| {
         if is_accepted(writes[at].1) {
             return false;
         }
-        let mut others = writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
-        others.any(|&other| may_have_beaten(writes, other, at))
+        // An attempt cannot stand for another that would have excluded more than it does.
+        let excludes_more = |other: usize| {
+            rivals(other).map(|&third| writes[third].1).any(|third| {
+                let is_attempt = third.is_proposal() && !is_copy(third);
+                is_attempt && excludes(writes[other].1, third) && !excludes(writes[at].1, third)
+            })
+        };
+        rivals(at).any(|&other| {
+            may_have_beaten(writes, other, at)
+                || excludes(writes[other].1, writes[at].1) && excludes_more(other)
+        })
     };
     // The next tide's writes may have seen a delete, and not the last lost tide to which it moves.
     let in_next = decode_rows(next)?;
