@@ -24,6 +24,10 @@ use super::{LogEnd, Search, read_slot};
 
 /// The other places are asked once a probe has taken this much longer than a round trip.
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
+/// After so many late probes in a row, a place that still answers is passed over for [`AVOID_FOR`].
+/// It may be too quick to count as silent, and yet too slow to follow a log in.
+const MAX_LATE_PROBES: u32 = 3;
+const AVOID_FOR: Duration = Duration::from_secs(5);
 /// The owner notices within this time that a place does not get its segments.
 const ASK_ALL_FOR: Duration = Duration::from_secs(2);
 /// While a slow place is waited for, the segment may reach another. It is looked for this often.
@@ -46,6 +50,8 @@ struct Known {
     /// Probes go to every place until one finds the end of the log after this time. A false 404 would
     /// make a backlog seem new, and it would be read at the pace at which it was written.
     ask_all_until: Option<Instant>,
+    /// For each place, how many probes in a row were late although it answers, and when the last was.
+    late: [Option<(u32, Instant)>; 3],
     /// Whether this reader has put a seal beside a segment.
     has_begun_to_seal: bool,
 }
@@ -65,7 +71,12 @@ impl QuorumSegments {
         if known.ask_all_until.is_some() {
             return None;
         }
-        let is_named = |place: &&Place| known.newest.1.contains(place.index());
+        let is_avoided =
+            |(count, at): (u32, Instant)| count >= MAX_LATE_PROBES && at.elapsed() < AVOID_FOR;
+        let is_named = |place: &&Place| {
+            known.newest.1.contains(place.index())
+                && !known.late[place.index()].is_some_and(is_avoided)
+        };
         let own = Some(self.quorum.own()).filter(is_named);
         if own.is_some_and(|own| !own.is_silent(Kind::SegmentRead)) {
             return own;
@@ -87,6 +98,7 @@ impl QuorumSegments {
             Verdict::Damaged(error) => Err(error),
         };
         let Some(place) = self.expected_place() else { return ask_all().await };
+        let sent = Instant::now();
         let late = async {
             sleep(place.distance() + HEDGE_MARGIN).await;
             while place.bucket().is_downloading() {
@@ -97,12 +109,22 @@ impl QuorumSegments {
             biased;
             held = read_slot(place.bucket(), key) => {
                 if let Ok(None | Some(Slot::Filled(_))) = held {
+                    self.known.lock().late[place.index()] = None;
                     return held;
                 }
             }
-            () = late => {}
+            () = late => self.note_late(place, sent),
         }
         Box::pin(ask_all()).await
+    }
+
+    fn note_late(&self, place: &Place, sent: Instant) {
+        let bucket = place.bucket();
+        // Under throttling, other places must not get this one's probes too.
+        if bucket.last_read() > Some(sent + HEDGE_MARGIN / 2) && !place.is_throttling() {
+            let late = &mut self.known.lock().late[place.index()];
+            *late = Some((late.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
+        }
     }
 
     fn note_end(&self) {

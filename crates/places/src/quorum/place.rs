@@ -113,6 +113,8 @@ struct KindState {
     unanswered_since: Option<Instant>,
     /// When the last answer came that was timely, or only slow.
     heard: Option<Instant>,
+    /// When the last answer came that was only slow.
+    slow_answer: Option<Instant>,
     /// Counts the failures of reads of files.
     rounds: Silence,
     last_trial: Option<Instant>,
@@ -201,6 +203,13 @@ impl Place {
     pub(super) fn note_slow_answer(&self, kind: Kind) {
         let state = &mut self.shared.kinds.lock()[kind as usize];
         (state.unanswered_since, state.heard) = (None, Some(Instant::now()));
+        state.slow_answer = state.heard;
+    }
+
+    /// Whether the place has just given a late answer, so that decisions go on waiting for it (rule Q2c).
+    pub fn is_slow(&self) -> bool {
+        let kinds = self.shared.kinds.lock();
+        kinds.iter().filter_map(|it| it.slow_answer).any(|at| at.elapsed() < DOWN_AFTER)
     }
 
     pub(super) fn last_check(&self) -> &LastCheck {

@@ -151,15 +151,24 @@ fn strong_reads_do_not_wait_for_a_slow_place() {
     }
 }
 
-/// Still open. The gatherer leaves that place, and the tides stop while its seals wait for it.
-#[test]
-#[should_panic(expected = "a strong read takes")]
-fn strong_reads_are_in_time_when_the_home_becomes_slow() {
+fn strong_reads_beside_a_slow_home(delay: Duration) {
     run_scenario(cloud(), async |world| {
         settle(world).await?;
-        world.bucket(UsEast).link().delay_answers(millis(1_500), |_| true);
-        let slowest = slowest_strong_read(world, sleep(secs(2))).await;
+        world.bucket(UsEast).link().delay_answers(delay, |_| true);
+        let slowest = slowest_strong_read(world, sleep(secs(10))).await;
         assert!(slowest < secs(5), "a strong read takes {slowest:?}");
         Ok(())
     });
+}
+
+#[test]
+fn strong_reads_are_in_time_when_the_home_becomes_slow() {
+    [750, 900, 1_500].map(millis).into_iter().for_each(strong_reads_beside_a_slow_home);
+}
+
+/// Still open. The gatherer offers its place, and the tides stop while the seals wait for the home.
+#[test]
+#[should_panic(expected = "a strong read takes")]
+fn strong_reads_are_in_time_when_the_home_is_nearly_down() {
+    strong_reads_beside_a_slow_home(millis(2_200));
 }
