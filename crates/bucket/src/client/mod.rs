@@ -374,6 +374,11 @@ impl Bucket {
         self.shared.sender.monitor().throttling(Direction::Writes).has_recent_503(Instant::now())
     }
 
+    /// Whether it has done so to a large share of them.
+    pub fn are_many_writes_throttled(&self) -> bool {
+        self.shared.sender.monitor().throttling(Direction::Writes).is_severe(Instant::now())
+    }
+
     /// How much longer than the median all but the slowest few segments have taken to store.
     pub fn segment_jitter(&self) -> Duration {
         self.shared.sender.monitor().latencies(RequestClass::SegmentWrite).jitter(0.95)

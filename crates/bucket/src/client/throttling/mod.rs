@@ -181,7 +181,7 @@ impl Throttling {
             return;
         }
         let limit = MIN_LIMIT.max(DECREASE_FACTOR * self.served.rate(now));
-        let is_severe = self.share(now) >= SEVERE_SHARE;
+        let is_severe = self.is_severe(now);
         let episode = self.episode.get_or_insert(Episode {
             began: now,
             last: now,
@@ -213,6 +213,11 @@ impl Throttling {
     /// Whether any request has just been throttled.
     pub fn has_recent_503(&self, now: Instant) -> bool {
         self.throttled.count > 0.0 && now - self.throttled.at < DECAY_TIME
+    }
+
+    /// Whether more of the recent requests were throttled than any store fails at random.
+    pub fn is_severe(&self, now: Instant) -> bool {
+        self.has_recent_503(now) && self.share(now) >= SEVERE_SHARE
     }
 
     /// Whether more than an occasional request is being throttled.
