@@ -5,7 +5,7 @@
 //! that it cannot read, and it leaves the next slot free for a second. A standby that can read those
 //! logs, and store tides promptly, seals that slot. If there is none, the term goes on.
 //!
-//! A gatherer whose tides keep being stored late does the same.
+//! A gatherer whose tides keep being stored late does the same, and so does one that alone gets many 503s.
 
 use std::time::Duration;
 
@@ -63,6 +63,7 @@ pub(crate) struct Measurements {
     pub last_read: Option<Instant>,
     pub last_write: Option<Instant>,
     pub are_writes_throttled: bool,
+    pub are_many_writes_throttled: bool,
     pub are_reads_limited: bool,
     /// Whether segments are coming in, and whether most of them report throttling.
     pub has_reports: bool,
@@ -370,8 +371,11 @@ impl Fitness {
         // If no tide is stored either, the whole store may be silent.
         let is_blind = self.read_silence(seen) > READ_SILENCE
             && self.now - seen.last_stored < READ_SILENCE * 3 / 4;
-        let is_unfit =
-            is_blind || self.late.is_some_and(|(first, latest)| latest - first >= OFFER_AFTER);
+        // Its tides get through by luck. Once that ends it must stop, which costs more than an offer.
+        let is_throttled_alone = seen.are_many_writes_throttled && !self.may_be_shared();
+        let is_unfit = is_blind
+            || is_throttled_alone
+            || self.late.is_some_and(|(first, latest)| latest - first >= OFFER_AFTER);
         let unread = seen.logs.iter().filter(|(_, trouble)| is_unfit || self.is_serious(*trouble));
         let logs: Vec<_> = unread.map(|&(log, _)| log).take(MAX_OFFERED_LOGS).collect();
         let has_trouble = is_unfit || !logs.is_empty() || self.is_serious(seen.trouble_with_joins);

@@ -10,6 +10,7 @@ fn healthy(now: Instant) -> Measurements {
         last_read: Some(now),
         last_write: Some(now),
         are_writes_throttled: false,
+        are_many_writes_throttled: false,
         are_reads_limited: false,
         has_reports: true,
         is_fleet_throttled: false,
