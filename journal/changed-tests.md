@@ -1345,6 +1345,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `neither_a_dead_gatherers_late_tide…`, `a_database_that_is_in_use_or_has_rows_is_refused` | They expect the true age of 2,900 ms, and the error `AlreadyImported`. | As strict. |
 | The random runs of the kind `restore`, with mirrors | After the home is put back, a mirror's later snapshot is given up, as [the rule demands](bugs/restore_runs_kept_mirrors_ahead.md). | The oracle is unchanged, and 18 more seeds run. |
 | `a_compactor_with_a_slow_download_takes_over_before_any_replica` | Tides grew by a few bytes, which changed these runs. Seed 28 must now pass. The expected failure has seed 30, in which the term is not sealed after 3.09 s. | None yet. Of seeds 0 to 299, four fail on `9cd28e54`, because a replica gathers first. Now only seed 30 does, at another check, and its cause was not traced. |
+| `verify_and_repair_do_not_take_the_start_of_a_move_for_lost_votes` | It expected `verify` to refuse during a move, which was [a bug](bugs/verify_refuses_during_an_interrupted_move.md). `verify` must now find nothing, and then a damaged tide. | None yet. `repair` must still refuse. |
 | `save_just_before_seals`, in `quorum_seals.rs` | It paused the replica at its next segment. That could be an empty one, sent just before the write arrived, so the case was never set up. It now waits for the segment with the write. | None yet. No check has changed. |
 | The mock replica of `test_first_write.py` | It crashed at an empty write. It now rejects one without telling the time, as the last release does. | None yet. The assertions are unchanged. |
 | `stored_keys_never_change…` | It pins the unlimited tokens' notice, which a limited token now reads. | None yet. The released names are unchanged. |
@@ -1357,3 +1358,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |
 | `the_size_of_a_quorum_does_not_delay_its_first_replica` | It replaces `only_in_a_very_large_quorum_do_replicas_wait_long…`, which demanded the wait of 15 s that [broke the promise](bugs/takeovers_overload_the_store.md). | None yet. |
 | `google::carries_changes_to_every_region…` | It takes a snapshot every second again, and starts the fleet as the other stores' tests do. | None yet. These are its first settings. |
+| The scenarios on Azurite | They have [the default gaps again](azurite.md). | Stricter. Azurite still takes one request in each turn, and they still run alone. |

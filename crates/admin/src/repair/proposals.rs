@@ -5,13 +5,13 @@
 //! every such write, but not in which of the lost tides it was. So a proposal is *undecided* if a
 //! write of those tides may have come before it or after it, and no later segment says that it was
 //! accepted. It is then left out, since its client may have been told that it was refused. So is a
-//! proposal that would overrule a later write.
+//! delete that would overrule a write of the next tide, and a conditional write that followed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::{Tide, TideId};
-use tidemark_crdt::{Change, Decision, LogId, Receipt, RowKey, TideNo, Write};
+use tidemark_crdt::{Change, Decision, Dot, LogId, Position, Receipt, RowKey, TideNo, Write};
 
 use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
 use crate::verify::{Content, History};
@@ -33,46 +33,53 @@ pub(super) async fn retain_accepted<'a>(
     let before = Before::read(store, walk, next, writes).await?;
     // The next tide lists what the last lost one has dropped, and `writes` lacks those.
     let is_shown = |it: &Write| shows_accepted(walk, next) && it.checked + 2 == next.header.tide;
+    let accepted = named_as_accepted(history, next, writes);
     writes.retain(|(_, it)| !before.has_dropped(it));
 
     let mut writers = BTreeMap::<&RowKey, Vec<usize>>::new();
     for (at, (_, write)) in writes.iter().enumerate() {
         write.rows().for_each(|row| writers.entry(row).or_default().push(at));
     }
-    let accepted = BTreeSet::from_iter(history.segments.values().flat_map(|it| match it {
-        Content::Segment { accepted, .. } => &accepted[..],
-        _ => &[],
-    }));
+    let is_accepted = |write: &Write| accepted.contains(&std::ptr::from_ref(write));
     let has_rival = |at: usize| {
-        if receipt(writes[at].1).and_then(|it| it.proposal).is_some_and(|it| accepted.contains(&it))
-        {
+        if is_accepted(writes[at].1) {
             return false;
         }
         let mut others = writes[at].1.guards().filter_map(|row| writers.get(row)).flatten();
         others.any(|&other| may_have_beaten(writes, other, at))
     };
-    // A write sees a proposal only through its tide, so in one tide the two would be concurrent.
+    // The next tide's writes may have seen a delete, and not the last lost tide to which it moves.
     let in_next = decode_rows(next)?;
     let would_overrule = |proposal: &Write| {
-        proposal.ops.iter().any(|op| {
-            let others = writers[&op.row].iter().map(|&at| writes[at].1);
-            let later = others.filter(|it| it.past.seen > proposal.checked);
-            let mut later = later.flat_map(|it| &it.ops).filter(|it| it.row == op.row);
-            match &op.change {
-                Change::Delete => in_next.contains_key(&op.row) || later.next().is_some(),
-                Change::Add { .. } => later.any(|it| matches!(it.change, Change::Remove { .. })),
-                _ => false,
+        proposal.ops.iter().any(|op| op.change == Change::Delete && in_next.contains_key(&op.row))
+    };
+    // For each row of such a write, the tide after which a condition may have relied on it.
+    let mut lacks_write = BTreeMap::<&RowKey, TideNo>::new();
+    for (at, &(_, write)) in writes.iter().enumerate() {
+        if write.is_proposal() && !is_shown(write) && would_overrule(write) && !has_rival(at) {
+            for op in &write.ops {
+                let since = lacks_write.entry(&op.row).or_insert(write.checked);
+                *since = write.checked.min(*since);
             }
-        })
+        }
+    }
+    let cannot_move = |write: &Write| {
+        let mut lacking = write.guards().filter_map(|row| lacks_write.get(row));
+        would_overrule(write) || lacking.any(|&since| since < write.checked)
     };
     let (mut kept, mut counted, mut undecided) = (Vec::new(), Counted::default(), Vec::new());
-    for (_, write) in writes.iter().filter(|(_, it)| !it.is_proposal() || is_shown(it)) {
+    let is_certain = |it: &Write| {
+        !it.is_proposal()
+            || is_shown(it)
+            || is_accepted(it) && it.checked >= before.known_after && !cannot_move(it)
+    };
+    for (_, write) in writes.iter().filter(|(_, it)| is_certain(it)) {
         counted.insert(write);
     }
     for (at, &(log, write)) in writes.iter().enumerate() {
-        if !write.is_proposal() || is_shown(write) {
+        if is_certain(write) {
             kept.push((log, write));
-        } else if write.checked < before.known_after || has_rival(at) || would_overrule(write) {
+        } else if write.checked < before.known_after || has_rival(at) || cannot_move(write) {
             undecided.push(write);
         } else if counted.insert(write) {
             kept.push((log, write));
@@ -81,6 +88,28 @@ pub(super) async fn retain_accepted<'a>(
     *writes = kept;
     undecided.retain(|it| !it.ops.is_empty() && receipt(it).is_some() && counted.insert(it));
     Ok(undecided)
+}
+
+/// The addresses of those `writes` that a later segment names as accepted. They are in order, and
+/// lack only the proposals that `next` lists as dropped.
+fn named_as_accepted(
+    history: &History,
+    next: &Tide,
+    writes: &Writes<'_>,
+) -> BTreeSet<*const Write> {
+    let named = BTreeSet::from_iter(history.segments.values().flat_map(|it| match it {
+        Content::Segment { accepted, .. } => &accepted[..],
+        _ => &[],
+    }));
+    let mut accepted = BTreeSet::new();
+    for segment in writes.chunk_by(|a, b| (a.0, a.1.seq) == (b.0, b.1.seq)) {
+        let position = Position { log: segment[0].0, seq: segment[0].1.seq };
+        let dots = (0..).map(|index| Dot { position, index });
+        let dots = dots.filter(|dot| !next.announcements.dropped.contains(dot));
+        let writes = segment.iter().zip(dots).filter(|(_, dot)| named.contains(dot));
+        accepted.extend(writes.map(|(&(_, write), _)| std::ptr::from_ref(write)));
+    }
+    accepted
 }
 
 /// The rows of the receipts that some writes leave, each with its checksum.
