@@ -44,7 +44,10 @@ impl PutDelay {
         let measuring = async move {
             let later = stream::repeat(MEASUREMENT_INTERVAL).then(sleep);
             let results = stream::iter([()]).chain(later).map(|()| measure(&places));
-            let keep = |new| future::ready(sender.send_modify(|it| *it = Some(new).max(*it)));
+            let keep = |new| {
+                sender.send_modify(|it| *it = Some(new).max(*it));
+                future::ready(())
+            };
             results.buffer_unordered(MAX_MEASUREMENTS_AT_ONCE).for_each(keep).await;
         };
         Self { latest, _measuring: quorum.env().spawn(measuring) }
