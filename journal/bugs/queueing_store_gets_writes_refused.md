@@ -21,4 +21,5 @@ Cheaper checks, fewer PUTs in flight, and acting at a wait of 150 ms in place of
 
 **Cost.** A store or link that steadily gets slower looks like a queue, and lengthens the gaps for up to 14 s. A fleet on a small store meets its queue again every 18 s or so.
 
-**Still open.** Five processes in three regions have no failed write at 300 requests a second, up to 2% at 230, and about 10% at 180, of which they use 160 with no writes.
+**Still open.** Five processes in three regions have no failed write at 300 requests a second, up to 2% at 230, and 5 to 20% at 180, of which they use 160 with no writes.
+A quorum had none at 300 in each place, against 35 to 70% without the fix. Since the fixes of its proofs, up to 9% fail there. The likely cause is that readers now ask for each tide's twin too, but that was not traced.
