@@ -153,10 +153,17 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
         all_ready(world).await?;
         let mut times = Vec::new();
         for round in 0..40 {
-            write(world, "S1", &round.to_string()).await;
+            let ops = set("S1", &round.to_string());
+            let saved = world.client().write(&world.replicas[0], ops).await.unwrap();
             sleep(millis(700)).await;
+            let rest_of_round = sleep(millis(1_300));
+            // A moment may lack the writes that wait for a takeover.
+            if round % 13 == 6 {
+                let is_gathered = || world.newest_tide().vector.includes(saved.position);
+                expect(world, secs(1), "the write is gathered", is_gathered).await?;
+            }
             times.push(world.true_time_ms());
-            sleep(millis(1_300)).await;
+            rest_of_round.await;
             if round % 13 == 5 {
                 compacting(world).restart();
             }
