@@ -99,7 +99,7 @@ async fn run_watch(mut watch: Watch, later: watch::Sender<Later>) {
             Ok(Err(error)) => break error.to_string(),
             Err(_) => None,
         };
-        let tide = watch.bookmark().and_then(|it| it.split_once('.')?.0.parse().ok());
+        let tide = watch.bookmark().and_then(|it| it.split_once(['.', '_'])?.0.parse().ok());
         let Some(tide) = tide else { break "the replica's bookmark names no tide".into() };
         later.send_if_modified(|later| {
             later.keys.extend(key.filter(|key| *key > later.done));

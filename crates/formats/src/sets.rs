@@ -20,7 +20,11 @@ pub(crate) fn members(cell: &str) -> Result<String, String> {
     let encloses_several = |(open, close): (char, char)| {
         any(&|it| it.rfind(open) > it.rfind(close)) && cell.rfind(close) > cell.find(open)
     };
-    let quotes_one = |quote| any(&|it| it.starts_with(quote)) && cell.matches(quote).count() > 1;
+    let quotes_one = |quote| {
+        any(&|it| it.starts_with(quote))
+            && any(&|it| it.ends_with(quote))
+            && cell.matches(quote).count() > 1
+    };
     if cell.starts_with('{')
         || BRACKETS.into_iter().any(encloses_several)
         || QUOTES.into_iter().any(quotes_one)

@@ -136,7 +136,9 @@ async fn watch(replica: Replica, delivered: Arc<Mutex<[i128; ROWS]>>) {
     };
     let mut resume = None;
     loop {
-        if let Ok(mut watch) = replica.watch(table(), resume, &RequestOptions::default()).await {
+        if let Ok(mut watch) =
+            replica.watch(table(), resume.clone(), &RequestOptions::default()).await
+        {
             while let Some(event) = watch.next().await {
                 if resume.is_none() || matches!(event, Event::Reset { .. }) {
                     read_all().await;

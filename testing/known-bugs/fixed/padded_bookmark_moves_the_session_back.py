@@ -1,11 +1,6 @@
-"""In Rust, a watch from a bookmark that ends with a space drops the session's token (B3, B4).
+"""A bookmark with a trailing space does not move the Rust client's session back (B3, B4).
 
-Cause: `check_token` (crates/client/src/fleet.rs) lets the space pass, and HTTP drops it. So the
-stream's first `id` differs from the bookmark, and `advance_to_id` (crates/client/src/session.rs)
-takes its old token for a new one. This looks at what the client sends to its next replica.
-
-CONTROL=1 has no space.
-"""
+CONTROL=1 leaves the space out."""
 
 import socket
 import subprocess

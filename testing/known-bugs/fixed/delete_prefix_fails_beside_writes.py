@@ -1,12 +1,6 @@
-"""`delete --prefix` and `revert --delete-new` fail if rows under the prefix are being written (U4).
+"""`delete --prefix` finishes although a tide has several writes under its prefix (U4).
 
-They stop with "the replica's bookmark names no tide", and leave rows that nobody has touched.
-
-Cause: `run_watch` (crates/bulk/src/start.rs) takes all before the dot of a bookmark for a number.
-Within a round of two keys or more, a bookmark is `TIDE_PLACE.TOKEN`.
-
-REVERT=1 runs `revert`. CONTROL=1 writes under another prefix.
-"""
+REVERT=1 runs `revert --delete-new` instead. CONTROL=1 leaves the trigger out."""
 
 import os
 import threading
