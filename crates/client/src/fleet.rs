@@ -274,10 +274,6 @@ pub(crate) fn check_token(token: Option<&str>) -> Result<(), Error> {
     if token.is_some_and(|token| token.len() > MAX_TOKEN_LENGTH) {
         return Err(Error::Usage("this is too long to be a session token or a bookmark".into()));
     }
-    // HTTP drops spaces around a header, so the replica would answer for another text.
-    if token.is_some_and(|token| token.trim() != token) {
-        return Err(Error::Usage("a session token or a bookmark has no spaces around it".into()));
-    }
     Ok(())
 }
 

@@ -147,8 +147,8 @@ async fn watch(replica: Replica, delivered: Arc<Mutex<[i128; ROWS]>>) {
                 | Event::TooLarge { bookmark, .. }
                 | Event::Key { bookmark, .. }
                 | Event::Reset { bookmark }
-                | Event::Progress { bookmark }) = event;
-                resume = Some(bookmark);
+                | Event::Progress { bookmark }) = &event;
+                resume = Some(bookmark.clone());
                 if let Event::Change { key, row: Some(row), .. } = event {
                     delivered.lock().unwrap()[keys().binary_search(&key).unwrap()] =
                         row.counters["n"];
