@@ -6,7 +6,8 @@ script that first showed them on real processes. Such a script gives way to a re
 
 | Bug | What a user saw |
 |---|---|
-| [abandoned_takeover_doubles_the_wait](abandoned_takeover_doubles_the_wait.md) | An abandoned takeover makes a quorum's replicas wait twice (open) |
+| [abandoned_takeover_doubles_the_wait](abandoned_takeover_doubles_the_wait.md) | An abandoned takeover made a quorum's replicas wait twice |
+| [add_beside_a_running_load_counts_twice](add_beside_a_running_load_counts_twice.md) | `load --add` repeated the write of a running load, or of another token |
 | [add_doubles_what_a_second_run_has_loaded](add_doubles_what_a_second_run_has_loaded.md) | `load --add` doubled what a second run had loaded |
 | [age_is_wrong_after_last_tide_is_lost](age_is_wrong_after_last_tide_is_lost.md) | A replica called its answers fresh after a dead gatherer's last tide was lost |
 | [age_is_wrong_after_lost_tide](age_is_wrong_after_lost_tide.md) | A replica that was stuck at a lost tide called its answers fresh |
@@ -20,6 +21,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [backup_of_one_table_drops_replayed_writes](backup_of_one_table_drops_replayed_writes.md) | A backup of one table confirmed replayed writes to the others |
 | [balancer_picks_the_wrong_replica](balancer_picks_the_wrong_replica.md) | The balancer missed the index, and kept readers at a replica that was cut off |
 | [balancer_resends_write](balancer_resends_write.md) | Behind a proxy that repeats a request, a write counted twice, and a refused one appeared |
+| [balancer_waits_for_a_paused_replica](balancer_waits_for_a_paused_replica.md) | Behind HAProxy, reads and queries hung at a paused replica |
 | [bare_parameter_is_ignored](bare_parameter_is_ignored.md) | `?strong` gave an ordinary read |
 | [batch_far_below_the_limit_is_too_large](batch_far_below_the_limit_is_too_large.md) | A batch of 33 MiB was too large |
 | [batched_get_outlasts_retry_for](batched_get_outlasts_retry_for.md) | A `get` that left its batch got `retry_for` a second time |
@@ -29,6 +31,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
 | [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
+| [checked_delete_erases_a_waiting_conditional_write](checked_delete_erases_a_waiting_conditional_write.md) | A checked delete erased a conditional write that was waiting |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
 | [clock_step_refuses_writes](clock_step_refuses_writes.md) | A replica refused writes for seconds after its wall clock was set forward |
 | [cold_reads_are_refused_late](cold_reads_are_refused_late.md) | On a throttling store, some cold reads waited half a second to be refused |
@@ -43,6 +46,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [conditions_on_large_values_stall_replica](conditions_on_large_values_stall_replica.md) | Conditions on large values stalled a replica |
 | [configure_back_returns_early](configure_back_returns_early.md) | `configure` could return before the gatherer had settled on the value |
 | [configure_back_trusts_a_timer](configure_back_trusts_a_timer.md) | `configure --remember` took 8 s for proof that the gatherer had read the manifest |
+| [configure_fails_an_import](configure_fails_an_import.md) | `configure` failed a running import |
 | [console_cuts_rows_without_a_mark](console_cuts_rows_without_a_mark.md) | The console cut rows without a mark |
 | [console_hides_large_row](console_hides_large_row.md) | The console left out a row of more than 64 MiB |
 | [console_shows_unknown_as_healthy](console_shows_unknown_as_healthy.md) | The console showed what it did not know as healthy |
@@ -57,6 +61,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
 | [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
+| [cut_link_leaves_a_place_unswept](cut_link_leaves_a_place_unswept.md) | A cut link left a quorum's place unswept |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
 | [damaged_local_disk_raises_bucket_alarm](damaged_local_disk_raises_bucket_alarm.md) | Damage to a replica's own disk raised the alarm for a corrupt bucket |
@@ -70,19 +75,24 @@ script that first showed them on real processes. Such a script gives way to a re
 | [deaf_standby_locks_out_compactor](deaf_standby_locks_out_compactor.md) | A standby whose writes landed unanswered kept the healthy compactor out |
 | [death_after_cpu_stalls_stalls_fleet](death_after_cpu_stalls_stalls_fleet.md) | A gatherer that died after others had stalled in their computation was replaced late |
 | [delayed_load_refills_counters_at_zero](delayed_load_refills_counters_at_zero.md) | A delayed write of `load` refilled counters that were back at zero |
+| [delayed_promotion_stops_the_home_after_its_undo](delayed_promotion_stops_the_home_after_its_undo.md) | A delayed promotion stopped the database after its undo |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
 | [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | Open: a write that the network delays brings back a deleted row |
 | [delete_prefix_deletes_newer_rows](delete_prefix_deletes_newer_rows.md) | `delete --prefix` deleted rows that were saved after it began |
 | [delete_prefix_erases_a_write_at_its_own_replica](delete_prefix_erases_a_write_at_its_own_replica.md) | `delete --prefix` erased a write at its own replica |
+| [delete_prefix_fails_beside_writes](delete_prefix_fails_beside_writes.md) | `delete --prefix` stopped beside other writes |
 | [digest_repeats_failed_gets_at_once](digest_repeats_failed_gets_at_once.md) | A digest repeated failed GETs without a pause |
 | [drains_probe_the_next_slot_twice](drains_probe_the_next_slot_twice.md) | Drains probed the next slot twice |
 | [earlier_client_revives_deleted_row](earlier_client_revives_deleted_row.md) | An earlier client brought back a row that was deleted during its strong write |
+| [early_sighup_kills_a_server](early_sighup_kills_a_server.md) | A SIGHUP just after the start killed a server |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
+| [escaped_members_pass_the_limits_of_answers](escaped_members_pass_the_limits_of_answers.md) | Escaped members took answers past their limit |
 | [exact_number_breaks_statistics](exact_number_breaks_statistics.md) | An `ExactNumber` did not work wherever a float did |
 | [expire_sets_early_deadline](expire_sets_early_deadline.md) | `expire` set an early deadline although one clock was right |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
+| [export_fails_at_a_damaged_tide_with_a_copy](export_fails_at_a_damaged_tide_with_a_copy.md) | `export` failed at a damaged tide whose copy was intact |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
 | [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
@@ -92,13 +102,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
 | [failed_imports_block_the_database](failed_imports_block_the_database.md) | After eight failed imports, no import and no process could start |
 | [failed_reads_slow_writes](failed_reads_slow_writes.md) | A read token slowed writes to seconds, with requests that failed |
+| [failing_mirror_delays_writes](failing_mirror_delays_writes.md) | A write took over a second to show while a mirror failed |
 | [failover_waits_with_the_tides_stopped](failover_waits_with_the_tides_stopped.md) | A quorum's failover waited for a dead place after the tides had stopped |
 | [far_drain_probes_in_two_rounds](far_drain_probes_in_two_rounds.md) | With a far gatherer and no LIST, strong reads timed out |
 | [far_gatherer_makes_healthy_answers_stale](far_gatherer_makes_healthy_answers_stale.md) | With a far gatherer, a healthy replica marked a fifth of its answers `stale` |
+| [far_reader_waits_for_its_own_manifest](far_reader_waits_for_its_own_manifest.md) | A far reader waited for its own place to get a new term |
 | [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
 | [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
 | [far_replica_never_looks_ahead](far_replica_never_looks_ahead.md) | A far replica whose GETs all hit refused writes for seconds |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
+| [far_replica_succeeds_the_last_compactor](far_replica_succeeds_the_last_compactor.md) | A far replica took over in a quorum although near ones were healthy |
 | [far_standby_misses_each_offer](far_standby_misses_each_offer.md) | A far standby missed one offer after another |
 | [far_standby_never_swaps_the_manifest](far_standby_never_swaps_the_manifest.md) | A far replica could not take over while a compactor was publishing |
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
@@ -134,6 +147,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [hung_audit_log](hung_audit_log.md) | An audit log that hung stopped revocations, and raised no alert |
 | [hung_disk_stops_reads](hung_disk_stops_reads.md) | A disk that hung stopped every cold read |
 | [hung_large_puts_delay_replicas](hung_large_puts_delay_replicas.md) | Two compactors whose large PUTs hung kept the healthy replicas out for more than 10 s |
+| [hung_mirror_holds_up_an_import](hung_mirror_holds_up_an_import.md) | A hung mirror held up an import, and hid that it was complete |
 | [idle_gatherer_dies_between_two_puts](idle_gatherer_dies_between_two_puts.md) | An idle gatherer that died between a tide's two PUTs was replaced late |
 | [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
 | [import_accepts_blank_input](import_accepts_blank_input.md) | `import` accepted input that had only blank lines |
@@ -151,13 +165,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [interrupted_watch_drops_events](interrupted_watch_drops_events.md) | An exception from a signal's handler made a Python watch skip events |
 | [key_counts_twice_after_limits_change](key_counts_twice_after_limits_change.md) | A keyed write counted twice if its token's limits changed between two attempts |
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
+| [kill_spoils_the_next_audit_line](kill_spoils_the_next_audit_line.md) | A kill spoiled the next line of the audit log |
 | [large_answer_takes_twice_its_size](large_answer_takes_twice_its_size.md) | A large page was held in memory twice |
+| [large_own_writes_stop_queries](large_own_writes_stop_queries.md) | Queries failed after a write that changed much of an index |
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
 | [late_claim_releases_the_winners_load](late_claim_releases_the_winners_load.md) | A late Claim on the board cancelled the winner's claim |
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |
 | [late_tide_sets_slow_replica_back](late_tide_sets_slow_replica_back.md) | After an outage, a late tide set a slow replica's timestamps back |
+| [limited_key_causes_takeovers](limited_key_causes_takeovers.md) | A store that limits the writes to a key caused needless takeovers |
 | [load_after_a_delete_writes_nothing](load_after_a_delete_writes_nothing.md) | `load` said "Loaded" and wrote nothing |
 | [load_trusts_its_keys](load_trusts_its_keys.md) | `load` dropped increments, doubled them, or undid later writes |
 | [load_writes_part_of_a_refused_file](load_writes_part_of_a_refused_file.md) | `load` wrote part of a file that it then refused |
@@ -166,14 +183,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [long_digest_never_ends](long_digest_never_ends.md) | A digest that outlasted `keep` never ended |
 | [long_download_causes_an_offer](long_download_causes_an_offer.md) | A gatherer offered its place while it was downloading large segments |
 | [long_hole_is_sealed_over](long_hole_is_sealed_over.md) | A hole of more than 32 slots was sealed |
+| [long_list_in_a_body_takes_many_times_its_size](long_list_in_a_body_takes_many_times_its_size.md) | A long list in a request took many times its size |
 | [long_scans_starve_short_ones](long_scans_starve_short_ones.md) | With no compactor, long scans got short ones refused |
 | [long_tide_gap_ends_gathering](long_tide_gap_ends_gathering.md) | After a gatherer with a long `--tide-gap` stopped, nobody took over |
 | [lost_backlog_is_silent_despite_mark](lost_backlog_is_silent_despite_mark.md) | A log that had lost all its last segments ended with no alarm, although its mark showed them |
+| [lost_backlog_without_a_mark_is_silent](lost_backlog_without_a_mark_is_silent.md) | A lost backlog without a mark raises no alarm (open) |
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |
 | [lost_gatherer_seal_forks_history](lost_gatherer_seal_forks_history.md) | One lost seal and a paused gatherer forked the history |
 | [lost_last_segment_is_silent](lost_last_segment_is_silent.md) | A saved write was in only one object |
 | [lost_last_tide_drops_a_keyed_write](lost_last_tide_drops_a_keyed_write.md) | A keyed write is gone with a dead gatherer's last tide and its copy (open) |
-| [lost_log_and_its_tides_leave_no_trace](lost_log_and_its_tides_leave_no_trace.md) | A log that is lost with all tides since its admission leaves no trace (open) |
+| [lost_log_and_its_tides_leave_no_trace](lost_log_and_its_tides_leave_no_trace.md) | A log that was lost with all tides since its admission left no trace |
 | [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
 | [lost_old_seal_is_never_put_back](lost_old_seal_is_never_put_back.md) | The lost seal of an old term was never put back |
@@ -181,6 +200,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_snapshot_file_loses_rows](lost_snapshot_file_loses_rows.md) | One lost snapshot file lost its rows for good |
 | [lost_upload_blocks_replica](lost_upload_blocks_replica.md) | After an outage that caught a large write, its replica refused writes for 30 s more |
 | [lost_upload_outlasts_ten_seconds](lost_upload_outlasts_ten_seconds.md) | One unanswered PUT of a large tide stopped all writes for 12 s |
+| [lucky_gatherer_stops_late](lucky_gatherer_stops_late.md) | A gatherer that alone got 503s stopped late, and left a gap |
 | [made_up_homes_stall_replica](made_up_homes_stall_replica.md) | One client's keys with made-up homes stalled a replica |
 | [made_up_token_splits_register](made_up_token_splits_register.md) | A made-up session token made replicas disagree |
 | [mailboxes_admit_too_few_replicas](mailboxes_admit_too_few_replicas.md) | While LIST failed, only 16 replicas were admitted every 2 s |
@@ -192,6 +212,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [mirror_deletes_the_only_newer_copy](mirror_deletes_the_only_newer_copy.md) | Mirrors deleted the only newer copy after a rollback of the home |
 | [mirror_lost_during_promotion_stops_the_database](mirror_lost_during_promotion_stops_the_database.md) | A mirror that was lost during a promotion stopped the database for good |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
+| [no_promotion_after_the_new_home_went_back](no_promotion_after_the_new_home_went_back.md) | No mirror could be promoted after the new home had gone back to a mirror |
 | [no_such_row_is_forgotten](no_such_row_is_forgotten.md) | After `no_such_row`, the same session read that row on another replica |
 | [old_disk_replays_every_tide](old_disk_replays_every_tide.md) | A replica on a disk that was a minute old needed over 10 s to answer |
 | [old_join_request_lowers_timestamps](old_join_request_lowers_timestamps.md) | After an outage, a slow replica's later write lost to an earlier one |
@@ -207,11 +228,13 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_fault_at_log_end_needs_repair](one_fault_at_log_end_needs_repair.md) | One fault at the end of a log stopped strong reads until `repair` |
 | [one_imported_deadline_stops_every_revert](one_imported_deadline_stops_every_revert.md) | One imported deadline stopped every revert |
 | [one_lost_tide_lowers_age](one_lost_tide_lowers_age.md) | The 404s of one lost tide made an age too low |
-| [one_lost_tide_resets_a_watch](one_lost_tide_resets_a_watch.md) | One lost tide resets a watch (open) |
+| [one_lost_tide_resets_a_watch](one_lost_tide_resets_a_watch.md) | One lost tide reset a watch |
+| [one_places_404_keeps_answers_fresh](one_places_404_keeps_answers_fresh.md) | One place's 404 kept a quorum's answers fresh |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
+| [one_token_keeps_the_turn_for_huge_answers](one_token_keeps_the_turn_for_huge_answers.md) | One token could keep the turn for huge answers |
 | [one_token_takes_every_connection](one_token_takes_every_connection.md) | One token could take every connection, or every request |
 | [one_token_takes_shared_memory_and_fetches](one_token_takes_shared_memory_and_fetches.md) | One token could take the memory for answers and bodies, the fetches and the streams |
 | [one_wrong_store_server_stops_writes](one_wrong_store_server_stops_writes.md) | One store server with a wrong clock stopped writes |
@@ -219,13 +242,15 @@ script that first showed them on real processes. Such a script gives way to a re
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
 | [overtaken_wrong_date](overtaken_wrong_date.md) | A wrong date that was overtaken counted one second twice |
 | [owner_saves_past_a_lost_seal](owner_saves_past_a_lost_seal.md) | A paused owner saved a write behind lost seals |
+| [padded_bookmark_moves_the_session_back](padded_bookmark_moves_the_session_back.md) | A bookmark with a space moved a session back |
 | [past_throttling_doubles_the_wait](past_throttling_doubles_the_wait.md) | After throttling had ended, half a seal still doubled the wait for a gatherer |
-| [paused_gatherer_passes_its_seals_twin](paused_gatherer_passes_its_seals_twin.md) | A reader follows a paused gatherer past one lost seal (open) |
+| [paused_gatherer_passes_its_seals_twin](paused_gatherer_passes_its_seals_twin.md) | A reader followed a paused gatherer past one lost seal |
 | [paused_replica_counts_plain_key_twice](paused_replica_counts_plain_key_twice.md) | An attempt with a plain key counted again after its replica had been paused |
 | [paused_replica_saves_into_an_emptied_former_home](paused_replica_saves_into_an_emptied_former_home.md) | A paused replica saved into an emptied former home |
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [place_that_takes_no_writes_counts_as_spare](place_that_takes_no_writes_counts_as_spare.md) | A place that refused writes counted as spare |
+| [plain_key_counts_twice_after_an_import_of_rows](plain_key_counts_twice_after_an_import_of_rows.md) | A plain key counts again after an import of plain rows (open) |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
 | [plain_writes_wait_for_a_long_takeover](plain_writes_wait_for_a_long_takeover.md) | Plain writes waited for a long takeover |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
@@ -236,6 +261,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [python_encodes_writes_slowly](python_encodes_writes_slowly.md) | Python encoded writes about six times slower than the release |
 | [query_misses_text_that_looks_like_a_number](query_misses_text_that_looks_like_a_number.md) | `tidemark query` missed text that looks like a number |
 | [query_never_retries_restarted_index](query_never_retries_restarted_index.md) | A call never asked a restarted replica again |
+| [queueing_store_gets_writes_refused](queueing_store_gets_writes_refused.md) | On a store that only queued, a fleet refused writes |
 | [random_503s_prolong_a_shortage](random_503s_prolong_a_shortage.md) | Open: after a shortage, 1% of random 503s keep the fleet slowed |
 | [read_only_disk_stops_replica](read_only_disk_stops_replica.md) | A replica did not start on a read-only disk |
 | [read_only_export_trusts_a_copy](read_only_export_trusts_a_copy.md) | A read-only export had a write that never counted |
@@ -247,8 +273,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [refused_writes_fill_the_audit_log](refused_writes_fill_the_audit_log.md) | A limited token could fill the audit log, and so stop every write |
 | [removed_mirror_keeps_rows_in_its_tides](removed_mirror_keeps_rows_in_its_tides.md) | A removed mirror kept rows in its tides |
 | [removed_token_goes_on_working](removed_token_goes_on_working.md) | A token that was removed went on working |
+| [repair_drops_a_proposal_that_a_later_write_followed](repair_drops_a_proposal_that_a_later_write_followed.md) | `repair` dropped a delete or an add that a later write had followed |
+| [repair_drops_competing_conditional_writes](repair_drops_competing_conditional_writes.md) | `repair` dropped a conditional write whose row had another write |
 | [repair_drops_keyed_writes_of_lost_tides](repair_drops_keyed_writes_of_lost_tides.md) | `repair` dropped the keyed writes of lost tides |
 | [repair_drops_new_writes_of_returned_replica](repair_drops_new_writes_of_returned_replica.md) | `repair` gave up writes that a returned replica had just saved |
+| [repair_drops_writes_that_share_a_receipts_copy](repair_drops_writes_that_share_a_receipts_copy.md) | `repair` dropped keyed writes that shared a copy of a receipt |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
 | [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
 | [repair_gives_up_segments_of_mending_replica](repair_gives_up_segments_of_mending_replica.md) | `repair` saw a returned replica mend one segment, and at once gave up the next |
@@ -256,6 +285,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
 | [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | The mark of an emptied log shows no loss once its id has been given out again |
+| [repair_keeps_a_second_history_of_equal_generation](repair_keeps_a_second_history_of_equal_generation.md) | `repair` kept a second history that had reached the first one's generation |
 | [repair_leaves_a_report_of_no_loss](repair_leaves_a_report_of_no_loss.md) | `repair` left a report of a loss that never happened |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
@@ -274,6 +304,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
 | [repair_takes_late_mend_of_retired_log_for_a_repair](repair_takes_late_mend_of_retired_log_for_a_repair.md) | `repair` called segments repaired that were stored again after their log had been retired |
 | [repair_takes_retirement_for_a_mend](repair_takes_retirement_for_a_mend.md) | `repair` said that lost segments were back, because their log had been retired |
+| [replayed_key_counts_again_after_limits_change](replayed_key_counts_again_after_limits_change.md) | A replayed key counted again after its new token's limits changed |
 | [replica_starts_on_a_quorum_that_was_given_up](replica_starts_on_a_quorum_that_was_given_up.md) | A replica started on a quorum that was given up |
 | [replicas_credentials_can_destroy_the_database](replicas_credentials_can_destroy_the_database.md) | A replica's credentials can destroy the database |
 | [rescue_by_scan_fails_at_large_row](rescue_by_scan_fails_at_large_row.md) | The runbook's rescue from a replica failed at a large row |
@@ -294,6 +325,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` sets a counter that did not exist to 0 (open) |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
+| [revert_skips_a_row_deleted_before_the_snapshot](revert_skips_a_row_deleted_before_the_snapshot.md) | `revert` skipped a row that was deleted before its snapshot |
 | [revert_takes_an_emptied_row_for_a_deleted_one](revert_takes_an_emptied_row_for_a_deleted_one.md) | A revert took an emptied row for a deleted one |
 | [revert_without_history_brings_back_erased_fields](revert_without_history_brings_back_erased_fields.md) | Without the tides, a revert brought back erased fields |
 | [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |
@@ -301,6 +333,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
 | [rollback_under_running_processes_is_silent](rollback_under_running_processes_is_silent.md) | After a rollback, processes went on saving, or stopped without saying what was lost |
+| [row_expires_early_after_remember_was_raised](row_expires_early_after_remember_was_raised.md) | A row expired early after `remember` was raised |
+| [row_expires_early_if_the_gatherer_restarts_after_a_jump](row_expires_early_if_the_gatherer_restarts_after_a_jump.md) | A row expired early if the gatherer restarted after a jump of the clocks |
 | [row_expires_while_the_right_clock_is_paused](row_expires_while_the_right_clock_is_paused.md) | A row expired early while the only right clock was paused |
 | [row_read_again_is_older_than_event](row_read_again_is_older_than_event.md) | A client's watch missed a change, because it had read the row again |
 | [rust_client_panics_on_stored_value](rust_client_panics_on_stored_value.md) | The Rust client panicked on a value that it had read |
@@ -339,6 +373,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_listener_stops_resumed_watches](slow_listener_stops_resumed_watches.md) | One slow listener stopped the other resumed watches |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
 | [slow_own_place_stalls_resumed_watch](slow_own_place_stalls_resumed_watch.md) | A slow own place stalled a resumed watch |
+| [slow_place_times_out_strong_reads](slow_place_times_out_strong_reads.md) | One slow place timed out strong reads elsewhere |
 | [slow_reads_delay_writes](slow_reads_delay_writes.md) | While every read took 2.5 s, the connection pool collapsed |
 | [slow_reads_end_gathering](slow_reads_end_gathering.md) | While the bucket took 2.5 s for each read, nobody gathered |
 | [slow_replica_follows_the_store_after_outage](slow_replica_follows_the_store_after_outage.md) | After an outage, a slow replica stamped by a store that was ahead |
@@ -357,8 +392,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stand_in_stops_at_lost_tide](stand_in_stops_at_lost_tide.md) | With no compactor, one lost tide stopped the folding for good |
 | [standby_has_no_credentials_to_compact](standby_has_no_credentials_to_compact.md) | A standby had no credentials to compact |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
+| [standby_prepares_again_during_a_download](standby_prepares_again_during_a_download.md) | A standby's preparations kept it from downloading the next tide |
 | [standby_swaps_old_manifest](standby_swaps_old_manifest.md) | A process that never read the newer manifest went on with an old one |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
+| [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
 | [store_and_most_machines_run_fast](store_and_most_machines_run_fast.md) | The store and most machines ran fast, and rows were deleted early although one replica was right |
@@ -370,6 +407,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stranger_floods_the_log](stranger_floods_the_log.md) | Someone with no token could fill a replica's log |
 | [stranger_stops_writes](stranger_stops_writes.md) | Someone with no token made most writes fail |
 | [stray_key_stops_backups](stray_key_stops_backups.md) | One foreign object stopped every export and sweep |
+| [stray_quote_and_foreign_sets_are_misread](stray_quote_and_foreign_sets_are_misread.md) | A stray quote still swallowed rows, and `{a,b}` gave wrong members |
 | [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [strong_read_misses_behind_long_hole](strong_read_misses_behind_long_hole.md) | A strong read missed the saved writes behind several lost segments |
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
@@ -377,7 +415,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [suspended_replica_keeps_expired_token](suspended_replica_keeps_expired_token.md) | After a suspend, a replica kept its expired token for up to 55 minutes |
 | [suspended_replica_says_fresh](suspended_replica_says_fresh.md) | After its machine was suspended, a replica called old data fresh |
 | [suspicions](suspicions.md) | What was seen once, or only suspected |
-| [swap_hides_a_rollback](swap_hides_a_rollback.md) | A swap of the manifest hides a rollback that comes just before it (open) |
+| [swap_hides_a_rollback](swap_hides_a_rollback.md) | A swap of the manifest hides a rollback that comes just before it |
 | [sweeper_deletes_forked_tides](sweeper_deletes_forked_tides.md) | The sweeper deleted the evidence that the history had forked |
 | [swept_files_starve_reads](swept_files_starve_reads.md) | A slow scan began again for as long as writes went on |
 | [takeover_has_needless_round_trips](takeover_has_needless_round_trips.md) | Two needless round trips could delay a write during a takeover |
@@ -386,6 +424,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [takeover_refuses_keyed_write](takeover_refuses_keyed_write.md) | During a takeover, a healthy replica refused keyed writes with `not_ready` |
 | [takeover_takes_old_swap_for_its_own](takeover_takes_old_swap_for_its_own.md) | A takeover took duplicates of old swaps for a change of the manifest |
 | [takeovers_in_a_row_refuse_writes](takeovers_in_a_row_refuse_writes.md) | Healthy replicas refused writes during a series of takeovers |
+| [takeovers_overload_the_store](takeovers_overload_the_store.md) | A storm of takeovers stopped all tides |
+| [thawed_compactor_stays_out](thawed_compactor_stays_out.md) | A compactor took its pause for a failure |
 | [throttled_age_is_wrong_after_last_tide_is_lost](throttled_age_is_wrong_after_last_tide_is_lost.md) | Answers took their age from 404s that a lost tide had caused |
 | [throttled_compactor_keeps_its_epoch](throttled_compactor_keeps_its_epoch.md) | A compactor that alone gets 503s keeps its epoch |
 | [throttled_digest_is_refused](throttled_digest_is_refused.md) | On a throttling store, digests got 429 long after the writes had stopped |
@@ -394,6 +434,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [throttled_gatherer_gives_up](throttled_gatherer_gives_up.md) | When severe throttling began, the gatherer gave up and had no successor |
 | [throttled_gatherer_gives_up_late](throttled_gatherer_gives_up_late.md) | A gatherer that alone gets 503s gives up late |
 | [throttled_listing_delays_a_snapshot](throttled_listing_delays_a_snapshot.md) | On a throttled store, one refused listing delayed a snapshot by 6 s |
+| [throttled_mirror_refuses_light_reads](throttled_mirror_refuses_light_reads.md) | A few cold reads got 429 while their region's bucket throttled |
 | [throttled_reader_trusts_restored_tide](throttled_reader_trusts_restored_tide.md) | A throttled replica took a tide that was put back for the newest |
 | [throttled_restart_collapses](throttled_restart_collapses.md) | Replicas that restarted together on a throttling bucket took half a minute to answer |
 | [throttled_restarts_never_settle](throttled_restarts_never_settle.md) | After restarts on a throttled store, replicas took 28 s to agree |
@@ -414,7 +455,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
 | [undo_of_a_promotion_loses_writes](undo_of_a_promotion_loses_writes.md) | Undoing a promotion lost writes, and said that nothing was lost |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
-| [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy (open) |
+| [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
 | [upgrade_waits_for_processes_of_format_3](upgrade_waits_for_processes_of_format_3.md) | `upgrade` from format 3 failed because of replicas that could no longer run |
@@ -426,6 +467,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [verify_overlooks_copy_of_tide](verify_overlooks_copy_of_tide.md) | `verify` passed a database in which the copy of a tide or seal was lost |
 | [verify_passes_with_one_holder](verify_passes_with_one_holder.md) | `verify` passed a database with only one copy of something |
 | [verify_passes_without_manifest_copy](verify_passes_without_manifest_copy.md) | `verify` passed a database whose manifest had no copy |
+| [verify_refuses_during_an_interrupted_move](verify_refuses_during_an_interrupted_move.md) | `verify` refused during an interrupted move |
+| [version_among_merged_tides_has_other_rows](version_among_merged_tides_has_other_rows.md) | A version among tides that `repair` had merged had other rows |
 | [virtual_hosted_style_ignores_the_bucket](virtual_hosted_style_ignores_the_bucket.md) | A mirror and a backup were stored in the home's own bucket |
 | [waiting_batch_has_two_timestamps](waiting_batch_has_two_timestamps.md) | A batch that waited won one register and lost another against the same write |
 | [waiting_extension_loses_to_reaper](waiting_extension_loses_to_reaper.md) | An extension that arrived in time lost to the reaper while it waited |
@@ -437,6 +480,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [waiting_write_overwrites_later_value](waiting_write_overwrites_later_value.md) | A write that waited overwrote a later value that its replica already showed |
 | [waiting_write_revives_row_at_equal_timestamp](waiting_write_revives_row_at_equal_timestamp.md) | A write that waited brought back a row whose later delete had the same timestamp |
 | [waiting_write_undoes_later_changes](waiting_write_undoes_later_changes.md) | A write that waited for its session undid later changes |
+| [wall_clock_step_misdates_a_key](wall_clock_step_misdates_a_key.md) | A step of the client's wall clock misdated a key |
 | [watch_event_is_older_than_read](watch_event_is_older_than_read.md) | A watch showed a row as it was before the session's last read |
 | [watch_is_ahead_of_its_session](watch_is_ahead_of_its_session.md) | A watch showed a change that the same client's next read lacked |
 | [watch_is_reset_after_promotion](watch_is_reset_after_promotion.md) | A promotion dropped the kept tides |
@@ -444,12 +488,14 @@ script that first showed them on real processes. Such a script gives way to a re
 | [watch_outlasts_a_cut](watch_outlasts_a_cut.md) | A watch on a cut-off replica ended up to 2 s late |
 | [watch_token_revives_row](watch_token_revives_row.md) | A watch's token let a waiting write bring back a deleted row |
 | [watches_deadlock_on_memory](watches_deadlock_on_memory.md) | Watches took the memory that they were waiting for |
+| [watching_session_outgrows_its_token](watching_session_outgrows_its_token.md) | The token of a session that only watched grew without end |
 | [whole_flood_closes_sent_requests](whole_flood_closes_sent_requests.md) | A flood of whole first messages closed a token holder's new connections |
 | [wiped_disk_is_never_refilled](wiped_disk_is_never_refilled.md) | A wiped disk was never refilled |
 | [write_is_told_saved_after_repair_before_a_gap](write_is_told_saved_after_repair_before_a_gap.md) | A write was called saved after `repair` had emptied its segment, if later writes were kept |
 | [write_is_told_saved_after_repair_emptied_it](write_is_told_saved_after_repair_emptied_it.md) | A write was called saved after `repair` had emptied its segment |
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
+| [writes_are_saved_after_a_rollback](writes_are_saved_after_a_rollback.md) | Writes were reported as saved after a rollback |
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
 | [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | Partly open: a wrong timestamp lets half of a write win |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |

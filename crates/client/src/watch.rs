@@ -185,7 +185,8 @@ impl Watch {
                 content,
                 shard,
             }),
-            bookmark: bookmark.map(Into::into),
+            // HTTP would drop the spaces, and the stream would then seem to begin elsewhere.
+            bookmark: bookmark.map(|it| it.trim().into()),
             connection: None,
             sent: None,
             connecting: JoinSet::new(),
