@@ -1360,3 +1360,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `google::carries_changes_to_every_region…` | It takes a snapshot every second again, and starts the fleet as the other stores' tests do. | None yet. These are its first settings. |
 | The scenarios on Azurite | They have [the default gaps again](azurite.md). | Stricter. Azurite still takes one request in each turn, and they still run alone. |
 | `a_quorum_that_queues_gets_no_write_refused` | It passed when it was written, and is an expected failure since [the fixes of a quorum's proofs](bugs/queueing_store_gets_writes_refused.md). Its workload and limit are the same. | Weaker: the test that must pass allows a quarter of the writes to fail. The rest is a known issue. |
+| The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | None yet. |
+| The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved, as it did in effect. | None yet. |

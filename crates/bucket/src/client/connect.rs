@@ -139,6 +139,7 @@ impl Bucket {
             limits_keys: super::busy_key::is_known_to_limit(url, s3_endpoint(variables)).into(),
             origin: Some((address.clone(), resources)),
             sharing_replicas: 1.into(),
+            imitated_replicas: 0.into(),
             published: Default::default(),
             unusable: Default::default(),
         };

@@ -148,6 +148,8 @@ struct Shared {
     /// Where the store is, if it is reached by HTTP.
     origin: Option<(Address, connect::Resources)>,
     sharing_replicas: AtomicUsize,
+    /// See [`Bucket::imitate_fleet_of`].
+    imitated_replicas: AtomicUsize,
     published: published::LastPublished,
     /// See [`Bucket::unusable`].
     unusable: std::sync::OnceLock<Error>,
@@ -203,6 +205,7 @@ impl Bucket {
             limits_keys: false.into(),
             origin: None,
             sharing_replicas: 1.into(),
+            imitated_replicas: 0.into(),
             published: Default::default(),
             unusable: Default::default(),
         };
@@ -288,6 +291,17 @@ impl Bucket {
     /// The number that was last given to [`Self::share_among`].
     pub fn sharing_replicas(&self) -> usize {
         self.shared.sharing_replicas.load(Ordering::Relaxed)
+    }
+
+    /// Makes this process send the requests of one among so many `replicas`, however few there are.
+    /// It is for a trial that predicts their cost.
+    pub fn imitate_fleet_of(&self, replicas: usize) {
+        self.shared.imitated_replicas.store(replicas, Ordering::Relaxed);
+    }
+
+    /// What [`Self::imitate_fleet_of`] has set, or 0.
+    pub fn imitated_replicas(&self) -> usize {
+        self.shared.imitated_replicas.load(Ordering::Relaxed)
     }
 
     /// This process's share of the connections with which the fleet catches up on tides.

@@ -21,7 +21,7 @@ pub struct Reading {
 /// number as the uptime.
 #[derive(Clone, Copy, Debug)]
 pub enum TimeNote {
-    /// The time without a jump of the store's clock, while some other clock has not confirmed that.
+    /// The time without a jump of the store's clock or the gatherer's, until every clock has confirmed that.
     Steady = 0,
     /// A time that every clock has once shown, until a clock that was set far back has reached it again.
     Shown = 1,

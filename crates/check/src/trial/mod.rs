@@ -136,7 +136,9 @@ impl Trial {
             ..Default::default()
         };
         let disk = Bucket::local(Arc::new(InMemory::new()), self.env.clone());
-        let replica = Replica::start(self.places(manifest, true, region)?, disk, config).await?;
+        let places = self.places(manifest, true, region)?;
+        places.home().imitate_fleet_of(self.plan.replicas as usize);
+        let replica = Replica::start(places, disk, config).await?;
         replica.ready().await;
         Ok(replica)
     }

@@ -28,7 +28,9 @@ impl SteadyTime {
     /// process may have started after that jump.
     pub fn inherit(&mut self, last: &Clocks, clocks: OwnClocks, timer: Instant) {
         if let Some(steady_s) = last.noted_s(TimeNote::Steady) {
-            let since_s = (clocks.store_ms / 1000).saturating_sub(last.store.time_s);
+            let by_store_s = (clocks.store_ms / 1000).saturating_sub(last.store.time_s);
+            let since_s =
+                by_store_s.min((clocks.wall_ms / 1000).saturating_sub(last.gatherer.time_s));
             let time_ms = steady_s.saturating_add(since_s).saturating_mul(1000);
             *self = Self { time_ms: time_ms.min(self.by_timer_ms(timer)), at: timer };
         }

@@ -124,7 +124,7 @@ impl Rechecks {
     pub(super) fn on_tide(&self, at: &Progress) {
         let is_sparse = self.is_in_quorum || self.bucket.limits(Priority::ColdRead);
         let mut samples = self.shared.samples.lock();
-        samples.is_sparse = is_sparse;
+        (samples.is_sparse, samples.min_logs) = (is_sparse, self.bucket.imitated_replicas());
         if samples.on_tide(at) {
             self.shared.wanted.notify_one();
         }

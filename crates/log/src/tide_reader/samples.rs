@@ -28,6 +28,8 @@ const MAX_SAMPLES: usize = 128;
 pub(super) struct Samples {
     /// Whether to take as few samples as in a large fleet.
     pub is_sparse: bool,
+    /// The fleet counts as having at least this many logs.
+    pub min_logs: usize,
     tides: Vec<TideId>,
     /// The reader's last tide, and when it came.
     last: (Arc<TideHeader>, Instant),
@@ -40,12 +42,20 @@ pub(super) struct Samples {
 impl Samples {
     pub fn new(header: Arc<TideHeader>) -> Self {
         let (tides, last) = (vec![header.id()], (header, Instant::now()));
-        Self { is_sparse: false, tides, gap: Duration::ZERO, sampled: last.clone(), last }
+        Self {
+            is_sparse: false,
+            min_logs: 0,
+            tides,
+            gap: Duration::ZERO,
+            sampled: last.clone(),
+            last,
+        }
     }
 
     /// The least time between two samples, and between two rechecks.
     pub fn interval(&self) -> Duration {
-        let further_logs = self.last.0.vector.logs.len().saturating_sub(SMALL_FLEET);
+        let further_logs =
+            self.last.0.vector.logs.len().max(self.min_logs).saturating_sub(SMALL_FLEET);
         let longest = MAX_INTERVAL.max(self.gap * 3 / 2);
         if self.is_sparse { longest } else { longest.min(INTERVAL_PER_LOG * further_logs as u32) }
     }

@@ -146,7 +146,7 @@ impl Client {
 
     async fn follow(&mut self, mut stream: Stream) -> Result<()> {
         let mut left = self.rng.random_range(1..20_u32);
-        let resumed_from = self.last_id.clone();
+        let resumed_from = self.last_tide();
         while !self.must_scan && left > 0 {
             let message = match self.last_id {
                 Some(_) => timeout(IDLE_TIMEOUT, stream.next_message()).await??,
@@ -163,13 +163,17 @@ impl Client {
                 }
                 _ => continue,
             }
-            // Several events may share an id, and are then sent again. A client that always
-            // disconnected among them would never make progress.
-            if self.last_id != resumed_from {
+            // The deadline is for a client that takes its backlog in one stream.
+            if self.last_tide() != resumed_from {
                 left -= 1;
             }
         }
         Ok(())
+    }
+
+    /// The tide up to which the last id says that every change has come.
+    fn last_tide(&self) -> Option<u64> {
+        self.last_id.as_ref()?.split(['.', '_']).next()?.parse().ok()
     }
 
     fn take_change(&self, stream: &Stream, message: &str) {

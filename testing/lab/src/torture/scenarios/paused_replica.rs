@@ -139,7 +139,11 @@ impl<'a> Scenario<'a> {
             let version = session.get(ELSEWHERE, &self.ledger).await?.version;
             ensure!(!version.logs.contains_key(&self.first_slot.log), "it is not retired");
             let now = self.test.bucket.list("").await?;
-            let left = unswept(&missed, &now, self.first_slot.log);
+            let mut left = unswept(&missed, &now, self.first_slot.log);
+            // A live log has one mark, which its owner overwrites. No other replica reads it.
+            left.retain(|name| {
+                !version.logs.keys().any(|log| name.ends_with(&format!("/saved-{log}")))
+            });
             ensure!(left.is_empty(), "more than seals are left of what it missed: {left:?}");
             let snapshot = self.test.bucket.bytes("snapshots/").await?;
             ensure!(snapshot < SNAPSHOT_WITHOUT_TOMBSTONES, "the snapshot has {snapshot} bytes");
