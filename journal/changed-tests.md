@@ -1345,20 +1345,20 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `neither_a_dead_gatherers_late_tide…`, `a_database_that_is_in_use_or_has_rows_is_refused` | They expect the true age of 2,900 ms, and the error `AlreadyImported`. | As strict. |
 | The random runs of the kind `restore`, with mirrors | After the home is put back, a mirror's later snapshot is given up, as [the rule demands](bugs/restore_runs_kept_mirrors_ahead.md). | The oracle is unchanged, and 18 more seeds run. |
 | `a_compactor_with_a_slow_download_takes_over_before_any_replica` | Tides grew by a few bytes, which changed these runs. Seed 28 must now pass. The expected failure has seed 30, in which the term is not sealed after 3.09 s. | None yet. Of seeds 0 to 299, four fail on `9cd28e54`, because a replica gathers first. Now only seed 30 does, at another check, and its cause was not traced. |
-| `verify_and_repair_do_not_take_the_start_of_a_move_for_lost_votes` | It expected `verify` to refuse during a move, which was [a bug](bugs/verify_refuses_during_an_interrupted_move.md). `verify` must now find nothing, and then a damaged tide. | None yet. `repair` must still refuse. |
-| `save_just_before_seals`, in `quorum_seals.rs` | It paused the replica at its next segment. That could be an empty one, sent just before the write arrived, so the case was never set up. It now waits for the segment with the write. | None yet. No check has changed. |
-| The mock replica of `test_first_write.py` | It crashed at an empty write. It now rejects one without telling the time, as the last release does. | None yet. The assertions are unchanged. |
-| `stored_keys_never_change…` | It pins the unlimited tokens' notice, which a limited token now reads. | None yet. The released names are unchanged. |
-| `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then` | It was an expected failure on one seed. [The bug is fixed](bugs/failing_mirror_delays_writes.md), and a scenario of that name in `early_tides.rs` makes the fault itself. | Stricter. The random runs keep their limit of one second. |
-| `a_replica_that_is_stuck_at_a_lost_tide_stops_taking_writes` | The other processes now look at that tide again and put it back, so nobody was stuck. They may no longer store that key. | None yet. Its checks are unchanged. |
-| The scenarios that use `lose_first_of` or `make_hole` | They lost the log's first write, which now has a mark. Three then missed their case, and the others no longer needed the evidence that they test. Both functions now save another write first. | None yet. A new test demands the alarm for the first. |
-| `any_moment_within_the_history_is_restored…` | It demanded a write that still waited for a takeover, which [a moment may lack](../docs/history.md). It passed unless a second began in that wait. The three rounds after a restart now wait up to 1 s more, until a tide has the write. | None yet. Its checks are unchanged. |
-| `swaps_that_land_again_after_a_rollback…` | It now has the short `snapshot-every` that was exempt. | None yet. It is stricter. |
-| `a_lost_tide_whose_copy_is_swept…` | It waited for the sweep of a copy that now stays for `keep`. It deletes the copy itself, once the snapshot has the tide. | None yet. Its checks are unchanged. |
+| `verify_and_repair_do_not_take_the_start_of_a_move_for_lost_votes` | It expected `verify` to refuse during a move, which was [a bug](bugs/verify_refuses_during_an_interrupted_move.md). `verify` must now find nothing, and then a damaged tide. | As strict. `repair` must still refuse. |
+| `save_just_before_seals`, in `quorum_seals.rs` | It paused the replica at its next segment. That could be an empty one, sent just before the write arrived, so the case was never set up. It now waits for the segment with the write. | As strict. No check has changed. |
+| The mock replica of `test_first_write.py` | It crashed at an empty write. It now rejects one without telling the time, as the last release does. | As strict. The assertions are unchanged. |
+| `stored_keys_never_change…` | It pins the unlimited tokens' notice, which a limited token now reads. | Slightly weaker at first, since it did not pin the notices. The released names are unchanged. |
+| `a_write_shows_within_a_second_while_a_mirror_fails_now_and_then` | It was an expected failure on one seed. [The bug is fixed](bugs/failing_mirror_delays_writes.md), and a scenario of that name in `early_tides.rs` makes the fault itself. | The seed had been dropped. It is back, and must pass. The random runs keep their limit of one second. |
+| `a_replica_that_is_stuck_at_a_lost_tide_stops_taking_writes` | The other processes now look at that tide again and put it back, so nobody was stuck. They may no longer store that key. | As strict. Its checks are unchanged. |
+| The scenarios that use `lose_first_of` or `make_hole` | They lost the log's first write, which now has a mark. Three then missed their case, and the others no longer needed the evidence that they test. Both functions now save another write first. | As strict. A new test demands the alarm for the first. |
+| `any_moment_within_the_history_is_restored…` | It demanded a write that still waited for a takeover, which [a moment may lack](../docs/history.md). It passed unless a second began in that wait. The three rounds after a restart now wait up to 1 s more, until a tide has the write. | Slightly weaker: no moment with an ungathered write is restored. |
+| `swaps_that_land_again_after_a_rollback…` | It now has the short `snapshot-every` that was exempt. | It is stricter. |
+| `a_lost_tide_whose_copy_is_swept…` | It waited for the sweep of a copy that now stays for `keep`. It deletes the copy itself, once the snapshot has the tide. | As strict. Its checks are unchanged. |
 | The model in `throttling/tests.rs` | It passes the number of replicas with the tides' flag, as the tide reader now does. | As strict. |
-| `the_size_of_a_quorum_does_not_delay_its_first_replica` | It replaces `only_in_a_very_large_quorum_do_replicas_wait_long…`, which demanded the wait of 15 s that [broke the promise](bugs/takeovers_overload_the_store.md). | None yet. |
-| `google::carries_changes_to_every_region…` | It takes a snapshot every second again, and starts the fleet as the other stores' tests do. | None yet. These are its first settings. |
+| `the_size_of_a_quorum_does_not_delay_its_first_replica` | It replaces `only_in_a_very_large_quorum_do_replicas_wait_long…`, which demanded the wait of 15 s that [broke the promise](bugs/takeovers_overload_the_store.md). | Reversed on purpose. |
+| `google::carries_changes_to_every_region…` | It takes a snapshot every second again, and starts the fleet as the other stores' tests do. | Stricter. These are its first settings. |
 | The scenarios on Azurite | They have [the default gaps again](azurite.md). | Stricter. Azurite still takes one request in each turn, and they still run alone. |
 | `a_quorum_that_queues_gets_no_write_refused` | It passed when it was written, and is an expected failure since [the fixes of a quorum's proofs](bugs/queueing_store_gets_writes_refused.md). Its workload and limit are the same. | Weaker: the test that must pass allows a quarter of the writes to fail. The rest is a known issue. |
-| The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | None yet. |
-| The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved, as it did in effect. | None yet. |
+| The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | Slightly weaker, and as the sweeper's rule is. |
+| The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved. | About as strict. It hardly tests resuming within a first round. |

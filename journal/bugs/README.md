@@ -52,6 +52,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [console_shows_unknown_as_healthy](console_shows_unknown_as_healthy.md) | The console showed what it did not know as healthy |
 | [console_stops_following_rows](console_stops_following_rows.md) | The console showed old rows for ever, and said that it was live |
 | [consumer_rejects_every_message_after_a_restore](consumer_rejects_every_message_after_a_restore.md) | The example consumer rejected every message after a restore |
+| [continued_clock_runs_too_fast](continued_clock_runs_too_fast.md) | A continued clock could run at twice the speed |
 | [copied_client_drops_saved_writes](copied_client_drops_saved_writes.md) | Copies of a Python client made the same keys |
 | [copy_is_told_to_delete_the_originals_mirrors](copy_is_told_to_delete_the_originals_mirrors.md) | `places set` on a copy offered the original's mirrors for deletion |
 | [copy_of_a_quorum_opens_the_original](copy_of_a_quorum_opens_the_original.md) | A quorum's copy opened the original |

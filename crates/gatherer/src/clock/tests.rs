@@ -93,3 +93,15 @@ fn a_replica_that_keeps_dying_delays_the_uptime_but_does_not_slow_it() {
     }
     assert!(fleet.last.keys.confirmed_uptime.as_secs() >= 3600 * 99 / 100 - 80);
 }
+
+#[test]
+fn a_continued_clock_keeps_the_pace_of_the_timer() {
+    let clocks = Clocks::at(Reading { time_s: START_S + 7200, uptime_s: 0 });
+    let mut header = TideHeader { clocks, ..TideHeader::first(Nonce(0)) };
+    header.clocks.ended.insert(Reading { time_s: START_S, uptime_s: 0 }, CONTINUED_TTL);
+    for _ in 0..200 {
+        tide_stored(&mut header, Duration::from_millis(500), START_S);
+    }
+    let (reading, &left) = header.clocks.ended.first_key_value().unwrap();
+    assert_eq!((reading.time_s, CONTINUED_TTL - left), (START_S + 100, Duration::from_secs(100)));
+}
