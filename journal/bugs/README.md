@@ -371,6 +371,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_fold_refuses_writes](slow_fold_refuses_writes.md) | A replica refused writes while it waited for its own disk |
 | [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_holder_loses_saved_write](slow_holder_loses_saved_write.md) | A quorum lost a saved write to one lost object and a slow place |
+| [slow_links_leave_a_region_far_behind](slow_links_leave_a_region_far_behind.md) | Slow links leave a quorum's region far behind (open) |
 | [slow_listener_stops_resumed_watches](slow_listener_stops_resumed_watches.md) | One slow listener stopped the other resumed watches |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
 | [slow_own_place_stalls_resumed_watch](slow_own_place_stalls_resumed_watch.md) | A slow own place stalled a resumed watch |

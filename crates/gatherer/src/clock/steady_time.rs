@@ -32,17 +32,13 @@ impl SteadyTime {
             let since_s =
                 by_store_s.min((clocks.wall_ms / 1000).saturating_sub(last.gatherer.time_s));
             let time_ms = steady_s.saturating_add(since_s).saturating_mul(1000);
-            *self = Self { time_ms: time_ms.min(self.by_timer_ms(timer)), at: timer };
+            *self = Self { time_ms, at: timer };
         }
-    }
-
-    fn by_timer_ms(&self, timer: Instant) -> u64 {
-        self.time_ms.saturating_add((timer - self.at).as_millis() as u64)
     }
 
     /// Returns the Unix second at `timer`. Every clock that counts has shown `slowest_ms`.
     pub fn advance(&mut self, clocks: OwnClocks, slowest_ms: u64, timer: Instant) -> u64 {
-        let by_timer_ms = self.by_timer_ms(timer);
+        let by_timer_ms = self.time_ms.saturating_add((timer - self.at).as_millis() as u64);
         let is_steady = |ms: &u64| ms.abs_diff(by_timer_ms) < MIN_JUMP_S * 1000;
         let is_in_doubt =
             (slowest_ms..clocks.store_ms).contains(&by_timer_ms) || is_steady(&slowest_ms);

@@ -1,9 +1,7 @@
-"""`repair` of lost tides keeps two refused writes in place of one that was saved (D1, D2).
+"""`repair` of lost tides does not keep two refused writes in place of a saved one (D1, D2).
 
 An unlimited token and two customers send the same increment under one key at once. The first is
-saved, so the others get `key_reused`. `Counted` (admin/src/repair/proposals.rs) lets a customer's
-attempt stand for the saved one, but that does not exclude the other customer's.
-CONTROL=1 has only one customer.
+saved, so the others get `key_reused`. CONTROL=1 has only one customer.
 """
 
 from _faults import CONTROL, restart_fleet, settle, start_gatherer, strong_rows, tides_and_copies
