@@ -10,7 +10,7 @@
 
 **A second case.** At first the header had that time only if the gatherer's clock had jumped too. An independent test lost a row when the gatherer's was the right one. `fixed/row_expires_early_if_the_right_clock_was_gathering.py` tests it.
 
-Going by the store's clock alone then failed the first script in 7 of 16 runs, since its jump is believed only after some seconds. Either clock now counts.
+Going by the store's clock alone then failed the first script in 7 of 16 runs, since its jump is believed only after some seconds. Either clock now counts. One run in nine still failed: the note had the same key as an ended log's reading, and was left out. It now takes the second before.
 
 **Cost.** A few bytes in those headers. A restart no longer ends the delay of expiry after such a jump.
 

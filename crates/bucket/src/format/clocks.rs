@@ -72,7 +72,11 @@ impl Clocks {
     pub fn set_note(&mut self, note: TimeNote, time_s: Option<u64>) {
         self.ended.retain(|it, left| !note.is(it, left));
         if let Some(time_s) = time_s {
-            self.ended.entry(Reading { time_s, uptime_s: note as u64 }).or_default();
+            // In a new database, an ended log can have the very same reading.
+            let mut keys =
+                (0..=time_s).rev().map(|time_s| Reading { time_s, uptime_s: note as u64 });
+            let free = keys.find(|it| !self.ended.contains_key(it));
+            self.ended.extend(free.map(|it| (it, Duration::ZERO)));
         }
     }
 
