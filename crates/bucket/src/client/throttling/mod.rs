@@ -13,8 +13,8 @@
 //! - The tides say that most replicas have reported a shortage.
 //!
 //! A fleet that has adapted gets as few 503s as random failures cause. Only more load tells the two
-//! apart. So 503s count only for a while after *proof*: more of them than chance explains, or the
-//! first tide that reports the shortage. Then the limit runs out, and a real shortage gives new proof.
+//! apart. So 503s count only for a while after *proof*: a large share or a dense run of them, or
+//! the first tide that reports the shortage. The limit ends with it, and a real shortage gives new proof.
 //! Later tides prove nothing, since the reports would then keep each other alive.
 
 use std::time::Duration;
@@ -34,9 +34,11 @@ const SEVERE_SHARE: f64 = 0.25;
 /// With fewer 503s than this, their share is not statistically significant.
 const MIN_THROTTLED_COUNT: f64 = 3.5;
 
-/// The 503s prove a shortage if they exceed this share of the served requests by [`PROOF_MARGIN`].
-const PROOF_SHARE: f64 = 0.035;
-const PROOF_MARGIN: f64 = 2.0;
+/// Each 503 adds one to a *run* of them, and each served request takes this much off.
+const RUN_DECREASE: f64 = 0.125;
+/// A run of this length is proof in a process that was lately served up to this many requests.
+const PROOF_RUN: f64 = 3.0;
+const FEW_REQUESTS: f64 = 20.0;
 /// Proof lasts this long for each replica of a throttled fleet. The more of them share the store, the
 /// more rarely each has proof, and the more 503s they cause together to get it.
 const PROOF_TIME_PER_REPLICA: Duration = Duration::from_millis(200);
@@ -51,9 +53,9 @@ pub(super) const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(9);
 const TIMEOUTS_REMEMBERED: f64 = 2.5;
 
 /// Multiplicative decrease: a 503 sets the limit to this share of the rate of served reads.
-const DECREASE_FACTOR: f64 = 0.4;
+const DECREASE_FACTOR: f64 = 0.41;
 /// The limit is then divided by the share of the timeout that is left, to this power.
-const GROWTH_EXPONENT: f64 = 1.25;
+const GROWTH_EXPONENT: f64 = 1.2;
 /// Fetches get at least this share of the limit.
 const MIN_FETCH_SHARE: f64 = 0.25;
 /// The lowest limit, in reads a second.
@@ -98,6 +100,8 @@ struct Episode {
     /// When its first and its latest 503 arrived.
     began: Instant,
     last: Instant,
+    /// For how long after that it still had proof.
+    proof_left: Duration,
     is_shortage: bool,
     /// Whether the shortage has been severe, or the tides have reported it too.
     is_confirmed: bool,
@@ -108,10 +112,13 @@ struct Episode {
 }
 
 impl Episode {
-    /// The time since the latest 503, as a multiple of the timeout.
+    fn timeout(&self) -> Duration {
+        if self.is_shortage { SHORTAGE_TIMEOUT } else { TRANSIENT_TIMEOUT }
+    }
+
+    /// The time since the latest 503, as a multiple of the time for which that has an effect.
     fn silence(&self, now: Instant) -> f64 {
-        let timeout = if self.is_shortage { SHORTAGE_TIMEOUT } else { TRANSIENT_TIMEOUT };
-        (now - self.last).div_duration_f64(timeout)
+        (now - self.last).div_duration_f64(self.timeout().min(self.proof_left))
     }
 }
 
@@ -122,6 +129,8 @@ pub(super) struct Throttling {
     /// The served requests that were fetches.
     fetches: DecayingCount,
     throttled: DecayingCount,
+    /// See [`RUN_DECREASE`].
+    run: f64,
     episode: Option<Episode>,
     last_proof: Option<Instant>,
     /// The number of replicas, if the latest tide said that the store is throttling most of them.
@@ -135,6 +144,7 @@ impl Throttling {
             served: zero,
             fetches: zero,
             throttled: zero,
+            run: 0.0,
             episode: None,
             last_proof: None,
             throttled_fleet: None,
@@ -160,6 +170,7 @@ impl Throttling {
 
     pub fn on_served(&mut self, class: RequestClass, now: Instant) {
         self.served.add(now);
+        self.run = (self.run - RUN_DECREASE).max(0.0);
         if class == RequestClass::RangeRead {
             self.fetches.add(now);
         }
@@ -168,13 +179,14 @@ impl Throttling {
     /// Records a 503 for an attempt that was sent at `sent`.
     pub fn on_throttled(&mut self, class: RequestClass, sent: Instant, now: Instant) {
         self.throttled.add(now);
-        self.episode.take_if(|episode| episode.silence(now) > TIMEOUTS_REMEMBERED);
-        let by_chance = PROOF_SHARE * self.served.get(now) + PROOF_MARGIN;
-        if self.is_throttling(now) && self.throttled.count >= by_chance {
+        self.episode.take_if(|it| now - it.last > it.timeout().mul_f64(TIMEOUTS_REMEMBERED));
+        // The longest run that chance makes grows with the logarithm of the number of requests.
+        let proof_run = PROOF_RUN + (self.served.get(now) / FEW_REQUESTS).max(1.0).ln() / 2.0;
+        self.run = proof_run.min(self.run + 1.0);
+        if self.run >= proof_run || self.is_overloaded(now) {
             self.last_proof = Some(now);
-        } else if !self.has_proof(now) {
-            return;
         }
+        let Some(proof_left) = self.proof_left(now) else { return };
         let is_confirmed = self.throttled_fleet.is_some() && self.share(now) >= THROTTLED_SHARE;
         let goes_on = self.episode.is_some() && self.is_throttling(now);
         if !(is_confirmed || goes_on || self.is_overloaded(now)) {
@@ -185,12 +197,13 @@ impl Throttling {
         let episode = self.episode.get_or_insert(Episode {
             began: now,
             last: now,
+            proof_left,
             is_shortage: false,
             is_confirmed: false,
             affects_logs: false,
             limit,
         });
-        (episode.last, episode.limit) = (now, limit);
+        (episode.last, episode.proof_left, episode.limit) = (now, proof_left, limit);
         // Measured from the first 503's arrival to this attempt's sending, so that latency cannot
         // make a transient look longer.
         // A store that serves nothing has an outage, which says nothing about its capacity.
@@ -201,9 +214,10 @@ impl Throttling {
         episode.affects_logs |= class.delays_writes();
     }
 
-    fn has_proof(&self, now: Instant) -> bool {
+    fn proof_left(&self, now: Instant) -> Option<Duration> {
         let lasts = PROOF_TIME_PER_REPLICA * self.throttled_fleet.unwrap_or(0) as u32;
-        self.last_proof.is_some_and(|at| now - at < lasts.clamp(SHORTAGE_TIMEOUT, MAX_PROOF_TIME))
+        let end = self.last_proof? + lasts.clamp(SHORTAGE_TIMEOUT, MAX_PROOF_TIME);
+        (now < end).then(|| end - now)
     }
 
     fn share(&self, now: Instant) -> f64 {

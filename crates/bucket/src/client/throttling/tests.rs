@@ -263,10 +263,33 @@ fn a_few_random_503s_do_not_keep_a_fleet_slowed_after_a_shortage() {
     assert!(took <= 70, "{took} s");
 }
 
-/// Still open. Without random 503s, the limit ends within 9 s.
+/// Without random 503s, the limit ends within 9 s.
 #[test]
-#[should_panic(expected = "recovery takes")]
 fn random_503s_do_not_delay_the_recovery_from_a_shortage() {
     let took = recovery_time(30, 100.0, 0.01);
+    assert!(took <= 10, "recovery takes {took} s");
+}
+
+#[test]
+fn a_fleet_recovers_from_a_shortage_although_three_percent_of_its_requests_fail() {
+    for (replicas, demand) in [(1, 3000.0), (3, 200.0), (3, 50.0), (30, 100.0), (300, 25.0)] {
+        let took = recovery_time(replicas, demand, 0.03);
+        assert!(took <= if replicas < 300 { 30 } else { 70 }, "{replicas} replicas take {took} s");
+    }
+}
+
+/// Still open. Each of so many replicas sees as few 503s in a real shortage, so their proof lasts long.
+#[test]
+#[should_panic(expected = "recovery takes")]
+fn random_503s_never_delay_a_large_fleet() {
+    let took = recovery_time(300, 25.0, 0.01);
+    assert!(took <= 10, "recovery takes {took} s");
+}
+
+/// Still open. So many often form runs by chance.
+#[test]
+#[should_panic(expected = "recovery takes")]
+fn random_503s_never_delay_a_fleet_even_at_five_percent() {
+    let took = recovery_time(30, 100.0, 0.05);
     assert!(took <= 10, "recovery takes {took} s");
 }
