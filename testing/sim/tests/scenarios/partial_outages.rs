@@ -99,9 +99,8 @@ fn many_replicas_join_through_the_mailboxes_within_ten_seconds() {
     });
 }
 
-/// Expected to fail. Some of 300 replicas are overwritten in the mailboxes three times in a row.
+/// Some of 300 replicas are overwritten in the mailboxes three times in a row.
 #[test]
-#[should_panic(expected = "all have joined")]
 fn a_whole_fleet_always_joins_through_the_mailboxes_within_ten_seconds() {
     let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 300];
     let plan = Plan { replicas, ..short_timers() };
