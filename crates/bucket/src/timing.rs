@@ -23,10 +23,14 @@ pub const EVIDENCE_WINDOW: u64 = 32;
 pub const MIN_TIDE_GAP: Duration = Duration::from_millis(50);
 /// The tide gap of a large fleet. Every replica fetches every tide, so a longer gap saves GETs.
 pub const MAX_TIDE_GAP: Duration = Duration::from_millis(100);
-/// Backpressure does not stretch the gaps beyond this. They go straight to this while the store
-/// throttles.
+/// Backpressure stretches the gaps beyond this only in the next three cases. They go straight to this
+/// while the store throttles.
 pub const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
-/// The one exception: the gap while much of the fleet is starting on a store that throttles.
+/// They are this long while it rejects a quarter of the gatherer's requests.
+pub const OVERLOADED_GAP: Duration = MAX_STRETCHED_GAP.saturating_mul(2);
+/// They follow the length of a queue that is growing, up to this.
+pub const MAX_QUEUE_GAP: Duration = Duration::from_millis(750);
+/// The gap while much of the fleet is starting on a store that throttles.
 pub const THROTTLED_START_GAP: Duration = Duration::from_millis(800);
 /// The gatherer then probes a quiet log this often. Half of the logs have no owner.
 pub const THROTTLED_START_PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -171,6 +175,8 @@ mod tests {
             MIN_TIDE_GAP,
             MAX_TIDE_GAP,
             MAX_STRETCHED_GAP,
+            OVERLOADED_GAP,
+            MAX_QUEUE_GAP,
             THROTTLED_START_GAP,
             MAX_FIXED_TIDE_GAP,
         ];

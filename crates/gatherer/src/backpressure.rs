@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_bucket::format::SendTiming;
-use tidemark_bucket::timing::{MAX_STRETCHED_GAP, THROTTLED_START_GAP};
+use tidemark_bucket::timing::{MAX_STRETCHED_GAP, OVERLOADED_GAP, THROTTLED_START_GAP};
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
 
@@ -27,6 +27,9 @@ const RELAX_INTERVAL: Duration = Duration::from_millis(1500);
 /// were admitted within [`START_TIME`].
 const STARTING_ONE_IN: usize = 5;
 const START_TIME: Duration = Duration::from_secs(6);
+/// An overload that the longer gap has ended would return with the shorter one, which is therefore
+/// tried only after this long.
+const OVERLOAD_TTL: Duration = Duration::from_secs(6);
 
 pub(crate) struct Backpressure {
     /// The [`SendTiming::pressure`] of each log's last segment, and when that came.
@@ -45,6 +48,10 @@ pub(crate) struct Backpressure {
     pub is_throttled: bool,
     /// Whether the gatherer's own requests meet a growing queue. Reports would wait in that queue.
     pub is_queueing: bool,
+    /// See [`tidemark_bucket::Bucket::queue_gap`].
+    pub queue_gap: Duration,
+    /// When the store last rejected a large share of the gatherer's requests.
+    overloaded_at: Option<Instant>,
 }
 
 impl Backpressure {
@@ -59,6 +66,8 @@ impl Backpressure {
             admissions: VecDeque::new(),
             is_throttled: false,
             is_queueing: false,
+            queue_gap: Duration::ZERO,
+            overloaded_at: None,
         }
     }
 
@@ -88,6 +97,11 @@ impl Backpressure {
     /// Notes that a replica has been given a log.
     pub fn note_admission(&mut self) {
         self.admissions.push_back(Instant::now());
+    }
+
+    /// Notes that the store rejects a large share of the gatherer's requests.
+    pub fn note_overload(&mut self) {
+        self.overloaded_at = Some(Instant::now());
     }
 
     /// Whether a replica was admitted lately.
@@ -127,10 +141,13 @@ impl Backpressure {
         self.admissions.retain(|&at| now - at < START_TIME);
         let is_starting =
             self.admissions.len() > (live_logs / STARTING_ONE_IN).max(STARTING_ONE_IN);
-        match is_starting && self.cause == SendTiming::THROTTLED {
-            true => self.stretched_gap.max(THROTTLED_START_GAP),
-            false => self.stretched_gap,
-        }
+        let is_overloaded = self.overloaded_at.is_some_and(|at| now - at < OVERLOAD_TTL);
+        let least = match self.cause {
+            SendTiming::THROTTLED if is_starting => THROTTLED_START_GAP,
+            SendTiming::THROTTLED if is_overloaded => OVERLOADED_GAP,
+            _ => self.queue_gap,
+        };
+        self.stretched_gap.max(least)
     }
 }
 

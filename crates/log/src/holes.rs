@@ -5,8 +5,12 @@
 //! a free slot is compared with the `evidence` in later slots. The last tide of a dead gatherer has
 //! no later slot, but its copy keeps any seal out (see `copies`).
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::{maybe_done, try_join5};
 use tidemark_bucket::format::{Manifest, Slot, Terms, Tide, TideHeader, TideId, may_be_seal};
 use tidemark_bucket::timing::EVIDENCE_WINDOW;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
@@ -166,17 +170,25 @@ impl<'a> FreeSlotCheck<'a> {
         let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
         // Any of the copies may be missing, and probing them one by one would delay a takeover.
         let in_flight = |is_wanted: bool| Vec::from_iter((1..=later_copies).filter(|_| is_wanted));
-        let (mut copies, mut later, copy, size_of_last, size, manifest) = futures::try_join!(
+        let mut probes = pin!(maybe_done(try_join5(
             LaterObjects::probe(bucket, key_of, slot.tide, in_flight(expects_copies)),
             later_slots(bucket, slot),
             bucket.head(slot.copy_key()),
             bucket.head(last.id().key()),
             bucket.head(slot.key()),
-            self.manifest(),
-        )?;
+        )));
+        // A covered slot needs none of the probes, which take seconds on a throttled store.
+        let manifest = tokio::select! {
+            biased;
+            never = probes.as_mut().then(|()| pending()) => never,
+            manifest = self.manifest() => manifest?,
+        };
         if manifest.header.tide >= slot.tide {
             return Ok(FreeSlot::Covered(manifest));
         }
+        probes.as_mut().await;
+        let (mut copies, mut later, copy, size_of_last, size) =
+            probes.take_output().expect("they are done")?;
         self.free_later = later.first_free().map(|tide| TideId { tide, ..slot });
         if size.is_some() {
             return Ok(FreeSlot::Filled);

@@ -316,7 +316,9 @@ impl<T: Entry> Tail<T> {
             (self.source.pacing_place(), self.source.backlog_place());
         let floor = self.throttled_interval();
         self.schedule.set_throttled(floor.is_some());
-        let floor = floor.unwrap_or_default();
+        let queue_gap = self.bucket.queue_gap();
+        self.schedule.meets_queue = !queue_gap.is_zero();
+        let floor = floor.unwrap_or_default().max(queue_gap);
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let (sent, head) = (self.now(), self.head());
         let mut probes = Vec::new();

@@ -207,10 +207,15 @@ impl Places {
         &self.list().home
     }
 
-    /// Whether the home [queues](Bucket::is_queueing) its requests, or most places of a quorum do.
+    /// Whether the home [queues](Bucket::is_queueing) its requests, or any place of a quorum does. Each
+    /// gets every tide, so no queue would end by itself.
     pub fn are_queueing(&self) -> bool {
-        let queueing = self.deciding_places().filter(|it| it.is_queueing()).count();
-        2 * queueing > self.deciding_places().count()
+        self.deciding_places().any(Bucket::is_queueing)
+    }
+
+    /// The longest [gap](Bucket::queue_gap) that any of those needs.
+    pub fn queue_gap(&self) -> std::time::Duration {
+        self.deciding_places().map(Bucket::queue_gap).max().unwrap_or_default()
     }
 
     /// The client of the home, or that of each place of a quorum.

@@ -198,6 +198,11 @@ impl Monitor {
         self.directions.iter().any(|it| it.queueing.is_shortage(Instant::now()))
     }
 
+    pub fn latency_rise(&self) -> Duration {
+        let [reads, writes] = self.directions.each_ref().map(|it| it.queueing.rise(Instant::now()));
+        reads.max(writes)
+    }
+
     /// Notes that an attempt sent at `sent` got a 503.
     pub fn throttled(&mut self, class: RequestClass, sent: Instant) {
         // These can fail while GET and PUT work. If the store is short of capacity, those show it

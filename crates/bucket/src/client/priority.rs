@@ -24,7 +24,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::class::Direction;
 use super::throttling::Pressure;
-use crate::timing::{CHECK_READ_INTERVAL, MAX_STRETCHED_GAP, OVERLOADED_CHECK_READ_INTERVAL};
+use crate::timing::{
+    CHECK_READ_INTERVAL, MAX_QUEUE_GAP, MAX_STRETCHED_GAP, OVERLOADED_CHECK_READ_INTERVAL,
+};
 use crate::{Backoff, Bucket, Result};
 
 const THROTTLED_BACKOFF: Backoff = Backoff::from_millis(200);
@@ -100,9 +102,24 @@ impl Bucket {
         of(Direction::Reads).max(of(Direction::Writes))
     }
 
+    /// Whether the store rejects more of the reads, or of the writes, than any store fails at random.
+    pub fn is_severely_throttled(&self) -> bool {
+        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
+        let both = [Direction::Reads, Direction::Writes].map(|it| monitor.throttling(it));
+        both.iter().any(|it| it.is_throttling(now) && it.is_severe(now))
+    }
+
     /// Whether requests for tides or segments have lately met a growing queue.
     pub fn is_queueing(&self) -> bool {
         self.shared.sender.monitor().is_queueing()
+    }
+
+    /// The least time between two tides, pushes or repeated probes. It is zero unless the store
+    /// queues, or its latency has just risen.
+    pub fn queue_gap(&self) -> Duration {
+        let monitor = self.shared.sender.monitor();
+        let least = if monitor.is_queueing() { MAX_STRETCHED_GAP } else { Duration::ZERO };
+        (2 * monitor.latency_rise()).clamp(least, MAX_QUEUE_GAP)
     }
 
     /// Whether the latest tide said that the store is throttling the fleet.

@@ -4,6 +4,9 @@
 //! request takes longer than those sent just before it. So the latest answers are put into groups, in
 //! the order in which their requests were sent, and each group must be slower than the one before.
 //! A store that turns slow shows one such step, an outage shows falling latencies, and noise no order.
+//!
+//! That takes several latencies, in which a queue can grow by seconds. So until it is known, a mere
+//! [rise](Queueing::rise) of the latency spaces the requests out, by a time of about its own size.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,10 +27,21 @@ const MIN_WAIT: Duration = Duration::from_millis(250);
 /// The first and the last group must have been sent this far apart. A burst's queue ends by itself.
 const MIN_GROWTH_TIME: Duration = Duration::from_millis(300);
 
+/// The latency has risen if so many answers in a row took this much longer than one in this time.
+const RISE_ANSWERS: usize = 4;
+const MIN_RISE: Duration = Duration::from_millis(100);
+const RISE_TIME: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Copy)]
 struct Sample {
     sent: Instant,
     took: Duration,
+}
+
+impl Sample {
+    fn is_recent(&self, now: Instant) -> bool {
+        now - (self.sent + self.took) < RISE_TIME
+    }
 }
 
 /// The latest latencies of one process's reads, or of its small writes.
@@ -35,18 +49,28 @@ struct Sample {
 pub(super) struct Queueing {
     samples: VecDeque<Sample>,
     last_growth: Option<Instant>,
+    /// The latencies of the very last answers.
+    latest: [Duration; RISE_ANSWERS],
+    /// The answers of the last [`RISE_TIME`] that were faster than all later ones.
+    fastest: VecDeque<Sample>,
 }
 
 impl Queueing {
     /// Notes the answer to an attempt that was sent at `sent`. The fastest answers take `min_rtt`.
     pub fn on_answer(&mut self, sent: Instant, now: Instant, min_rtt: Duration) {
+        let took = now - sent;
+        self.latest.rotate_right(1);
+        self.latest[0] = took;
+        while self.fastest.pop_back_if(|it| it.took >= took).is_some() {}
+        while self.fastest.pop_front_if(|it| !it.is_recent(now)).is_some() {}
+        self.fastest.push_back(Sample { sent, took });
+
         let next_sample = |last: &Sample| {
             last.sent + last.took + MIN_SAMPLE_INTERVAL.max(last.took / SAMPLES_PER_LATENCY)
         };
         if self.samples.back().is_some_and(|last| now < next_sample(last)) {
             return;
         }
-        let took = now - sent;
         self.samples.push_back(Sample { sent, took });
         if self.samples.len() == GROUPS * GROUP_SIZE {
             if took >= min_rtt + MIN_WAIT && self.has_grown_beyond(min_rtt + MIN_WAIT) {
@@ -59,6 +83,14 @@ impl Queueing {
     /// Whether a queue has grown lately.
     pub fn is_shortage(&self, now: Instant) -> bool {
         self.last_growth.is_some_and(|at| now - at < SHORTAGE_TIMEOUT)
+    }
+
+    /// By how much the latency has just risen, if it has. One quick answer makes this zero.
+    pub fn rise(&self, now: Instant) -> Duration {
+        let before = self.fastest.iter().find(|it| it.is_recent(now));
+        let rise =
+            self.latest.iter().min().zip(before).map(|(now, it)| now.saturating_sub(it.took));
+        rise.filter(|&rise| rise >= MIN_RISE).unwrap_or_default()
     }
 
     fn has_grown_beyond(&self, latency: Duration) -> bool {

@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{Manifest, Tide};
+use tidemark_bucket::timing::MAX_PROBE_INTERVAL;
 use tokio::time::Instant;
 
 use super::cursor::WINDOW_LIMITS;
-use super::{MANIFEST_CHECK_INTERVAL, Progress, TideReader};
+use super::{Progress, TideReader};
 
 /// The window holds the tides of this many milliseconds. A reader would fall behind for ever if its
 /// round trip held more tides than its window.
@@ -93,7 +94,7 @@ impl TideReader {
         let (manifest, read_at) = self.bucket.known_manifest()?;
         let reads = if self.skips_at_start(&manifest) { 0 } else { THROTTLED_START_TIDES };
         let interval = Duration::from_secs_f64(reads as f64 / rate.max(1.0));
-        Some(may_start_at.max(read_at + interval.min(MANIFEST_CHECK_INTERVAL)))
+        Some(may_start_at.max(read_at + interval.min(MAX_PROBE_INTERVAL)))
     }
 
     /// Whether the known snapshot is so far beyond the tide `last` that the reader should resync.

@@ -125,7 +125,7 @@ impl Checks {
         self.start(async move {
             Ok(Finding::Read(match places.quorum() {
                 Some(quorum) => quorum.nearby_manifest().await?,
-                None => places.home().manifest().await?.value,
+                None => places.home().persistent().manifest().await?.value,
             }))
         });
     }

@@ -8,8 +8,8 @@ use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Priority, Result};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
-use super::Progress;
 use super::checks::Finding;
+use super::{MANIFEST_CHECK_INTERVAL, Progress};
 use crate::holes::{examine_as_reader, examine_damaged_slot};
 use crate::{FreeSlot, read_slot};
 
@@ -25,10 +25,14 @@ pub(super) async fn explain_free(
     let Progress { header: last, term, send_timing, current_at, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     // The search for a lost tide is slow on a throttled store, and needless for a covered slot.
-    let is_covered = bucket.known_manifest().is_some_and(|(known, _)| known.header.tide >= tide);
-    if is_covered && bucket.limits(Priority::Check) {
-        let bucket = bucket.persistent();
-        return explain_covered(&bucket, slot, tide, bucket.manifest().await?.value).await;
+    let may_be_covered = bucket.known_manifest().is_some_and(|(known, read_at)| {
+        known.header.tide >= tide || read_at.elapsed() > MANIFEST_CHECK_INTERVAL
+    });
+    if may_be_covered && bucket.limits(Priority::Check) {
+        let manifest = bucket.persistent().manifest().await?.value;
+        if manifest.header.tide >= tide {
+            return explain_covered(&bucket, slot, tide, manifest).await;
+        }
     }
     let (found, free_later) = examine_as_reader(&bucket.periodic(), &last, term).await?;
     match found {
@@ -96,7 +100,7 @@ async fn explain_covered(
 ) -> Result<Finding> {
     // The tide may have been stored and folded since the 404. Reading it is better than a resync,
     // which discards the caches.
-    match read_slot::<Tide>(bucket, slot).await {
+    match read_slot::<Tide>(&bucket.persistent(), slot).await {
         Ok(Some(_)) => Ok(Finding::Overtaken(manifest.header.tide + 1 - tide)),
         Ok(None) | Err(Error::Corrupt { .. }) => Ok(Finding::Resync(manifest)),
         Err(error) => Err(error),
@@ -105,7 +109,7 @@ async fn explain_covered(
 
 /// Probes `slot`, which is ahead of the reader, and verifies a 404 against the manifest.
 pub(super) async fn probe_ahead(bucket: Bucket, slot: TideId) -> Result<Finding> {
-    let free_at = Instant::now();
+    let (bucket, free_at) = (bucket.persistent(), Instant::now());
     let is_free = bucket.head(slot.key()).await?.is_none()
         && bucket.manifest().await?.value.header.tide < slot.tide;
     Ok(if is_free { Finding::Absent(slot, free_at) } else { Finding::Inconclusive })

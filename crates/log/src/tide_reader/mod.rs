@@ -275,6 +275,9 @@ impl TideReader {
     }
 
     fn on_miss(&mut self, miss: Miss) -> Option<Step> {
+        if let Some(manifest) = self.shows_swept(miss) {
+            return self.resync_to(manifest);
+        }
         let keep = self.bucket.known_manifest().map(|(manifest, _)| manifest.settings.keep);
         let retention = keep.unwrap_or_default().max(MIN_TIDE_RETENTION);
         let unverified_for = self.freshness.unverified_for(miss.sent_at, Instant::now(), retention);
@@ -291,6 +294,17 @@ impl TideReader {
             self.count_miss(miss);
             Step::Current
         })
+    }
+
+    /// The manifest, if it covered the next slot just before this `miss` of that slot. A check would show
+    /// no more, and takes seconds on a throttled store.
+    fn shows_swept(&self, miss: Miss) -> Option<Arc<Manifest>> {
+        let (manifest, read_at) = self.bucket.known_manifest()?;
+        let is_swept = miss.slot == self.cursor.head()
+            && manifest.header.tide >= miss.slot.tide
+            && (read_at..read_at + MIN_TIDE_RETENTION).contains(&miss.sent_at);
+        (is_swept && self.loss_watch.is_some() && self.bucket.limits(Priority::Check))
+            .then_some(manifest)
     }
 
     /// Counts a `miss` whose slot cannot have been swept.

@@ -224,7 +224,12 @@ async fn examine_missing(
     progress: &watch::Receiver<Progress>,
 ) {
     let Some(newest) = missing.iter().map(|id| id.tide).max() else { return };
+    let bucket = &bucket.persistent();
     let examine = async || {
+        // After an absence they have all been swept, which one read shows.
+        if missing.len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
+            return Ok(());
+        }
         let restores = Vec::from_iter(missing.iter().map(|&id| restore_slot(bucket, id, true)));
         let slots = try_join_all(restores).await?;
         if slots.iter().all(|it| matches!(it, FreeSlot::Covered(_))) {

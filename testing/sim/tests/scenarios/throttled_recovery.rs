@@ -238,32 +238,26 @@ fn a_log_that_no_tide_takes_from_stores_fewer_segments() {
     });
 }
 
-/// Runs `fault` on thirty replicas with a small store, with so many seeds that one is too slow.
+/// Runs `fault` on thirty replicas with a small store, with many seeds.
 fn recovers_with_every_seed(fault: impl Fn(&World) + Sync) {
     check_each(0..200, |seed| {
-        let report = simulate(seed, thirty_replicas(), Level::INFO, async |world: &World| {
+        simulate(seed, thirty_replicas(), Level::INFO, async |world: &World| {
             write_everywhere(world, Partition { writes: 100, reads: 300 }, millis(19_800)).await;
             fault(world);
             let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
             recovered.and(ready)
-        });
-        // Only lateness is expected, so any other violation must fail with another message.
-        let is_late = |it: &Violation| matches!(it.promise, Promise::Available | Promise::Progress);
-        assert!(report.violation.as_ref().is_none_or(is_late), "{report}");
-        report
+        })
     });
 }
 
-/// Expected to fail. The tides that the replicas have missed take half of the store's reads in 10 s.
+/// The tides that the replicas have missed take half of the store's reads in 10 s.
 #[test]
-#[should_panic(expected = "in run")]
 fn a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers_in_time() {
     recovers_with_every_seed(|world| world.replicas.iter().for_each(Node::restart));
 }
 
-/// Expected to fail. The takeover and its backlog compete with the checks of thirty replicas.
+/// The takeover and its backlog compete with the checks of thirty replicas.
 #[test]
-#[should_panic(expected = "in run")]
 fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
     recovers_with_every_seed(|world| world.compactors.iter().for_each(Node::kill));
 }
@@ -286,10 +280,9 @@ fn replicas_whose_start_makes_the_store_throttle_are_always_ready_in_time() {
     });
 }
 
-/// Expected to fail. The replica's GETs for swept tides, its checks of the manifest and its resync
+/// The replica's GETs for swept tides, its checks of the manifest and its resync
 /// compete with the takeover for the store's few reads.
 #[test]
-#[should_panic(expected = "it takes writes")]
 fn a_replica_that_returns_to_a_throttled_store_before_a_takeover_takes_writes_in_time() {
     let plan = Plan { settings: short_timers().settings, ..seven_replicas() };
     let scenario = async |world: &World| {
