@@ -1,0 +1,26 @@
+"""`load --add SECOND` adds the same rows twice if the second run gets them in another order.
+
+files.md: "If the same rows are loaded again within the database's `remember`, each counter counts
+once", and the same SECOND finishes a run. But the writes' keys hold a digest of the rows in their
+order (`check`, bulk/src/load/file.rs). So the output of a query without ORDER BY is another file
+each time, and nothing notices that SECOND has been used for these rows already.
+
+CONTROL=1 keeps the order.
+"""
+
+import time
+
+from _files import CONTROL, CSV, exported
+from launcher import DATABASE_URL
+from rig import Rig, verdict
+
+rig = Rig("none", limit=120)
+rig.init()
+rig.compactor("c")
+replica = rig.replica("r").ready(60)
+flags = "--url", replica.url, *CSV, "--key=id", "--counter=n", f"--add={int(time.time())}"
+rows = [f"S{number},5" for number in range(100)]
+for order in (rows, rows if CONTROL else rows[:-2] + rows[:-3:-1]):
+    rig.execute("load", *flags, "-", stdin="\n".join(["id,n", *order]), check=True)
+doubled = sum(it["n"] != 5 for it in exported(rig, DATABASE_URL).values())
+verdict(doubled, f"{doubled} of 100 counters have counted twice")

@@ -1,0 +1,50 @@
+"""`changes` is wrong around a snapshot whose tide is among lost ones that `repair` has merged.
+
+Promise H4, and history.md: a version among such tides is refused. `last_tide`
+(admin/src/history/moment.rs) skips that check for a snapshot, whose own rows are still right. But
+`changes` uses only its number. So `--to` lacks a write that the snapshot has, and `--from` lists
+it.
+
+CONTROL=1 loses no tide.
+"""
+
+import json
+
+from _faults import CONTROL, save, settle, start_gatherer, tides_and_copies
+from losing import kill_all, lose, repair
+from rig import Rig, premise, until, verdict
+
+
+def tide_after(row):
+    save(replica, row)
+    version = until(lambda: replica.get(row, "pull=strong")[1].get("version"), 30)
+    return premise(version, "a strong read")["tide"]
+
+
+def keys(*command):
+    """None if the version is refused."""
+    done = rig.cli(*command)
+    found = {json.loads(it)["key"] for it in done.stdout.splitlines()}
+    return None if done.returncode else sorted(found & set("wxyz"))
+
+
+rig = Rig("none", limit=240)
+rig.init("--snapshot-every=10m", "--history=1h")
+start_gatherer(rig)
+replica = rig.replica("a").ready(60)
+settle(replica)
+before = tide_after("w")
+tide_after("x")
+rig.execute("snapshot", "create", "--bucket=s3://test/db", "s", check=True)
+last = tide_after("y")
+tide_after("z")
+kill_all(rig)
+if not CONTROL:
+    lose(rig, *tides_and_copies(rig, before + 1, last))
+premise(repair(rig).returncode == 0, "the repair succeeds")
+premise(keys("export", "--at=s") == ["w", "x"], "the snapshot is intact")
+earlier, later = keys("changes", "--from=tide:1", "--to=s"), keys("changes", "--from=s")
+verdict(
+    earlier not in (None, ["w", "x"]) or later not in (None, ["y", "z"]),
+    f"the snapshot has w and x; --to lists {earlier}, --from {later}",
+)

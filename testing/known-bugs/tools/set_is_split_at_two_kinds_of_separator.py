@@ -1,0 +1,16 @@
+"""A set's cell with two kinds of separator is split at both, without a word.
+
+Promise F5. `Smith, John; Doe, Jane` is how mail programs and spreadsheets list two names. It
+becomes four members (`members`, formats/src/sets.rs), although other cells that can be read in two
+ways are refused.
+
+CONTROL=1 imports the cell as a JSON array.
+"""
+
+from _files import CSV, misread
+from rig import Rig, verdict
+
+clean = 'id,drivers\nS1,"[""Smith, John"",""Doe, Jane""]"\n'
+cases = {it: f'id,drivers\nS1,"Smith, John{it}Doe, Jane"\n' for it in ("; ", "|")}
+count = misread(Rig("none", limit=120), clean, cases, *CSV, "--key=id", "--set=drivers")
+verdict(count, f"{count} of {len(cases)} files are misread")
