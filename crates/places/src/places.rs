@@ -213,9 +213,12 @@ impl Places {
         self.deciding_places().any(Bucket::is_queueing)
     }
 
-    /// The longest [gap](Bucket::queue_gap) that any of those needs.
+    /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum. One place that
+    /// only turns slow delays nobody.
     pub fn queue_gap(&self) -> std::time::Duration {
-        self.deciding_places().map(Bucket::queue_gap).max().unwrap_or_default()
+        let mut gaps = Vec::from_iter(self.deciding_places().map(Bucket::queue_gap));
+        gaps.sort();
+        gaps[gaps.len() / 2]
     }
 
     /// The client of the home, or that of each place of a quorum.

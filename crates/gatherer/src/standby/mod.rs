@@ -250,7 +250,7 @@ impl Standby {
             }),
             key_wait: self.places.deciding_places().map(Bucket::key_wait).max().unwrap_or_default(),
             round_trip: self.bucket.round_trip(),
-            are_checks_limited: self.bucket.limits(Priority::Background),
+            are_checks_limited: self.bucket.limits(Priority::Check),
             has_read_trouble: self.bucket.has_read_trouble(),
         }
     }

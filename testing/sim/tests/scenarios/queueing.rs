@@ -49,6 +49,11 @@ fn a_quorum_that_queues_gets_no_write_refused() {
 fn a_store_that_queues_most_of_its_requests_gets_no_write_refused() {
     takes_every_write(Plan::default(), &[UsEast], 180);
     takes_every_write(Plan::default(), &[UsEast], 240);
+}
+
+/// With no writes at all, this fleet sends its first place 250 requests a second.
+#[test]
+fn a_quorum_that_cannot_serve_an_idle_fleet_gets_no_write_refused() {
     takes_every_write(Plan { quorum: true, ..Plan::default() }, &Region::ALL, 200);
 }
 
@@ -66,6 +71,20 @@ fn a_store_that_turns_slow_keeps_its_gaps() {
         };
         let (_, tides) = tokio::join!(failed_writes(world, 15), count_tides);
         assert!(tides > 90, "{tides} tides");
+        world.heal();
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_replica_whose_link_turns_slow_keeps_up_with_the_tides() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let slow_down = async {
+            sleep(secs(5)).await;
+            world.replicas[1].delay_answers(secs(1), |_| true);
+        };
+        assert_eq!(tokio::join!(failed_writes(world, 15), slow_down).0, 0);
         world.heal();
         world.converge().await
     });

@@ -9,8 +9,8 @@ use tidemark_bucket::ObjectKey;
 use tidemark_lsm::CompactionOptions;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    Cut, FaultRates, Level, Node, Partition, Plan, Promise, Region, ReplicaPlan, Request,
-    Violation, World, simulate,
+    Cut, FaultRates, Level, Node, Partition, Plan, Region, ReplicaPlan, Request, Violation, World,
+    simulate,
 };
 use tokio::time::{Instant, sleep, timeout};
 
