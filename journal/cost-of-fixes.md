@@ -257,3 +257,18 @@ The same command with one bucket, against `9cd28e54`, in three alternating runs.
 | Dollars for a million writes | 1.08, 1.08, 1.08 | 1.08, 1.08, 1.08 |
 
 The benchmark uses no tokens, so it does not show the copies of receipts: a keyed write with a token now stores two to four. The quorum and the full peak were not measured again.
+
+## The fixes up to `e38dd6f2`
+
+The same command with `--seconds 12`, against `eddaba0b`, in three alternating runs. That is a fifth of the peak, with no faults.
+
+| | One bucket, before | After | A quorum, before | After |
+|---|---|---|---|---|
+| Visible p99, in ms | 672, 676, 659 | 668, 659, 676 | 573, 618, 573 | 602, 594, 594 |
+| Saved p99 in Sydney, in ms | 463, 459, 461 | 643, 643, 647 | | |
+| Saved p99 in London, in ms | 401, 397, 401 | 463, 461, 465 | | |
+| GETs a second | | | about 7,650 | about 11,420 |
+| Dollars for a million writes | 1.11 | 1.10 | 2.90, 2.88, 2.96 | 3.18 |
+
+With one bucket, US-East saves as before. The far regions probably wait for [the recheck beside each PUT](bugs/writes_are_saved_after_a_rollback.md), which was not measured by itself.
+A quorum's further GETs are those of [the twins](quorum-twins.md).
