@@ -1,11 +1,20 @@
-# Slow links leave a quorum's region far behind (open)
+# Slow links left a quorum's region far behind
 
-**How it showed.** With Sydney's links slower by 1.0 to 1.15 s, writes took over 10 s to show there in 5 of 7 runs. Before tides were proven by their twins, they did in 1 of 8. The first was a debug build and the second was not, and the machine was busy.
+**How it showed.** With Sydney's links slower by 1.0 to 1.15 s, writes took over 10 s to show there in 5 of 7 runs, and up to 17.8 s. Before tides were proven by their twins, they did in 1 of 8.
 
-**Cause.** Not traced. By reading, the trust in a place has gaps if its checks are slow.
+**Cause.** A slow store gets only eight new connections a second. For 20 tides a second, the replica sent each far place about 105 requests: fetches, calibrations and proofs, each with its twin. Those need 150 connections at that delay, so they queued.
+A tide that Sydney's bucket lacked also took two long round trips, a HEAD and then a GET.
 
-**An attempt,** which is in the product. After a check that took over a second, the next ones follow every half second. Three of four runs still missed the 10 s, again with a debug build on a busy machine.
+**Fix.** While the last probe took over a second, the reader asks its nearest place alone first, and a later tide proves what it finds. After a miss there, the witness gets a GET. Probes that only time the fetches go out at most every 200 ms. No timer is new.
 
-**Test.** `testing/known-bugs/quorum/slow_links_leave_a_region_far_behind.py` is an expected failure.
+**Attempts without a gain,** none of which is in the product:
+
+| Attempt | Result |
+|---|---|
+| Check the places' trust more often after a slow check | The same times to the millisecond. A later tide's `acknowledged` needs no trust. |
+| Size the window by the median round trip | The same times |
+| A GET at the witness once a download had to go around | 20 s became 13 at a delay of 2.4 s in the simulator, which has no limit on connections. Real processes still took 14.8 and 16.8 s. |
+
+**Tests.** `fixed/slow_links_leave_a_region_far_behind.py`: the slowest write of a run takes 5.5 to 6.5 s. `a_region_behind_slow_links_shows_writes_in_time`: with round trips of 1.9 s, 8.7 to 10.2 s became 4.9 to 7.1. With 2.4 s, 13.6 to 19.1 s became 7.3 to 9.9.
 
 **Found by** an independent test of the quorum's fixes.

@@ -52,7 +52,7 @@ use self::moves::TermPlaces;
 pub use self::progress::{Progress, Step};
 pub use self::recheck::Rechecks;
 use crate::holes::check_same_chain;
-use crate::tide_source::TideSources;
+use crate::tide_source::{Absence, TideSources};
 
 /// The manifest is read at least this often, to notice a bucket that was replaced or rolled back,
 /// or a snapshot that is far ahead.
@@ -220,8 +220,11 @@ impl TideReader {
         match reached {
             Reached::Tide(tide, newest_until) => return self.on_tide(tide, newest_until),
             Reached::Miss(miss) => return self.on_miss(miss),
-            Reached::Absence(absence) => {
+            Reached::Absence(absence @ Absence { slot, at, is_extra }) => {
                 self.freshness.in_quorum.on_absence(absence);
+                if is_extra {
+                    self.on_miss(Miss { slot, sent_at: at, is_absent: true });
+                }
                 return Some(Step::Current);
             }
             Reached::Successor(term) => self.on_end_of_term(term),

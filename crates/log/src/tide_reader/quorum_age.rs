@@ -53,7 +53,7 @@ impl QuorumAge {
     /// Counts the absences that no sweep can explain, since the reader was `current_at` about their
     /// time or later. Its next slot is `head`.
     pub fn confirm(&mut self, current_at: Instant, head: TideId, now: Instant) {
-        self.waiting.retain(|&Absence { slot, at }| {
+        self.waiting.retain(|&Absence { slot, at, .. }| {
             // A slot beyond a seal is free for ever, so those of other terms show nothing.
             if slot.term != head.term || slot.tide <= self.skipped {
                 return false;
@@ -114,7 +114,7 @@ mod tests {
     fn an_absence_counts_only_once_a_sweep_cannot_explain_it() {
         let (mut age, start) = (QuorumAge::default(), Instant::now());
         let at = start + Duration::from_secs(60);
-        age.on_absence(Absence { slot: slot(1, 5), at });
+        age.on_absence(Absence { slot: slot(1, 5), at, is_extra: false });
         age.confirm(start, slot(1, 5), at);
         assert_eq!(age.confirmed_at(), None);
         age.confirm(at, slot(1, 5), at);
@@ -126,7 +126,7 @@ mod tests {
         let (mut age, at) = (QuorumAge::default(), Instant::now());
         age.on_resync(7);
         for slot in [slot(2, 7), slot(1, 8), slot(2, 9)] {
-            age.on_absence(Absence { slot, at });
+            age.on_absence(Absence { slot, at, is_extra: false });
         }
         age.confirm(at, slot(2, 8), at);
         assert_eq!(age.confirmed_at(), None);

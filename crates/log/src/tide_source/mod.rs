@@ -7,6 +7,7 @@
 //!
 //! `detour` decides when a reader goes around a place that is late or lacks tides.
 
+mod absences;
 mod detour;
 mod download;
 mod home;
@@ -74,6 +75,8 @@ pub(crate) trait TermSource: SlotSource<Tide> {
 pub(crate) struct Absence {
     pub slot: TideId,
     pub at: Instant,
+    /// Whether the source has sent that probe by itself, so that the reader has seen no miss.
+    pub is_extra: bool,
 }
 
 /// A source, and in a quorum the absences that its probes show after they have returned.

@@ -5,25 +5,30 @@
 //! Four tides are a proof, and four 404s a miss.
 //! The third place is asked when those fail or disagree for long, or no tide comes.
 //!
+//! While probes are slow, the nearest place is asked alone first, and the witness then gets a GET.
+//!
 //! A few probes a second also send the third place a HEAD, and do not wait for it. Its 404 makes the
 //! miss an [`Absence`], on which the reader's age rests.
 //!
 //! `sightings` has the rules. This file decides whom to ask, and `requests` how. Both affect only time.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Slot, Tide, TideId, may_be_seal};
-use tidemark_bucket::timing::VERIFY_404_AFTER;
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result};
+use tidemark_bucket::timing::{SLOW_READ, VERIFY_404_AFTER};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::TideNo;
 use tidemark_places::{Answers, Kind, Place, Quorum, Subset};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
 use super::download::{download_settled, probe_anywhere, unless_late};
 use super::requests::{Answer, Expected, Request};
@@ -58,7 +63,9 @@ pub(super) struct QuorumTides {
     next_confirming: Mutex<Instant>,
     /// When the witness's manifest was last read, or else when the reading began.
     witness_read: Mutex<Instant>,
-    absences: mpsc::Sender<Absence>,
+    /// Whether the last probe was slow. Connections then run short, so the far places get few requests.
+    is_slow: AtomicBool,
+    absences: Absences,
 }
 
 impl QuorumTides {
@@ -72,6 +79,7 @@ impl QuorumTides {
         // A term's first tide has all that was written since the last term stopped.
         let (sightings, expected) = (Mutex::default(), Expected::Large.into());
         let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
+        let absences = Absences { quorum: quorum.clone(), sender: absences };
         Self {
             quorum,
             term,
@@ -81,6 +89,7 @@ impl QuorumTides {
             last_fetched,
             next_confirming,
             witness_read,
+            is_slow: false.into(),
             absences,
         }
     }
@@ -118,32 +127,23 @@ impl QuorumTides {
         suffice: impl Fn(&Answers<Answer>) -> bool,
     ) -> Result<Answers<Answer>> {
         let (sent, slot) = (Instant::now(), self.id(tide));
+        let extent = match *self.expected.lock() {
+            _ if first != Subset::ALL => Extent::Pair,
+            Expected::Rare => Extent::AllRarely,
+            _ => Extent::All,
+        };
+        if extent != Extent::Pair {
+            self.quorum.check_early(Kind::TideRead);
+        }
         let request = |place: Place| request(place.index()).send(place, slot);
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
+        self.is_slow.store(sent.elapsed() > SLOW_READ, Relaxed);
         let held = Vec::from_iter(answers.iter().map(|(place, answer)| (place, answer.both())));
         self.record(tide, &held, sent);
         // A reader that gets no answers may miss a seal, so its trust must end.
         self.quorum.renew_trust();
-        let (absences, quorum, unheard) =
-            (self.absences.clone(), self.quorum.clone(), answers.unheard());
-        rest.finish(move |further| {
-            let mut all = held.iter().map(|it| it.1).chain(further.iter().map(Answer::both));
-            if !all.all(|it| it == Held::FREE) {
-                return;
-            }
-            match unheard.filter(|_| further.is_empty()) {
-                None => drop(absences.try_send(Absence { slot, at: sent })),
-                Some(index) if first == Subset::ALL => {
-                    quorum.env().clone().spawn_detached(async move {
-                        if quorum.check_without(index).await.is_ok() {
-                            absences.try_send(Absence { slot, at: sent }).ok();
-                        }
-                    })
-                }
-                Some(_) => {}
-            }
-        });
+        self.absences.await_rest(Probed { slot, sent, extent }, &answers, rest);
         Ok(answers)
     }
 
@@ -199,6 +199,7 @@ impl QuorumTides {
             (if counts { Expected::Rare } else { *self.expected.lock() }, pair.map(Place::index));
         let [to_near, to_witness, to_third] =
             expected.requests(pair, late_by.filter(|_| !is_overdue));
+        let to_witness = if self.is_slow.load(Relaxed) { to_third } else { to_witness };
         let confirms = !counts && !is_overdue && late_by.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
         let request = move |index| match index {
@@ -240,6 +241,13 @@ impl QuorumTides {
         if counts && let Some(tide) = Box::pin(download_settled(near, id)).await {
             return Ok(Some(tide));
         }
+        // A later tide will prove it.
+        if !counts
+            && self.is_slow.load(Relaxed)
+            && let Some(tide) = self.download_from(near, id).await
+        {
+            return Ok(Some(tide));
+        }
         let answers = self.ask_pair(tide, pair, counts, late_by).await?;
         let at_near = answers.get(near.index()).map(|it| it.held);
         let first_held = self.sightings.lock().of(tide).first_held;
@@ -268,10 +276,8 @@ impl QuorumTides {
     async fn wait_for(&self, near: &Place, id: TideId, patience: Duration) -> Result<Option<Tide>> {
         let began = Instant::now();
         loop {
-            let sent = Instant::now();
-            if let Some(answer) = download_with_twin(near, id).await {
-                self.record(id.tide, &[(near.index(), answer.both())], sent);
-                return Ok(answer.tide);
+            if let Some(tide) = self.download_from(near, id).await {
+                return Ok(Some(tide));
             }
             if began.elapsed() >= patience {
                 self.detours[near.index()].record(false);
@@ -280,6 +286,14 @@ impl QuorumTides {
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// The tide `id`, if `place` has it in its slot and is not late.
+    async fn download_from(&self, place: &Place, id: TideId) -> Option<Tide> {
+        let (sent, get) = (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id));
+        let answer = unless_late(place, Box::pin(get).map(Result::ok)).await?;
+        let held = answer.both();
+        answer.tide.inspect(|_| self.record(id.tide, &[(place.index(), held)], sent))
     }
 
     async fn search_for_proof(&self, tide: TideNo) {
@@ -306,12 +320,6 @@ impl QuorumTides {
             interval = MAX_PROOF_INTERVAL.min(2 * interval);
         }
     }
-}
-
-/// The answer of `place`, if it has the tide `id` in its slot and is not late.
-async fn download_with_twin(place: &Place, id: TideId) -> Option<Answer> {
-    let get = Request::Get(Duration::ZERO).send(place.clone(), id);
-    unless_late(place, Box::pin(get).map(Result::ok)).await.filter(|it| it.tide.is_some())
 }
 
 fn count_fallback(place: &Place) {
@@ -360,9 +368,12 @@ impl SlotSource<Tide> for QuorumTides {
     /// One object is no hit. The fetches are timed by these probes, and would come too soon for a proof.
     fn size_of(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
         let probe = async move {
+            if self.is_slow.load(Relaxed) && !self.take_turn_to_confirm() {
+                return Err(Error::Unreachable("the far places are slow".into()));
+            }
             let id = self.id(number_of(key));
-            let are_two = |it: &Answers<Answer>| it.iter().count() >= Quorum::MAJORITY;
-            let answers = self.ask(id.tide, Subset::ALL, |_| Request::Head, are_two).await?;
+            let answers =
+                self.ask(id.tide, Subset::ALL, |_| Request::Head, Answers::are_two).await?;
             let objects = answers.iter().flat_map(|(_, it)| it.both());
             let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
             let size = answers.iter().find_map(|(_, answer)| answer.size);

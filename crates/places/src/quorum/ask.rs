@@ -62,6 +62,11 @@ impl<T> Answers<T> {
         self.0.iter().position(Option::is_none)
     }
 
+    /// Whether at least two places have answered.
+    pub fn are_two(&self) -> bool {
+        self.iter().count() >= Quorum::MAJORITY
+    }
+
     /// Whether every place has answered.
     pub fn is_complete(&self) -> bool {
         self.0.iter().all(Option::is_some)
@@ -104,8 +109,7 @@ impl Quorum {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let is_stored = |answers: &Answers<()>| answers.iter().count() >= Self::MAJORITY;
-        self.ask_until(kind, request, is_stored).await.map(drop)
+        self.ask_until(kind, request, Answers::are_two).await.map(drop)
     }
 
     /// As [`Self::ask_until`], but asks only the places in `first`, or the nearest that make two.

@@ -11,15 +11,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tidemark_bucket::format::Continuity;
 use tidemark_bucket::{Error, ObjectKey, Result, Revision};
-use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::{Kind, Place, Quorum};
 
 /// The decisions of this time share one check, which would otherwise add a round trip to each.
-pub(super) const CHECK_TTL: Duration = Duration::from_secs(1);
+const CHECK_TTL: Duration = Duration::from_secs(1);
 /// A place whose counter is further behind another's takes no writes.
 const MAX_MISSED_ROUNDS: u64 = 2;
 
@@ -32,9 +32,14 @@ pub enum Unfit {
     TakesNoWrites,
 }
 
-/// When the last check that two places can do without this one was sent, and under which list. Only
-/// a check that has passed is kept. All who wait meanwhile share the next.
-pub(super) type LastCheck = Mutex<Option<(u32, Instant)>>;
+/// The checks that two places can do without this one.
+#[derive(Default)]
+pub(super) struct LastCheck {
+    /// Under which list the last that has passed was sent, and when.
+    passed: Mutex<Option<(u32, Instant)>>,
+    /// Held during a check. All who need a new one meanwhile share it, or the next.
+    running: tokio::sync::Mutex<()>,
+}
 
 /// What one place holds under the key of its marks and under that key's twin.
 pub(super) struct Marks {
@@ -92,12 +97,31 @@ impl Quorum {
         self.check_within(index, CHECK_TTL).await
     }
 
-    /// The same, by a check that was sent at most `max_age` before this call.
-    pub(super) async fn check_within(&self, index: usize, max_age: Duration) -> Result<()> {
+    /// Begins that check beside a request of this `kind`, if a place is silent. This saves a round trip.
+    pub fn check_early(&self, kind: Kind) {
+        let is_unchecked =
+            |it: &&Place| it.is_silent(kind) && it.last_check().running.try_lock().is_ok();
+        if let Some(index) = self.places().iter().find(is_unchecked).map(Place::index) {
+            let quorum = self.clone();
+            self.env().spawn_detached(async move {
+                quorum.check_within(index, CHECK_TTL / 2).await.ok();
+            });
+        }
+    }
+
+    /// As [`Self::check_without`], by a check that was sent at most `max_age` before this call.
+    async fn check_within(&self, index: usize, max_age: Duration) -> Result<()> {
         let asked = Instant::now();
         let left_out = &self.places()[index];
-        let mut last = left_out.last_check().lock().await;
-        if last.is_some_and(|(version, sent)| version == self.version && sent + max_age >= asked) {
+        let LastCheck { passed, running } = left_out.last_check();
+        let is_recent =
+            |(version, sent): (u32, Instant)| version == self.version && sent + max_age >= asked;
+        let has_passed = || passed.lock().is_some_and(is_recent);
+        if has_passed() {
+            return Ok(());
+        }
+        let _running = running.lock().await;
+        if has_passed() {
             return Ok(());
         }
         let (sent, others) =
@@ -110,7 +134,7 @@ impl Quorum {
                  if {left_out} is lost for good, run `tidemark repair --accept-loss`"
             )));
         }
-        *last = Some((self.version, sent));
+        *passed.lock() = Some((self.version, sent));
         Ok(())
     }
 

@@ -8,7 +8,6 @@ use futures::future::OptionFuture;
 use tidemark_bucket::Result;
 use tokio::time::{Instant, sleep_until};
 
-use super::continuity::CHECK_TTL;
 use super::place::DOWN_AFTER;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
@@ -25,11 +24,7 @@ impl Quorum {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let began = Instant::now();
-        // This saves a round trip.
-        let _early_check = self.places().iter().find(|it| it.is_silent(kind)).map(|silent| {
-            let (quorum, index) = (self.clone(), silent.index());
-            self.env().spawn(async move { quorum.check_within(index, CHECK_TTL / 3).await })
-        });
+        self.check_early(kind);
         let (mut answers, mut rest) =
             self.ask_with_rest(kind, Subset::ALL, &request, &suffice).await?;
         if let Some(index) = answers.unheard().filter(|_| !suffice(&answers)) {

@@ -14,17 +14,11 @@ use tokio::time::{Instant, timeout};
 use super::continuity::Marks;
 use super::{Place, Quorum};
 
-/// After a check that took this long, the next would end too late to continue the trust. So they then
-/// follow each other after half of this time.
-const SLOW_CHECK: Duration = Duration::from_secs(1);
-
 /// What the checks have shown of one place.
 #[derive(Default)]
 pub(super) struct Trust {
     /// When the last check was sent.
     asked: Option<Instant>,
-    /// Whether two places were slow to answer the last check that they have answered.
-    was_slow: bool,
     /// The latest time that passed checks cover without a gap.
     period: Option<RangeInclusive<Instant>>,
 }
@@ -55,9 +49,7 @@ impl Quorum {
     pub fn renew_trust(&self) {
         let (sent, quorum) = (Instant::now(), self.clone());
         let is_due = |it: &Place| {
-            let trust = it.trust().lock();
-            let interval = if trust.was_slow { SLOW_CHECK } else { Self::TRUSTED_FOR } / 2;
-            trust.asked.is_none_or(|at| sent - at >= interval)
+            it.trust().lock().asked.is_none_or(|at| sent - at >= Self::TRUSTED_FOR / 2)
         };
         if self.places().iter().any(is_due) {
             self.places().iter().for_each(|it| it.trust().lock().asked = Some(sent));
@@ -72,10 +64,6 @@ impl Quorum {
         let reads = self.places().iter().map(|it| Marks::read(it.clone(), self.version));
         let (mut reads, mut all) = (FuturesUnordered::from_iter(reads), Vec::new());
         while let Some(read) = reads.next().await {
-            if read.is_ok() && all.len() + 1 == Self::MAJORITY {
-                let was_slow = sent.elapsed() > SLOW_CHECK;
-                self.places().iter().for_each(|it| it.trust().lock().was_slow = was_slow);
-            }
             all.extend(read);
             if all.len() >= Self::MAJORITY {
                 for marks in &all {

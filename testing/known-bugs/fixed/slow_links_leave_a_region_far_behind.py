@@ -1,10 +1,5 @@
-"""Sydney's links to the other regions take 1.15 s longer, and nothing is lost. Writes then
-take over 10 s to show there (B9, B10). Before places had to be trusted, that took slower links.
-
-The likely cause: a place is trusted from the answer to a check until 3 s after that check was sent,
-and a probe must lie within such a period (`places/src/quorum/trust.rs`). The next check is sent
-only when a probe is answered, 1.5 s later or more. So with such round trips the periods have gaps,
-and most probes prove nothing.
+"""Writes show in Sydney within 10 s, although its links to the other regions take 1.15 s
+longer (B9, B10).
 
 DELAY_MS sets the delay. CONTROL=1 makes it 0.4 s."""
 

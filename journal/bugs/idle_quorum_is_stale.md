@@ -1,0 +1,17 @@
+# An idle quorum marked healthy answers as stale
+
+**Found by** [the measurement of a quorum's ages](../quorum-ages.md#the-cost).
+
+**How it showed.** With 80 to 300 ms between the regions, up to 52 of 3,000 answers were stale with no fault, and 300 to 409 while one bucket was silent.
+
+**Causes.** An idle reader probes every 330 ms. A probe that met a tide while it was landing confirmed nothing, and brought no tide either. So the next confirmation came three probes after the last.
+With a silent bucket, a confirmation also waited for the check of rule Q27, which began only after the probe's answers.
+
+**Fix.** A probe that finds a tide in only some places is followed at once by one for the next slot. The check runs beside the probe, and one that is still valid does not wait for the next.
+
+**Tests.** `no_answer_of_a_healthy_idle_quorum_is_stale` and `nearly_all_answers_are_fresh_while_a_bucket_is_silent`.
+
+**Cost.** Six HEADs for each such probe. While a bucket is silent, the check's four GETs go out up to twice a second, and not once.
+
+**Left.** With a silent bucket, up to 41 of 3,000 answers are stale, by at most 230 ms: `no_answer_is_stale_while_a_bucket_is_silent` is an expected failure. One 503 at the wrong moment can do the same.
+More trials of a silent place, so that its silence never lapses, changed nothing.

@@ -1,0 +1,45 @@
+//! A region of a quorum keeps up while its links to the others are slow.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_replica::Pull;
+use tidemark_sim::Region::{London, Sydney, UsEast};
+use tidemark_sim::{Latency, Plan, World};
+use tokio::time::{Instant, sleep};
+
+use crate::quorum_takeovers::settle;
+use crate::{millis, regions, run_scenario, secs, set};
+
+/// The longest time that Sydney needs to show one of the writes that US-East saves in a minute.
+async fn slowest_to_show(world: &World) -> Duration {
+    let [us_east, _, sydney] = regions(world);
+    let write = async |step| {
+        sleep(millis(300) * step).await;
+        let mut client = world.client();
+        client.timeout = secs(60);
+        client.write(us_east, set("a", "booked")).await.unwrap();
+        let saved = Instant::now();
+        while client.read(sydney, Vec::new(), Pull::None).await.is_err() {
+            sleep(millis(50)).await;
+        }
+        saved.elapsed()
+    };
+    join_all((0..200).map(write)).await.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_region_behind_slow_links_shows_writes_in_time() {
+    for delay in [1_450, 1_900].map(millis) {
+        let plan = Plan { quorum: true, latency: Latency::Standard, ..Plan::default() };
+        run_scenario(plan, async |world| {
+            settle(world).await?;
+            for other in [UsEast, London] {
+                world.link(Sydney, other).delay_answers(delay, |_| true);
+            }
+            let slowest = slowest_to_show(world).await;
+            assert!(slowest < secs(10), "a write takes {slowest:?} to show");
+            Ok(())
+        });
+    }
+}
