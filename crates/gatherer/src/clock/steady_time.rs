@@ -4,7 +4,7 @@
 //! In the headers, an outage looks like a jump of all clocks. Only the timer of a process that ran
 //! meanwhile tells them apart.
 
-use tidemark_bucket::format::{Clocks, TimeNote};
+use tidemark_bucket::format::{Clocks, Reading, TimeNote};
 use tokio::time::Instant;
 
 use super::OwnClocks;
@@ -28,9 +28,13 @@ impl SteadyTime {
     /// process may have started after that jump.
     pub fn inherit(&mut self, last: &Clocks, clocks: OwnClocks, timer: Instant) {
         if let Some(steady_s) = last.noted_s(TimeNote::Steady) {
-            let by_store_s = (clocks.store_ms / 1000).saturating_sub(last.store.time_s);
-            let since_s =
-                by_store_s.min((clocks.wall_ms / 1000).saturating_sub(last.gatherer.time_s));
+            // A clock that is behind its last reading does not have that reading's jump.
+            let counted_s = |now_ms: u64, last: Reading| {
+                let now_s = now_ms / 1000;
+                now_s.checked_sub(last.time_s).unwrap_or(now_s.saturating_sub(steady_s))
+            };
+            let since_s = counted_s(clocks.store_ms, last.store)
+                .min(counted_s(clocks.wall_ms, last.gatherer));
             let time_ms = steady_s.saturating_add(since_s).saturating_mul(1000);
             *self = Self { time_ms, at: timer };
         }

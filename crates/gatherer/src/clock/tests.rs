@@ -105,3 +105,17 @@ fn a_continued_clock_keeps_the_pace_of_the_timer() {
     let (reading, &left) = header.clocks.ended.first_key_value().unwrap();
     assert_eq!((reading.time_s, CONTINUED_TTL - left), (START_S + 100, Duration::from_secs(100)));
 }
+
+#[test]
+fn an_outage_after_a_wrong_clock_is_no_jump() {
+    let at = |time_s| Reading { time_s, uptime_s: 9 };
+    let mut last = Clocks { gatherer: at(START_S + 7200), ..Clocks::at(at(START_S)) };
+    last.set_note(TimeNote::Steady, Some(START_S));
+    let (wall_ms, timer) = ((START_S + 80) * 1000, tokio::time::Instant::now());
+    for jump_of_store_ms in [0, 7_200_000] {
+        let now = OwnClocks { wall_ms, store_ms: wall_ms + jump_of_store_ms };
+        let mut steady = SteadyTime::new(now, timer);
+        steady.inherit(&last, now, timer);
+        assert_eq!(steady.advance(now, START_S * 1000, timer), START_S + 80);
+    }
+}

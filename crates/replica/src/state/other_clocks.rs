@@ -65,7 +65,7 @@ impl OtherClocks {
             let since = if is_usual { store } else { before };
             Dated { reading, seen_at: now, uptime_s: reading.uptime_s.max(since.uptime_s) }
         };
-        let ended = header.clocks.ended.keys().map(|&reading| {
+        let ended = header.clocks.of_ended_logs().map(|reading| {
             let mut known = self.ended.iter().chain(self.by_log.values().flatten());
             known.find(|it| it.reading == reading).copied().unwrap_or_else(|| dated(reading))
         });
@@ -84,8 +84,7 @@ impl OtherClocks {
     /// The latest time that some machine's clock, of those that count in `header`, has reached `now`.
     pub fn reached_ms(&self, header: &TideHeader, now: Moment) -> u64 {
         let dated = self.by_log.values().flatten().chain(&self.ended);
-        let shown =
-            live_readings(header).map(|(_, it)| it).chain(header.clocks.ended.keys().copied());
+        let shown = live_readings(header).map(|(_, it)| it).chain(header.clocks.of_ended_logs());
         let shown = shown.map(|it| it.time_s.saturating_mul(1000));
         dated
             .map(|it| it.reached_ms(now, header.clocks.store.uptime_s))

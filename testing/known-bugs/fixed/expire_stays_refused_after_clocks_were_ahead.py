@@ -1,8 +1,4 @@
-"""After all clocks were ahead for a moment, `expire` is refused until that time comes (E5, L6).
-
-All clocks are right again, and all processes restarted. But the gatherer keeps the time that they
-once showed as a `TimeNote::Shown`, among the ended readings. `OtherClocks`
-(replica/src/state/other_clocks.rs) takes that note for a clock that is ahead.
+"""Replicas take `expire` again once all clocks, which were ahead, are corrected (E5, L6).
 
 CONTROL=1 leaves the clocks right."""
 

@@ -1,9 +1,4 @@
-"""A replica with a right clock refuses `expire` because another replica's clock is behind (E5, L6).
-
-The docs say that only the machine that is behind refuses it. But from a lag of a minute, the
-gatherer leaves a `TimeNote::Shown` among the ended readings, with the note's number as its uptime.
-`OtherClocks` (replica/src/state/other_clocks.rs) takes that for a clock. A replica that starts over
-12 s later adds the database's whole uptime to it, and so finds it far ahead.
+"""A replica that restarts takes `expire`, although another's clock is far behind (E5, L6).
 
 CONTROL=1 has a lag of 40 s, which leaves no note."""
 

@@ -1,0 +1,11 @@
+# A gatherer's notes of the time got `expire` refused
+
+**Found by** an independent test of the core.
+
+**How it showed.** While one replica's clock was over a minute behind, any other replica that restarted refused every `expire`. After all clocks had been ahead and were corrected, all replicas did.
+
+**Cause.** The notes that [an earlier fix](row_expires_early_if_the_gatherer_restarts_after_a_jump.md) stores among the readings of ended logs were taken for readings, and aged by the database's whole uptime.
+
+**Fix.** The replica reads only `Clocks::of_ended_logs`. No other code outside the gatherer's clock reads that map.
+
+**Tests.** `fixed/slow_clock_elsewhere_gets_expire_refused.py` and `fixed/expire_stays_refused_after_clocks_were_ahead.py`.
