@@ -11,7 +11,7 @@ From a home, it reads the home by its own rules, and checks after each walk that
 
 **Cost.** During a move, an export sends each request for a slot or a listing to both lists.
 
-**Still open.** `repair` and the history's commands refuse (`tools/repair_refuses_during_an_interrupted_move.py`). So does an export during which a move begins, or one from a home whose quorum has a term:
+**Still open.** `repair` and `snapshot create` refuse (`tools/repair_refuses_during_an_interrupted_move.py`). So does an export during which a move begins, or one from a home whose quorum has a term:
 each log then has carriers up to some slot and none after it, and the mirrors hold tides that may have lost at home. No fix was tried for these.
 
 **Found by** a review of the documented limits, which gave each a script.

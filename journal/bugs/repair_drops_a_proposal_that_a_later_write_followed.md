@@ -11,7 +11,7 @@ Such a write may in truth have come just before the delete's tide. It is then ke
 
 **Cost.** None.
 
-**Left.** The writes of an intact tide cannot be changed like that. So a delete is still left out if the next tide has its row (`losses/repair_drops_a_delete_of_a_busy_row.py`), and with it the later conditional writes to that row.
-An expiry is kept only in some runs of `losses/repair_revives_an_expired_row_and_its_deadline.py`: three of five. Why the others leave it out was not traced.
+**A second fix replaced that.** The writes of an intact tide cannot be changed, so a delete was still left out if the next tide had its row, and overruled the writes of the tides after that.
+Now no write is changed. The proposal's tombstone or add gets the number `checked` + 1, although it lies in a later tide. The tests are `fixed/repair_drops_a_delete_of_a_busy_row.py` and `a_lost_expiry_overrules_only…`.
 
 **Found by** independent tests of `repair`.

@@ -11,7 +11,6 @@ The wait is there so that a client's next write carries the record, and is not h
 
 **Cost.** A few bytes for each conditional write, expiry, and proposal with a token, and one more PUT if its replica writes nothing for a second after it.
 
-**Left.** The replica dies within that second (`losses/repair_drops_a_dead_replicas_conditional_write.py`). The bucket is then the same as if the write had been dropped.
-To close that, the answer would have to wait for the record, which adds a round trip to every conditional write.
+If the replica dies within that second, [later tides have the verdict](repair_guesses_the_gatherers_verdicts.md).
 
 **Found by** a review of the documented limits, which gave each a script.

@@ -13,11 +13,11 @@
 
 **Still open.**
 
-- [A conditional write whose row had another write](repair_drops_competing_conditional_writes.md) in the lost tides, if its replica died just after it.
+- A conditional write whose [verdict is in no later tide or segment](repair_guesses_the_gatherers_verdicts.md).
 - A delete in the lost tides wins over a later write there that may not have seen it.
 - If no intact tide bounds the lost ones, `repair` ends the history before them, and the next gatherer drops their proposals. The plan counts them. No fix was tried.
 - A gatherer that has touched 800,000 rows since a proposal's `checked` may drop it for lack of memory. `repair` would keep it, if nothing has touched its guards.
 
 **Found by** a review of the documented limits, which gave each a script.
 
-An independent test of the fix found that a kept keyed delete overruled a later write, and a keyed `add` outlived a later `remove`: in one tide they are concurrent. Such a proposal was first left out, and [is now put in order](repair_drops_a_proposal_that_a_later_write_followed.md) (`fixed/repair_lets_a_keyed_delete_overrule_later_writes.py`). Only the lost tides and the next one are searched for later writes.
+An independent test of the fix found that a kept keyed delete overruled a later write, and a keyed `add` outlived a later `remove`: in one tide they are concurrent. Such a proposal was first left out, and [is now put in order](repair_drops_a_proposal_that_a_later_write_followed.md) (`fixed/repair_lets_a_keyed_delete_overrule_later_writes.py`).

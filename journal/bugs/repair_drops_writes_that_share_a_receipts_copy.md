@@ -14,7 +14,6 @@ For `repair`, two proposals are attempts of one write if each would drop the oth
 
 **Ruled out.** To ignore those guards only in `repair`. It could then keep a dropped proposal whose next attempt is in a later tide.
 
-**A second case, caused by this fix.** Two customers' refused attempts were both kept for an unlimited token's saved one (`fixed/repair_keeps_two_refused_writes_for_a_saved_one.py`). An attempt now stands only for one that excludes no more than it does. If both customers' were the saved ones, and no segment says so, one of them is lost.
-Counting the proposals that a log names as accepted first did not change that, and the reason was not traced.
+**A second case, caused by this fix.** Two customers' refused attempts were both kept for an unlimited token's saved one (`fixed/repair_keeps_two_refused_writes_for_a_saved_one.py`). An attempt now stands only for one that excludes no more than it does. If both customers' were the saved ones, [the next tide says so](repair_guesses_the_gatherers_verdicts.md).
 
 **Found by** an independent test of [the receipts' copies](key_counts_twice_after_limits_change.md).

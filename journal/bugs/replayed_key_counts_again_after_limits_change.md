@@ -10,7 +10,7 @@
 
 **Cost.** The first replay after a change waits for a tide, or at the key's home for a segment. A plain key's new copy lasts for a whole `remember`.
 
-**Left.** A replica that lacks the copy's tide can answer `key_reused` from a notice (`engine/lagging_replica_calls_a_replayed_key_reused.py`). No fix was tried.
+**A second case.** A replica that lacked the copy's tide answered `key_reused` from a notice (`fixed/lagging_replica_calls_a_replayed_key_reused.py`). While one of the key's own rows is empty, a receipt now refuses only after a drain. Such a refusal takes as long as a strong read, and is a timeout while those fail.
 
 **What no rule fixes.** If the token and the limits both change between two answered attempts, the requests are exactly those of two customers, and both must count.
 Only an equal `name` links them, and then the second is refused.

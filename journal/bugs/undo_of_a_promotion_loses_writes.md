@@ -4,7 +4,7 @@
 
 **Cause.** The undo took a frozen final manifest for proof that no new home exists. Neither of those two ways commits it.
 
-**Fix.** The undo first reads every mirror. It refuses if one shows the finished move, and needs `--accept-loss` if one holds another database. It says that nothing is lost only if the abandoned place answers as a mirror. It still works while that place is silent, since a mirror that is gone is the main reason to undo, and then says what it could not check.
+**Fix.** The undo first reads every mirror. It refuses if one shows the finished move, and needs `--accept-loss` if one holds another database. It says that nothing is lost only if the abandoned place answers as a mirror. At first it only warned if a mirror was silent. Now that needs `--accept-loss` too (`fixed/undo_misses_a_silent_promoted_mirror.py`).
 
 **Tests.** `crates/admin/tests/admin/interrupted_promotion.rs`.
 

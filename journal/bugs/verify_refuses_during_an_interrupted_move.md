@@ -10,6 +10,8 @@
 
 **Cost.** It does not check the votes or the second copies of slots then. It says so, and does not call the database intact.
 
-**Left.** `repair` and the history's commands still refuse: `tools/repair_refuses_during_an_interrupted_move.py`.
+`changes`, `export --at` and `restore` now read both lists too (`fixed/history_refuses_during_an_interrupted_move.py`).
+
+**Left.** `repair` and `snapshot create` still refuse: `tools/repair_refuses_during_an_interrupted_move.py`. `repair` would have to write each slot in its own list, and begin a term while the new votes are empty. That was not tried.
 
 **Found by** an independent test.

@@ -10,6 +10,6 @@
 
 **Cost.** Finding a version reads some more tides. Archives keep no empty tides, so a time shortly after the loss can be refused needlessly.
 
-**Left.** By reading: a *time* among the lost tides still passes if the tides are archived, and none that `repair` kept after the loss has rows. `repair` should give the merged tide the time of the next one.
+**A second case.** A *time* among the lost tides still passed once they were archived (`fixed/time_among_archived_merged_tides_has_later_rows.py`). A merged or deduced tide now has the date of the next one and the times of its writes, and the kept tides keep theirs. Earlier repairs are not changed.
 
 **Found by** reading, in an independent test of the operator's tools.

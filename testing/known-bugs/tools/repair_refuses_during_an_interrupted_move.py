@@ -1,6 +1,6 @@
-"""While a move has begun and no compactor runs, `repair` and `changes` refuse.
+"""While a move has begun and no compactor runs, `repair` refuses.
 
-They read one list of places, and during a move the logs lie in two. CONTROL=1 begins no move.
+It reads one list of places, and during a move the logs lie in two. CONTROL=1 begins no move.
 """
 
 import os
@@ -19,6 +19,5 @@ if not os.environ.get("CONTROL"):
     places = f"us-east={DATABASE_URL}", "london=s3://london/db", "paris=s3://paris/db"
     moved = rig.execute("places", "set", "--bucket", DATABASE_URL, *places)
     premise("has not ended" in moved.stderr, f"the move begins and does not end: {moved.stderr}")
-commands = ["repair"], ["changes", "--from=tide:1"]
-refused = [command[0] for command in commands if "is moving" in rig.cli(*command).stderr]
-verdict(refused, f"these commands refuse: {refused}")
+done = rig.cli("repair")
+verdict("is moving" in done.stderr, f"`repair` says: {done.stderr.strip()}")

@@ -137,7 +137,7 @@ async fn between(places: &Places, after: TideNo, to: Option<&At>) -> Result<(Tid
     let ((upto, head), is_whole) = match to {
         Some(to) => (last_tide(places, to).await?, Ok(())),
         None => {
-            let (walk, is_whole) = walk_to_now(&places.into()).await?;
+            let (walk, is_whole) = walk_to_now(&Store::from(places).across_move().await?).await?;
             ((walk.last_stored_tide(), walk.decided().clone()), is_whole)
         }
     };

@@ -13,7 +13,7 @@ use super::repaired::check_is_exact;
 use super::tides::Tides;
 use super::{At, format_time};
 use crate::walk::Walk;
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 /// A version: a snapshot, and the tides that follow it.
 pub(crate) struct Moment {
@@ -77,9 +77,10 @@ impl Moment {
 
 /// The last tide of the version `at`, and the newest tide. Only tides need to be kept for this.
 pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<TideHeader>)> {
+    let store = &Store::from(places).across_move().await?;
     let (walk, is_final) = match *at {
-        At::Time(time_ms) => wait_for_time(&places.into(), time_ms).await?,
-        _ => (Walk::past_damage(&places.into()).await?, true),
+        At::Time(time_ms) => wait_for_time(store, time_ms).await?,
+        _ => (Walk::past_damage(store).await?, true),
     };
     let head = walk.decided().clone();
     let manifest = &walk.manifest;

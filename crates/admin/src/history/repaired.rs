@@ -19,7 +19,12 @@ pub(super) async fn check_is_exact(
     at: &At,
     tide: TideNo,
 ) -> Result<()> {
-    match joined_span(places, head, at, tide).await {
+    let mut joined = joined_span(places, head, at, tide).await;
+    // A tide by `repair` may have a later time than the one that it stands for.
+    if matches!((at, &joined), (At::Time(_), Ok(None))) && tide < head.tide {
+        joined = joined_span(places, head, at, tide + 1).await;
+    }
+    match joined {
         // Whoever needs a tide that is not kept fails at it.
         Ok(None) | Err(Error::NotKept(_)) => Ok(()),
         Ok(Some(Span { after, upto })) => Err(Error::Refused(format!(
@@ -54,7 +59,7 @@ async fn joined_span(
         if found.rows.is_some() {
             let upto = found.header.tide;
             let is_past_it = match at {
-                // It has the time of the tide before the loss, so only a later one shows that.
+                // An earlier release gave it the time of the tide before the loss.
                 At::Time(_) => tides.next().await?.is_some_and(|it| it.header.tide <= tide),
                 _ => upto <= tide,
             };

@@ -433,8 +433,8 @@ impl fmt::Display for Undecided<'_> {
         if !self.0.is_empty() {
             writeln!(
                 f,
-                "  Lost: keyed or conditional writes to these rows, of which nothing shows whether \
-                 they were saved; it is safe to send those again:"
+                "  Lost: keyed or conditional writes to these rows, or their expiry, of which \
+                 nothing shows whether they were saved; it is safe to send those writes again:"
             )?;
         }
         self.0.iter().try_for_each(|row| writeln!(f, "          {row:?}"))

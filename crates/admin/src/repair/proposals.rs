@@ -1,17 +1,19 @@
-//! Deducing which proposals some lost tides have accepted.
+//! Finding which proposals some lost tides have accepted.
+//!
+//! The next tide repeats their verdicts (rule K9 in `docs/protocol.md`). They have to be deduced only
+//! if it is of another term or an earlier release, or had no room for them.
 //!
 //! The gatherer accepts a proposal unless it is older than the term, or a write has touched one of
-//! its guards since its `checked` (rule K2 in `docs/protocol.md`). The kept tides and the logs show
-//! every such write, but not in which of the lost tides it was. So a proposal is *undecided* if a
-//! write of those tides may have come before it or after it, and no later segment says that it was
-//! accepted. It is then left out, since its client may have been told that it was refused. So is a
-//! delete that would overrule a write of the next tide, and a conditional write that followed it.
+//! its guards since its `checked` (rule K2). The kept tides and the logs show every such write, but
+//! not in which of the lost tides it was. So a proposal is *undecided* if a write of those tides may
+//! have come before it or after it, and no later segment says that it was accepted. It is then left
+//! out, since its client may have been told that it was refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bucket::Error as BucketError;
-use tidemark_bucket::format::{Tide, TideId};
-use tidemark_crdt::{Change, Decision, Dot, LogId, Position, Receipt, RowKey, TideNo, Write};
+use tidemark_bucket::format::{Tide, TideId, Verdicts};
+use tidemark_crdt::{Decision, Dot, LogId, Position, Receipt, RowKey, TideNo, Write};
 
 use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
 use crate::verify::{Content, History};
@@ -21,8 +23,19 @@ use crate::{Result, Store};
 /// Writes with their logs. Those of one log are in order.
 type Writes<'a> = Vec<(LogId, &'a Write)>;
 
+/// The verdicts that `next` repeats, if they reach back to the end of `walk`.
+fn repeated<'a>(walk: &Walk, next: &'a Tide) -> Option<&'a Verdicts> {
+    next.announcements.verdicts.as_deref().filter(|it| it.after <= walk.head.tide)
+}
+
+/// Every proposal that `tide` lists as dropped.
+pub(super) fn listed_as_dropped(Tide { announcements, .. }: &Tide) -> Vec<Dot> {
+    let earlier = announcements.verdicts.iter().flat_map(|it| &it.dropped);
+    earlier.chain(&announcements.dropped).copied().collect()
+}
+
 /// Removes the proposals that are not known to count from `writes`, which are those of the lost tides
-/// between `walk` and `next`. Returns the keyed ones that may have counted.
+/// between `walk` and `next`. Returns those that may have counted.
 pub(super) async fn retain_accepted<'a>(
     store: &Store,
     history: &History,
@@ -31,10 +44,13 @@ pub(super) async fn retain_accepted<'a>(
 ) -> Result<Vec<&'a Write>> {
     let walk = &history.walk;
     let before = Before::read(store, walk, next, writes).await?;
-    // The next tide lists what the last lost one has dropped, and `writes` lacks those.
-    let is_shown = |it: &Write| shows_accepted(walk, next) && it.checked + 2 == next.header.tide;
+    // `writes` lacks the proposals that the next tide lists as dropped.
+    let is_shown = |&(log, it): &(LogId, &Write)| {
+        repeated(walk, next).is_some_and(|all| all.covers(Position { log, seq: it.seq }))
+            || shows_accepted(walk, next) && it.checked + 2 == next.header.tide
+    };
     let accepted = named_as_accepted(history, next, writes);
-    writes.retain(|(_, it)| !before.has_dropped(it));
+    writes.retain(|it| is_shown(it) || !before.has_dropped(it.1));
 
     let mut writers = BTreeMap::<&RowKey, Vec<usize>>::new();
     for (at, (_, write)) in writes.iter().enumerate() {
@@ -58,45 +74,24 @@ pub(super) async fn retain_accepted<'a>(
                 || excludes(writes[other].1, writes[at].1) && excludes_more(other)
         })
     };
-    // The next tide's writes may have seen a delete, and not the last lost tide to which it moves.
-    let in_next = decode_rows(next)?;
-    let would_overrule = |proposal: &Write| {
-        proposal.ops.iter().any(|op| op.change == Change::Delete && in_next.contains_key(&op.row))
-    };
-    // For each row of such a write, the tide after which a condition may have relied on it.
-    let mut lacks_write = BTreeMap::<&RowKey, TideNo>::new();
-    for (at, &(_, write)) in writes.iter().enumerate() {
-        if write.is_proposal() && !is_shown(write) && would_overrule(write) && !has_rival(at) {
-            for op in &write.ops {
-                let since = lacks_write.entry(&op.row).or_insert(write.checked);
-                *since = write.checked.min(*since);
-            }
-        }
-    }
-    let cannot_move = |write: &Write| {
-        let mut lacking = write.guards().filter_map(|row| lacks_write.get(row));
-        would_overrule(write) || lacking.any(|&since| since < write.checked)
-    };
     let (mut kept, mut counted, mut undecided) = (Vec::new(), Counted::default(), Vec::new());
-    let is_certain = |it: &Write| {
-        !it.is_proposal()
-            || is_shown(it)
-            || is_accepted(it) && it.checked >= before.known_after && !cannot_move(it)
+    let is_certain = |entry @ &(_, it): &(LogId, &Write)| {
+        !it.is_proposal() || is_shown(entry) || is_accepted(it) && it.checked >= before.known_after
     };
-    for (_, write) in writes.iter().filter(|(_, it)| is_certain(it)) {
+    for (_, write) in writes.iter().filter(|it| is_certain(it)) {
         counted.insert(write);
     }
     for (at, &(log, write)) in writes.iter().enumerate() {
-        if is_certain(write) {
+        if is_certain(&(log, write)) {
             kept.push((log, write));
-        } else if write.checked < before.known_after || has_rival(at) || cannot_move(write) {
+        } else if write.checked < before.known_after || has_rival(at) {
             undecided.push(write);
         } else if counted.insert(write) {
             kept.push((log, write));
         }
     }
     *writes = kept;
-    undecided.retain(|it| !it.ops.is_empty() && receipt(it).is_some() && counted.insert(it));
+    undecided.retain(|it| !it.ops.is_empty() && counted.insert(it));
     Ok(undecided)
 }
 
@@ -111,11 +106,11 @@ fn named_as_accepted(
         Content::Segment { accepted, .. } => &accepted[..],
         _ => &[],
     }));
-    let mut accepted = BTreeSet::new();
+    let (mut accepted, dropped) = (BTreeSet::new(), listed_as_dropped(next));
     for segment in writes.chunk_by(|a, b| (a.0, a.1.seq) == (b.0, b.1.seq)) {
         let position = Position { log: segment[0].0, seq: segment[0].1.seq };
         let dots = (0..).map(|index| Dot { position, index });
-        let dots = dots.filter(|dot| !next.announcements.dropped.contains(dot));
+        let dots = dots.filter(|dot| !dropped.contains(dot));
         let writes = segment.iter().zip(dots).filter(|(_, dot)| named.contains(dot));
         accepted.extend(writes.map(|(&(_, write), _)| std::ptr::from_ref(write)));
     }

@@ -7,7 +7,7 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Segment};
 use tidemark_crdt::{CommitMode, Decision, Receipt, RowKey, Write, WriteKey};
 
-use crate::test_db::{TestDb, incr, row};
+use crate::test_db::{TestDb, delete, incr, row};
 
 /// A keyed increment of the row `of`.
 #[derive(Clone, Copy)]
@@ -88,4 +88,37 @@ async fn the_winner_of_two_conditional_writes_is_not_guessed() {
     propose(&mut db, Proposal { log: 2, key: "rival", is_accepted: false, ..CONDITIONAL }).await;
     assert_eq!(lose_and_repair(&mut db).await, [row("a")]);
     assert!(db.export().await.unwrap() == before);
+}
+
+/// Turns the write in the segment `key` into a proposal without a receipt, as an expiry is.
+async fn make_expiry(db: &TestDb, key: ObjectKey) {
+    let ObjectKey::Segment(position) = key else { unreachable!() };
+    let mut segment = Segment::decode(key, db.bytes(key).await).unwrap();
+    Arc::make_mut(&mut segment.writes[0]).commit_mode.is_proposal = true;
+    db.bucket.put(key, segment.encode(position)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_expiry_overrules_only_the_later_writes_that_had_not_seen_it() {
+    let mut db = TestDb::in_use().await;
+    let expiry = db.push(1, vec![delete("k0007")]).await;
+    make_expiry(&db, expiry).await;
+    let lost = [db.tide().await, db.tide().await, db.tide().await];
+    for (behind, by) in [(2, 10), (3, 100)] {
+        db.push_behind(2, behind, vec![incr("k0007", by)]).await;
+        db.push_behind(1, behind + 1, vec![incr("k0007", 1000)]).await;
+        db.tide().await;
+    }
+    db.lose(&lost).await;
+    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expiry_that_is_in_doubt_is_named() {
+    let mut db = TestDb::in_use().await;
+    let expiry = db.push(1, vec![delete("k0007")]).await;
+    make_expiry(&db, expiry).await;
+    db.push(2, vec![incr("k0007", 1)]).await;
+    assert_eq!(lose_and_repair(&mut db).await, [row("k0007")]);
 }

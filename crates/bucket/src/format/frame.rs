@@ -135,20 +135,28 @@ pub(super) fn pack_serialized(key: ObjectKey, kind: Kind, plain: &[u8]) -> Bytes
 
 /// What [`pack`] compresses.
 pub(super) fn serialize(required: Features, value: &impl Serialize) -> Vec<u8> {
-    serialize_with(required, value, None::<(u16, ())>)
+    serialize_with(required, value, [])
 }
 
-/// As [`serialize`], perhaps with one extension: its tag and its value.
-pub(super) fn serialize_with(
+/// As [`serialize`], with those of the `extensions` that are present.
+pub(super) fn serialize_with<const N: usize>(
     required: Features,
     value: &impl Serialize,
-    extension: Option<(u16, impl Serialize)>,
+    extensions: [Option<(u16, Vec<u8>)>; N],
 ) -> Vec<u8> {
-    fn to_bytes(value: &impl Serialize) -> Vec<u8> {
-        postcard::to_stdvec(value).expect("a vector takes any bytes")
-    }
-    let by_tag = BTreeMap::from_iter(extension.map(|(tag, value)| (tag, to_bytes(&value))));
-    to_bytes(&(required, value, by_tag))
+    to_bytes(&(required, value, BTreeMap::from_iter(extensions.into_iter().flatten())))
+}
+
+/// The extension `tag`. It is absent if `value` is the default.
+pub(super) fn extension<T>(tag: u16, value: &T) -> Option<(u16, Vec<u8>)>
+where
+    T: Serialize + Default + PartialEq,
+{
+    (*value != T::default()).then(|| (tag, to_bytes(value)))
+}
+
+fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector takes any bytes")
 }
 
 /// The value that was packed into the envelope at the start of `bytes`.

@@ -26,6 +26,7 @@ mod slot;
 mod terms;
 mod tide;
 mod tide_encoder;
+mod verdicts;
 mod vote;
 mod write_times;
 
@@ -47,5 +48,6 @@ pub use slot::{Entry, Seal, SendTiming, Slot, may_be_seal};
 pub use terms::{Placement, Term, Terms};
 pub use tide::{Announcements, Tide};
 pub use tide_encoder::TideEncoder;
+pub use verdicts::Verdicts;
 pub use vote::{Ballot, Vote};
 pub use write_times::WriteTimes;

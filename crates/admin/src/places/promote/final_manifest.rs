@@ -5,7 +5,7 @@
 //! the new home gets its manifest. Only one of the two can succeed.
 
 use futures::future::join_all;
-use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo};
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Versioned};
 use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
@@ -93,21 +93,29 @@ pub(super) async fn check_undo(
     let mirrors = Vec::from_iter([&abandoned].into_iter().chain(&next.places.mirrors));
     let roots = join_all(Vec::from_iter(mirrors.iter().map(|it| read(it)))).await;
     let mut is_proven = matches!(roots[0], Some(Root::Mirror(_)));
+    let is_ours = |root: &Root| root.database() == Some(next.database);
+    let is_later = |list: &PlaceList| list.version >= next.places.version;
     for (place, root) in mirrors.into_iter().zip(&roots) {
-        let Some(root) = root.as_ref().filter(|it| it.database().is_some()) else { continue };
-        let is_ours = root.database() == Some(next.database);
-        if is_ours && root.places().is_some_and(|it| it.version >= next.places.version) {
-            let why = "it shows that the move has been finished, so that cannot be undone";
-            return Err(unfit(place, why));
-        }
-        if !is_ours || matches!(root, Root::Home(_)) {
-            if !accept_loss {
-                let why = "it holds another database, as after a forced promotion. Go on there, \
-                           or add --accept-loss to go on without the writes that it has saved";
+        let doubt = match root {
+            None | Some(Root::Unreadable(..)) => {
+                "its manifest cannot be read, so it may have been promoted. Run this again when it \
+                 answers, or add --accept-loss to go on without any writes that it has saved"
+            }
+            Some(root) if is_ours(root) && root.places().is_some_and(is_later) => {
+                let why = "it shows that the move has been finished, so that cannot be undone";
                 return Err(unfit(place, why));
             }
-            is_proven = false;
+            Some(root) if root.database().is_none() => continue,
+            Some(root @ Root::Mirror(_)) if is_ours(root) => continue,
+            Some(_) => {
+                "it holds another database, as after a forced promotion. Go on there, or add \
+                 --accept-loss to go on without the writes that it has saved"
+            }
+        };
+        if !accept_loss {
+            return Err(unfit(place, doubt));
         }
+        is_proven = false;
     }
     Ok(if is_proven { Promoted::Undone(abandoned) } else { Promoted::UndoneInDoubt(abandoned) })
 }

@@ -28,9 +28,19 @@ impl KeyedAttempt<'_> {
 
     /// Whether the receipt that was `found` must be copied before it is the answer.
     pub(super) fn lacks_copy(&self, state: &State, found: Receipt, is_fast: bool) -> bool {
-        has_copies(state)
-            && self.checksums.contains(found.checksum)
-            && self.own_rows().any(|row| !self.is_taken(state, row, is_fast))
+        self.checksums.contains(found.checksum) && self.has_free_row(state, is_fast)
+    }
+
+    /// Whether the receipt that was `found` refuses this attempt, although a later tide may have a
+    /// copy that answers it.
+    pub(super) fn may_refuse_wrongly(&self, state: &State, found: Receipt) -> bool {
+        !self.has_drained
+            && !self.checksums.contains(found.checksum)
+            && self.has_free_row(state, false)
+    }
+
+    fn has_free_row(&self, state: &State, is_fast: bool) -> bool {
+        has_copies(state) && self.own_rows().any(|row| !self.is_taken(state, row, is_fast))
     }
 
     /// Stamps `ops` with a receipt in each of the key's own rows that has none. It `is_copy` if another

@@ -1,5 +1,6 @@
-"""`repair` of lost tides drops a saved keyed delete, if the first intact tide has a write to its
-row (B2). The plan names the row. CONTROL=1 sends those writes to another row.
+"""`repair` of lost tides keeps a saved keyed delete, and the next tide's write to its row (B2).
+
+CONTROL=1 sends that write to another row.
 """
 
 from _faults import CONTROL, restart_fleet, settle, start_gatherer, strong_rows, tides_and_copies
@@ -41,5 +42,6 @@ premise(repair(rig).returncode == 0, "the repair succeeds")
 
 new = restart_fleet(rig)[1]
 premise(strong_rows(new), "a strong read after the repair")
-counters = (new.get("stock")[1]["row"] or {}).get("counters")
-verdict(counters, f"after the repair, the deleted row has the counters {counters}")
+row = new.get("stock")[1]["row"] or {}
+lacks_write = not CONTROL and not row.get("registers")
+verdict(row.get("counters") or lacks_write, f"after the repair, the row is {row}")

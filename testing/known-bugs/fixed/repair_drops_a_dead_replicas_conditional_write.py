@@ -1,7 +1,5 @@
-"""`repair` of lost tides drops a saved conditional write if they had another to its row, and its
-replica died just after the answer (B2, K1).
-
-Only the tides had then recorded the verdict. The plan names the row. CONTROL=1 kills no replica."""
+"""`repair` of lost tides keeps a saved conditional write, although they had another to its row,
+and its replica died just after the answer (B2, K1). CONTROL=1 kills no replica."""
 
 from _faults import CONTROL, restart_fleet, save, settle, start_gatherer, tides_and_copies
 from losing import kill_all, lose, repair, rows_at

@@ -1,10 +1,5 @@
 """A move to London is interrupted, and London is then promoted by force and saves writes. While it
-is silent, the move is undone without --accept-loss. The command only warns of those writes.
-
-Cause: only the mirror shows a forced promotion, and an undo must work if that mirror is gone
-(`check_undo` in crates/admin/src/places/promote/final_manifest.rs).
-
-CONTROL=1 lets London answer.
+is silent, the move cannot be undone without --accept-loss. CONTROL=1 lets London answer.
 """
 
 import os
@@ -42,4 +37,8 @@ save(rig.replica("a", "london", bucket=LONDON).ready(60), "new", 3)
 if not os.environ.get("CONTROL"):
     rig.stores["london"].freeze()
 done = rig.say("places", "promote", HOME)
-verdict(done.returncode == 0, f"the undo exits with {done.returncode}")
+forced = rig.say("places", "promote", HOME, "--accept-loss")
+verdict(
+    done.returncode == 0 or forced.returncode,
+    f"the undo exits with {done.returncode}, and by force with {forced.returncode}",
+)

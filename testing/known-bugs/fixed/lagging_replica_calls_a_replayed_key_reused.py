@@ -1,9 +1,7 @@
-"""A token that was told that its write is saved gets `key_reused` for the very same write (K3).
+"""A token that was told that its write is saved never gets `key_reused` for that write (K3).
 
-docs/access.md: "Each answered attempt passes the key on to its own token and limits." One unlimited
-token saves a write, and a second replays it. That one then sends it to a replica where it has
-limits. This lacks the tide with the copy, and refuses for good on the first token's receipt
-(`Step::Found` in replica/src/write/keyed/step.rs). CONTROL=1 lets that replica catch up first.
+One unlimited token saves a write, and a second replays it. That one then sends it to a replica
+where it has limits, and which lacks the tide with its copy. CONTROL=1 lets that catch up first.
 """
 
 from _faults import CONTROL, start_gatherer
@@ -35,8 +33,8 @@ def is_refused(key):
     premise(send(near, NEW, key) == 200, "it is replayed")
     if CONTROL:
         catch_up()
-    return send(far, NEW, key) == 422
+    return send(far, NEW, key) != 200
 
 
 count = sum(is_refused(f"order-{n}") for n in range(5))
-verdict(count, f"{count} of 5 repeats of a saved write got key_reused")
+verdict(count, f"{count} of 5 repeats of a saved write were refused")

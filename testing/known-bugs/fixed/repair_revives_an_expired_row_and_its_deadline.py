@@ -1,8 +1,6 @@
-"""`repair` of lost tides can undo an expiry, and give the row's next life the old deadline (B8).
+"""`repair` of lost tides keeps an expiry, so the row's next life has no deadline (B8).
 
-A row expires, and a plain write creates it again. The tides of both are lost with their copies. In
-some runs `repair` leaves the reaper's delete out, and the plan does not say so.
-
+A row expires, and a plain write creates it again. The tides of both are lost with their copies.
 CONTROL=1 loses the tides only from after the expiry.
 """
 

@@ -1,0 +1,36 @@
+"""A time among lost tides that `repair` has merged is refused, also once those are archived."""
+
+import time
+from datetime import UTC, datetime
+
+from _faults import restart_fleet, save, settle, start_gatherer, strong_rows, tides_and_copies
+from losing import kill_all, lose, repair
+from rig import Rig, premise, until, verdict
+
+
+def tide():
+    return a.get("before")[1].get("version", {}).get("tide", 0)
+
+
+rig = Rig("none", limit=240)
+rig.init("--snapshot-every=40s", "--history=1h")
+start_gatherer(rig)
+a = rig.replica("a").ready(60)
+settle(a)
+first = premise(until(tide, 30), "a read") + 1
+time.sleep(3)
+among = datetime.now(UTC).isoformat()
+time.sleep(3)
+save(a, "later")
+premise("later" in (strong_rows(a) or ()), "it is shown")
+last = premise(until(tide, 30), "a read")
+premise(until(lambda: tide() > last + 2, 60), "later tides follow")
+kill_all(rig)
+lose(rig, *tides_and_copies(rig, first, last))
+done = repair(rig)
+premise(done.returncode == 0 and f"tides {first} to" in done.stdout, "the repair merges them")
+
+save(restart_fleet(rig)[1].ready(60), "new")
+time.sleep(50)
+done = rig.cli("export", f"--at={among}")
+verdict("among lost tides" not in done.stderr, f"the export gives: {done.stdout or done.stderr!r}")
