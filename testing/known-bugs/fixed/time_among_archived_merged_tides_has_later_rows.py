@@ -31,6 +31,6 @@ done = repair(rig)
 premise(done.returncode == 0 and f"tides {first} to" in done.stdout, "the repair merges them")
 
 save(restart_fleet(rig)[1].ready(60), "new")
-time.sleep(50)
+premise(until(lambda: "at tide 1," not in rig.cli("status").stdout, 150), "a snapshot")
 done = rig.cli("export", f"--at={among}")
 verdict("among lost tides" not in done.stderr, f"the export gives: {done.stdout or done.stderr!r}")

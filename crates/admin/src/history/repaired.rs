@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::format::{REPAIR_GATHERER, TideHeader};
 use tidemark_crdt::{Span, TideNo};
 use tidemark_places::Places;
 
 use super::At;
 use super::tides::Tides;
-use crate::repair::REPAIR_GATHERER;
 use crate::{Error, Result};
 
 /// Fails if `repair` may have moved writes from one side to the other of the end of `tide`, which is

@@ -67,7 +67,6 @@ use tokio::sync::OnceCell;
 
 pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
-pub(crate) use self::rebuild::REPAIR_GATHERER;
 use self::reports::{announce, announce_in};
 use crate::Store;
 use crate::verify::{Damage, History, check_manifest};

@@ -3,7 +3,7 @@
 //! The next tide repeats their verdicts (rule K9 in `docs/protocol.md`). They have to be deduced only
 //! if it is of another term or an earlier release, or had no room for them.
 //!
-//! The gatherer accepts a proposal unless it is older than the term, or a write has touched one of
+//! The gatherer accepts a proposal unless it is too old to judge, or a write has touched one of
 //! its guards since its `checked` (rule K2). The kept tides and the logs show every such write, but
 //! not in which of the lost tides it was. So a proposal is *undecided* if a write of those tides may
 //! have come before it or after it, and no later segment says that it was accepted. It is then left
@@ -12,10 +12,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bucket::Error as BucketError;
-use tidemark_bucket::format::{Tide, TideId, Verdicts};
+use tidemark_bucket::format::{REPAIR_GATHERER, Tide, TideId, Verdicts};
 use tidemark_crdt::{Decision, Dot, LogId, Position, Receipt, RowKey, TideNo, Write};
 
-use super::rebuild::{REPAIR_GATHERER, decode_rows, shows_accepted};
+use super::rebuild::{decode_rows, shows_accepted};
 use crate::verify::{Content, History};
 use crate::walk::Walk;
 use crate::{Result, Store};
@@ -175,7 +175,7 @@ fn may_have_beaten(writes: &Writes<'_>, rival: usize, at: usize) -> bool {
 
 /// What the gatherer of the lost tides knew before the first of them.
 struct Before {
-    /// The last tide before its term, or 0 if that is unknown.
+    /// The last tide before its term, or 0 unless it surely dropped the proposals from before that.
     term_after: TideNo,
     /// `touched` is complete for the tides after this one.
     known_after: TideNo,
@@ -209,7 +209,13 @@ impl Before {
             }
             known_after -= 1;
         }
-        Ok(Self { term_after, known_after, touched })
+        // A gatherer that repeats no verdicts is of a release without rule K10.
+        let is_earlier_release = next.header.term == term && next.announcements.verdicts.is_none();
+        Ok(Self {
+            term_after: if is_earlier_release { term_after } else { 0 },
+            known_after,
+            touched,
+        })
     }
 
     /// Whether `write` is a proposal that was dropped, whatever the lost tides held.

@@ -34,7 +34,7 @@ pub use clocks::{Clocks, Reading, TimeNote};
 pub use continuity::Continuity;
 pub use features::Features;
 pub use frame::VERSION;
-pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};
+pub use header::{GathererInfo, Owner, REPAIR_GATHERER, Role, TideHeader, TideId};
 pub use history::{History, Pack, Pin};
 pub use manifest::{Ages, File, Manifest, Run, Settings};
 pub use owners::Owners;

@@ -296,8 +296,21 @@ fn a_proposal_counts_however_many_tides_it_takes_to_reach_the_gatherer() {
     });
 }
 
+/// The next gatherer cannot read the earlier tides in time, and so drops older proposals (rule K10).
+pub fn kill_gatherer_with_slow_tides(world: &World) {
+    let last = world.newest_tide().tide - 3;
+    let reads_earlier = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Tide(_, tide), .. } if *tide <= last);
+    world.compactors.iter().for_each(|node| node.delay_answers(secs(1), reads_earlier));
+    gatherer(world).kill();
+}
+
 #[test]
 fn a_proposal_that_a_new_gatherer_drops_is_made_again_by_its_replica() {
+    propose_during_takeover(kill_gatherer_with_slow_tides);
+    propose_during_takeover(|world| gatherer(world).kill());
+}
+
+fn propose_during_takeover(kill_gatherer: fn(&World)) {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, _, sydney] = regions(world);
@@ -311,7 +324,7 @@ fn a_proposal_that_a_new_gatherer_drops_is_made_again_by_its_replica() {
             let keyed = proposal(world, set("S1", "booked"), false);
             let kill = async {
                 sleep(millis(50)).await;
-                gatherer(world).kill();
+                kill_gatherer(world);
             };
             let (answer, ()) = futures::join!(send(world, sydney, &keyed), kill);
             assert!(answer.result.is_ok() && !answer.replayed, "{answer:?}");

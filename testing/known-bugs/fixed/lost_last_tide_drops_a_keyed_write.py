@@ -1,8 +1,7 @@
-"""A saved keyed write is gone if a dead gatherer's last tide and its copy are lost (B2, K1).
+"""A saved keyed write survives the loss of a dead gatherer's last tide and its copy (B2, K1).
 
-New processes continue from the tide before, and so begin a second history. They drop the write,
-because it was gathered a little late and so was checked against an older tide
-(gatherer/src/proposals.rs). CONTROL=1 keeps the copy."""
+It was gathered a little late, and so was checked against an older tide. CONTROL=1 keeps the copy.
+"""
 
 import time
 
