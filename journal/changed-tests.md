@@ -1363,3 +1363,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | Slightly weaker, and as the sweeper's rule is. |
 | The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved. | About as strict. It hardly tests resuming within a first round. |
 | `a_takeover_is_not_reported_as_contention` | It required that the takeover drops a proposal, which [a new gatherer now avoids](bugs/lost_last_tide_drops_a_keyed_write.md). | Yes. The same run must now drop none, and a second with slow reads of the last tides must drop some. Neither may report contention. |
+| The simulator's `has_dead_log_without_list` | Yes. It counted a reaper that had no log yet, and so overlooked a dead replica's (`keyed` 35). | The rule is the same: strong reads may wait for LIST only while a live log has no running owner. It now applies in that case too. |

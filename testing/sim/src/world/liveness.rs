@@ -76,11 +76,15 @@ impl World {
     /// Whether LIST fails while a live log has no running owner.
     fn has_dead_log_without_list(&self) -> bool {
         let outages = self.context.network.outages.lock().clone();
-        let has_reaper =
-            self.plan().expire && self.compactors.iter().any(|it| it.compactor_status().is_some());
+        let tide = self.newest_tide();
+        let has_reaper = self.compactors.iter().any(|node| {
+            let name = format!("{}/reaper", node.name());
+            node.compactor_status().is_some()
+                && tide.owners.values().any(|it| *it.join.name == *name)
+        });
         !self.is_quorum()
             && outages.iter().any(|outage| outage.0 == RequestKind::List)
-            && self.newest_tide().owners.len() > self.replicas.len() + usize::from(has_reaper)
+            && tide.owners.len() > self.replicas.len() + usize::from(has_reaper)
     }
 
     /// Checks that within `limit` every replica has applied the writes that are in the bucket now.
