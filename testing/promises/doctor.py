@@ -15,6 +15,7 @@ from multiprocessing import Pool
 import forgeries_conditions  # noqa: F401
 import forgeries_forms  # noqa: F401
 import forgeries_history  # noqa: F401
+import forgeries_moves  # noqa: F401
 import forgeries_quorum  # noqa: F401
 import history
 import judge
@@ -791,6 +792,11 @@ def a_mirror_stays_empty(h, lines):
 @forges("B11", "places-set")
 def a_mirror_is_not_swept(h, lines):
     h.all["mirrors"][-1].left.append(["snapshots/a", 1])
+
+
+@forges("D1", "overload")
+def a_saved_write_of_a_flood_is_lost(h, lines):
+    line_of(lines, h.all["flood"][0])["saved"] += 1 + sum(it.unknown or 0 for it in h.all["flood"])
 
 
 def broken_with(folder, forge):

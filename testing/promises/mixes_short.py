@@ -5,6 +5,7 @@ import contextlib
 from asyncio import sleep
 
 import mirrors
+import quorum
 from mixes import SHORT, hold, in_turn, mix, no_compactors
 
 FLAKY = {"lose_answer": 0.1, "land_late": 0.1, "late_ms": 3000, "unavailable": 0.1, "conflict": 0.1}
@@ -88,3 +89,16 @@ async def short_mirrors(run, c, dice):
 
     far = in_turn(20, lambda: trouble("london"), lambda: trouble("sydney"))
     await asyncio.gather(far, short(run, c, dice))
+
+
+@mix(**SMALL, quorum=True, keyed=0.5)
+async def short_quorum(run, c, dice):
+    """As `short`, on a quorum of which one bucket keeps failing or forgetting."""
+    region = dice.choice(list(c.stores()))
+
+    async def trouble():
+        await sleep(dice.uniform(1, 3))
+        fault = dice.choice([quorum.silent, quorum.forgetful])
+        await hold(fault(c, dice, region), dice.choice([0.5, 3, 6]))
+
+    await asyncio.gather(in_turn(15, trouble), short(run, c, dice))
