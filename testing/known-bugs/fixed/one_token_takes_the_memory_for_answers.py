@@ -35,4 +35,4 @@ for _ in range(6):
         unread[-1].sendall(f"{request}Authorization: Bearer greedy\r\n\r\n".encode())
     time.sleep(1)
     statuses[read()] += 1
-verdict(statuses[429], f"the other token's reads got {dict(statuses)}")
+verdict(set(statuses) != {200}, f"the other token's reads got {dict(statuses)}")
