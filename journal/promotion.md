@@ -44,7 +44,13 @@ The times count from the start of the command. Both targets are met at this size
 | `random_successor`, `reader_ignores_final`, `old_home_forgets` | 7, 11 and 11: a reader that is behind believes that it is current. |
 | `unsealed_logs`, `segments_left` | 6: a saved write is lost. |
 
+## Random runs
+
+The kind `promotion` races and interrupts the command while requests, mirrors and processes fail, and then finishes or undoes it. The oracle follows the home as it moves.
+A quarter of the runs destroy the home and force a promotion, whose database must have exactly the rows of the tide that the command names.
+400 seeds lose nothing and give no wrong answer. Two miss deadlines that are known issues: a start while a far replica gathers, and a late merge.
+The first runs left the compactors far from the new home, and [found a bug](bugs/stand_in_keeps_a_far_compactor_out.md). They now move them, as the manual says.
+
 ## Not checked
 
-The simulator's oracle follows one home, so no random run promotes. The tests in `crates/admin` race and interrupt the command beside real replicas,
-but with no failed request. Nothing was run at full size, where a forced promotion must store every file again.
+No random run promotes a mirror that has forgotten something. Nothing was run at full size, where a forced promotion must store every file again.

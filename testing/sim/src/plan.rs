@@ -53,6 +53,8 @@ pub struct Plan {
     pub mirrors: bool,
     /// Whether the three buckets are a quorum instead. Every second compactor is then in London too.
     pub quorum: bool,
+    /// Whether the home may move, so that a process has to look for it when it starts.
+    pub promotes: bool,
     /// The least time between a replica's segments, if not the default.
     pub push_gap: Option<Duration>,
     /// The time between tides, if not the default.
@@ -91,6 +93,7 @@ impl Default for Plan {
             compactors: 2,
             mirrors: false,
             quorum: false,
+            promotes: false,
             push_gap: None,
             tide_gap: None,
             answer_memory: 1 << 20,

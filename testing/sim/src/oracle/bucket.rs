@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideHeader};
+use tidemark_bucket::format::{
+    Entry, Manifest, MirrorManifest, Seal, Segment, Slot, Tide, TideHeader,
+};
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
@@ -214,7 +216,11 @@ impl Oracle {
                 self.reported(&String::from_utf8_lossy(bytes));
                 Ok(())
             }
+            ObjectKey::Manifest if MirrorManifest::is_kind_of(bytes) => {
+                self.stored_final_manifest(bytes, objects)
+            }
             ObjectKey::Manifest => {
+                self.end_promotion();
                 self.published(Manifest::decode(bytes).map_err(undecodable)?, was_lost, objects)
             }
             _ => Ok(()),
@@ -392,7 +398,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn published(
+    pub(super) fn published(
         &mut self,
         new: Manifest,
         was_lost: bool,

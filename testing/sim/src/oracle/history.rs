@@ -51,16 +51,17 @@ impl Oracle {
         backed_up: Option<Instant>,
         first_process: u64,
     ) {
-        let Self { mut sent, tally, damage_done, may_hide_writes, clocks, .. } =
+        let Self { mut sent, tally, damage_done, has_garbled_answers, clocks, .. } =
             std::mem::replace(self, earlier);
         for (id, write) in sent.iter_mut().enumerate() {
             write.counted = self.sent.get(id).and_then(|it| it.counted.clone());
             if write.counted.is_none() {
                 self.forfeited.insert(id);
+                write.is_rolled_back = true;
             }
         }
         (self.sent, self.tally, self.damage_done) = (sent, tally, damage_done);
-        (self.clocks, self.may_hide_writes) = (clocks, may_hide_writes);
+        (self.clocks, self.has_garbled_answers) = (clocks, has_garbled_answers);
         self.history = History { first_process, backed_up, is_mixed: false };
     }
 
@@ -102,7 +103,9 @@ impl Oracle {
 
     /// Records that `process` has stopped, because it believes that the bucket's history changed.
     pub fn halted(&mut self, process: &Process, why: &str) -> Result<(), Violation> {
-        let allowed = !self.checks(process) || self.losses.manifest_was_lost;
+        let allowed = !self.checks(process)
+            || self.losses.manifest_was_lost
+            || self.was_stopped_by_promotion(process);
         ensure!(allowed, History, "{} stopped for no good reason: {why}", process.name);
         self.tally.halts += 1;
         Ok(())

@@ -68,7 +68,7 @@ impl Oracle {
                 self.losses.holes.insert(at, None);
             }
         }
-        self.note_fault(key);
+        self.losses.struck.insert(key);
         if let ObjectKey::TideCopy(tide, term) = key {
             self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
         }
@@ -80,28 +80,32 @@ impl Oracle {
 
     /// Records that objects, or the answers that have them, may be damaged from now on.
     pub fn damaged(&mut self) {
-        (self.damage_done, self.may_hide_writes) = (true, true);
+        (self.damage_done, self.has_garbled_answers) = (true, true);
     }
 
     /// Records that the object at `key` is damaged.
     pub fn damaged_object(&mut self, key: ObjectKey) {
         self.damage_done = true;
-        self.note_fault(key);
+        self.losses.struck.insert(key);
         if let ObjectKey::Segment(at) = key {
             self.logs.entry(at.log).or_default().damaged.insert(at.seq);
         }
     }
 
-    /// A starting replica may miss a saved write only once two slots in a row have been lost or
-    /// damaged, or two objects outside the logs.
-    fn note_fault(&mut self, key: ObjectKey) {
-        let is_pair = |other: &ObjectKey| match (key, *other) {
-            (ObjectKey::Segment(a), ObjectKey::Segment(b)) => a.next() == b || b.next() == a,
-            (ObjectKey::Segment(_), _) | (_, ObjectKey::Segment(_)) => false,
-            (a, b) => a != b,
+    /// The saved writes that a starting replica or a snapshot may miss: those behind two slots in a row that have been
+    /// lost or damaged, and those behind a tide that has been, with its copy.
+    pub fn hidden_by_faults(&self) -> WriteSet {
+        let struck = &self.losses.struck;
+        let hides = |key: &ObjectKey, write: &Counted| match *key {
+            ObjectKey::Segment(at) if struck.contains(&ObjectKey::Segment(at.next())) => {
+                at.log == write.dot.position.log && at.seq <= write.dot.position.seq
+            }
+            ObjectKey::Tide(term, tide) if struck.contains(&ObjectKey::TideCopy(tide, term)) => {
+                self.tide(tide - 1).is_some_and(|it| !self.is_in(&it.header.vector, write))
+            }
+            _ => false,
         };
-        self.may_hide_writes |= self.losses.struck.iter().any(is_pair);
-        self.losses.struck.insert(key);
+        self.writes_where(|it| self.has_garbled_answers || struck.iter().any(|key| hides(key, it)))
     }
 
     /// Records that an operator has put `key` back as it was.

@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Violation, bail, ensure};
 use crate::Region;
+use crate::machine::Process;
+use crate::world::OPERATOR;
 
 #[derive(Default)]
 pub(crate) struct MirrorOracle {
@@ -21,10 +23,22 @@ pub(crate) struct MirrorOracle {
     manifests: BTreeSet<u64>,
     /// The files that each mirror has had at some time.
     copies: BTreeSet<(Region, FileName)>,
+    /// The mirrors to which an operator may copy anything, since they are to become the home.
+    promoted: BTreeSet<Region>,
+    /// Nothing that lands in these counts any more.
+    former_homes: BTreeSet<Region>,
 }
 
 impl MirrorOracle {
-    fn stored_at_home(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+    pub fn expect_promotion_of(&mut self, region: Region) {
+        self.promoted.insert(region);
+    }
+
+    pub fn home_has_left(&mut self, region: Region) {
+        self.former_homes.insert(region);
+    }
+
+    pub fn stored_at_home(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         match key {
             ObjectKey::Manifest => _ = self.manifests.insert(xxh3_64(bytes)),
             ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
@@ -37,15 +51,16 @@ impl MirrorOracle {
         Ok(())
     }
 
-    /// Checks and records that the bucket in `region` has stored `bytes`.
+    /// Checks and records that `sender` has stored `bytes` in the mirror in `region`.
     pub fn stored(
         &mut self,
         region: Region,
         key: ObjectKey,
         bytes: &Bytes,
+        sender: &Process,
     ) -> Result<(), Violation> {
         match key {
-            _ if region == Region::UsEast => self.stored_at_home(key, bytes),
+            _ if self.former_homes.contains(&region) => Ok(()),
             ObjectKey::File(name) => {
                 let is_copy = self.files.get(&name) == Some(&xxh3_64(bytes));
                 ensure!(is_copy, Loss, "{region:?} was given a {key} that the home never had");
@@ -56,6 +71,7 @@ impl MirrorOracle {
                 Ok(root) => root.snapshot.map_or(Ok(()), |it| self.check_snapshot(region, &it)),
                 Err(error) => bail!(Manifest, "{region:?} was given no mirror's manifest: {error}"),
             },
+            _ if &*sender.name == OPERATOR && self.promoted.contains(&region) => Ok(()),
             ObjectKey::Tide(..) => {
                 let is_tide = Tide::decode(key, bytes.clone()).is_ok();
                 ensure!(is_tide, Tides, "{region:?} was given a {key} that is no tide");
@@ -77,10 +93,14 @@ impl MirrorOracle {
 
     /// Checks that `keys` could be deleted from a mirror, by what the oracle of the `home` knows.
     pub fn deleted(
+        &self,
         region: Region,
         keys: &[ObjectKey],
         home: &super::Oracle,
     ) -> Result<(), Violation> {
+        if self.former_homes.contains(&region) {
+            return Ok(());
+        }
         let is_unfolded =
             |key| matches!(key, ObjectKey::Tide(_, it) if it > home.manifest().header.tide);
         let is_needed = |key| key == ObjectKey::Manifest || home.keeps(key) || is_unfolded(key);

@@ -14,7 +14,7 @@
 //! - `rows` is the conflict rules, and `reads` and `queries` check answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 //! - `pins` checks what the history keeps.
-//! - `mirrors` checks what is stored in the other buckets.
+//! - `mirrors` checks what is stored in the other buckets, and `promotion` follows the home to one.
 //! - `quorum` takes the place of both, and of most of `bucket`, if the buckets are a quorum.
 
 mod bucket;
@@ -28,6 +28,7 @@ mod mirrors;
 mod moves;
 mod pins;
 mod promise;
+mod promotion;
 mod queries;
 mod quorum;
 mod reads;
@@ -110,6 +111,8 @@ pub struct Tally {
     pub pins: u64,
     /// Restores whose rows were checked.
     pub restores: u64,
+    /// Mirrors that became the home.
+    pub promotions: u64,
     /// Logs that were retired.
     pub retired_logs: u64,
     /// Objects that landed in a slot that had been swept.
@@ -153,6 +156,7 @@ impl std::ops::AddAssign for Tally {
         self.partial_merges += other.partial_merges;
         self.pins += other.pins;
         self.restores += other.restores;
+        self.promotions += other.promotions;
         self.retired_logs += other.retired_logs;
         self.late_puts += other.late_puts;
         self.throttled += other.throttled;
@@ -184,6 +188,7 @@ pub(crate) struct Oracle {
     swept: BTreeSet<ObjectKey>,
     copies: quorum::Copies,
     pins: pins::Pins,
+    promotion: promotion::Promotion,
     losses: Losses,
     history: History,
     pub clocks: Clocks,
@@ -193,8 +198,8 @@ pub(crate) struct Oracle {
     pub shown_by: BTreeMap<u64, WriteSet>,
     /// Whether the simulator has damaged any bytes, so that `corrupt` is a valid answer.
     pub damage_done: bool,
-    /// Whether that was anything but the loss of single slots of the logs.
-    pub may_hide_writes: bool,
+    /// Whether answers may have been damaged on their way.
+    pub has_garbled_answers: bool,
     pub tally: Tally,
 }
 

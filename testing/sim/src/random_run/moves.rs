@@ -98,6 +98,13 @@ async fn move_under_faults(
     world.heal();
     world.compactors.iter().for_each(Node::start);
     sleeper.inspect(|node| node.pause());
+    run_in_calm(command).await.map(drop)
+}
+
+/// Runs `command` just after the faults have ended, and checks that it succeeds.
+pub(super) async fn run_in_calm<T>(
+    command: impl AsyncFn() -> tidemark_admin::Result<T>,
+) -> Result<T, Violation> {
     let mut result = command().await;
     for _ in 1..MAX_CALM_ATTEMPTS {
         if result.is_err() {
@@ -105,7 +112,7 @@ async fn move_under_faults(
         }
     }
     match result {
-        Ok(_) => Ok(()),
+        Ok(done) => Ok(done),
         Err(error) => bail!(Progress, "a move does not end: {error}"),
     }
 }

@@ -1,7 +1,6 @@
 //! Random runs on a quorum. Each draws one of the combinations of faults that it must survive.
 //!
-//! A place that forgets while another is silent can cost saved writes. So in a run in which a place
-//! forgets, no fault makes another place seem silent.
+//! While a place forgets, no fault here makes another seem silent. `quorum_losses` has those pairs.
 
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use crate::{Cut, Node, Plan, Region, ReplicaPlan, Report, SimRng};
 use crate::{Violation, World, simulate};
 
 /// By now every replica is ready, and the compactors have settled who does what.
-const WARM_UP: Duration = Duration::from_secs(8);
+pub(super) const WARM_UP: Duration = Duration::from_secs(8);
 /// While one place or one region is lost, the others save a write, and show it, within these times.
 const MAX_SAVE_TIME: Duration = Duration::from_secs(3);
 const MAX_SHOW_TIME: Duration = Duration::from_secs(6);
@@ -88,8 +87,7 @@ pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
 
 async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
     let rng = world.rng();
-    let first = rng.below(3);
-    let (one, other) = (Region::ALL[first], Region::ALL[(first + 1 + rng.below(2)) % 3]);
+    let (one, other) = two_regions(rng);
     let workload = Workload::any(rng);
     tracing::info!(?row, ?one, ?other, ?workload);
     let clients = workload.start(world);
@@ -169,6 +167,11 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
     sleep(rng.millis(6_000..=18_000)).await;
     drop(faults);
     recover(&left, clients, watcher).await
+}
+
+pub(super) fn two_regions(rng: &SimRng) -> (Region, Region) {
+    let first = rng.below(3);
+    (Region::ALL[first], Region::ALL[(first + 1 + rng.below(2)) % 3])
 }
 
 /// Destroys the bucket in `region`, and perhaps its nodes. Returns the world that is left.

@@ -77,7 +77,7 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
 }
 
 /// Makes the place in `region` forget, until this is dropped.
-async fn forget(world: World, region: Region) {
+pub(super) async fn forget(world: World, region: Region) {
     let (rng, bucket) = (world.rng(), world.bucket(region));
     let (share, max_gap_ms) = (rng.pick(&[0.3, 1.0]), rng.pick(&[100, 500, 2_000]));
     let ways = [(); 2].map(|()| rng.below(4));
@@ -97,7 +97,7 @@ async fn forget(world: World, region: Region) {
 }
 
 /// Pauses or kills whoever gathers, and often its successor in the middle of the takeover.
-async fn stop_gatherers(world: World) {
+pub(super) async fn stop_gatherers(world: World) {
     let rng = world.rng();
     let is_vote = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Vote(_), .. });
     let stop = async |node: &Node| {

@@ -3,7 +3,8 @@
 //! - `objects` is a correct store, with the conditional writes of S3.
 //! - `network` stands between the processes and one bucket's objects. A request that has been sent
 //!   is independent of its sender: it may land late, twice, or after its sender has died.
-//! - `fault_rates` says how often that happens.
+//! - `roles` says which bucket is the home.
+//! - `fault_rates` says how often requests fail.
 //! - `link` has the faults of one stretch of the network, and `connection` takes a request through
 //!   the links on its way. `traffic` counts what arrives.
 //! - `outage` takes one kind of request out of service, and `partial_fault` does that to one
@@ -24,6 +25,7 @@ mod network;
 mod objects;
 mod outage;
 mod partial_fault;
+mod roles;
 mod service;
 mod traffic;
 
@@ -37,6 +39,7 @@ pub(crate) use objects::Objects;
 pub use objects::{Damage, Request};
 pub use outage::{Failure, RequestKind};
 pub use partial_fault::{Effect, PartialFault};
+pub(crate) use roles::Roles;
 pub use service::{Latency, Partition};
 pub(crate) use service::{Queue, Throttle};
 pub use traffic::Traffic;

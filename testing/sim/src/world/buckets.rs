@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo};
 
 use crate::machine::Process;
 use crate::oracle::SharedOracle;
-use crate::store::{BucketId, Network, NodeLink, Objects, Queue, Throttle};
+use crate::store::{BucketId, Network, NodeLink, Objects, Queue, Roles, Throttle};
 use crate::{
     Cut, Damage, Failure, FaultRates, Link, Partition, Plan, Region, RequestKind, SimRng, Traffic,
 };
@@ -22,6 +23,7 @@ pub(super) struct Buckets {
     by_region: [([SimBucket; BUCKETS_PER_REGION], AtomicUsize); 3],
     /// By the lesser region and the greater. A region has a link to itself too.
     links: BTreeMap<(Region, Region), Arc<Link>>,
+    roles: Arc<Mutex<Roles>>,
 }
 
 impl Buckets {
@@ -32,11 +34,11 @@ impl Buckets {
         rng: SimRng,
     ) -> Self {
         let rng = Arc::new(rng);
-        let in_quorum = Arc::new(AtomicBool::new(plan.quorum));
+        let roles = Arc::new(Mutex::new(Roles { home: Region::UsEast, is_quorum: plan.quorum }));
         let bucket = |id @ (region, _): BucketId| SimBucket {
             network: Network::new(
                 id,
-                in_quorum.clone(),
+                roles.clone(),
                 plan,
                 carrier.clone(),
                 oracle.clone(),
@@ -53,7 +55,12 @@ impl Buckets {
         };
         let links = pairs.filter(|(a, b)| a <= b).map(link).collect();
         let in_turn = |region| (std::array::from_fn(|number| bucket((region, number))), 0.into());
-        Self { by_region: Region::ALL.map(in_turn), links }
+        Self { by_region: Region::ALL.map(in_turn), links, roles }
+    }
+
+    /// The home, or the first place of a quorum.
+    pub fn home(&self) -> &SimBucket {
+        self.get(self.roles.lock().home)
     }
 
     pub fn get(&self, region: Region) -> &SimBucket {

@@ -31,8 +31,8 @@ impl World {
         let create = |places| async move { snapshots::create(&places, Some(&owned)).await };
         self.run_on_places(create).await?;
         self.context.oracle.check(|oracle| {
+            let saved = saved.without(&oracle.hidden_by_faults());
             let missing = saved.missing_from(&writes_at(oracle, &At::Snapshot(name.into()), 0)?);
-            let missing = missing.filter(|_| !oracle.may_hide_writes);
             ensure!(missing.is_none(), Saved, "the snapshot {name} lacks write {missing:?}");
             Ok(())
         });

@@ -26,7 +26,7 @@ const MERGE_STEP: Duration = Duration::from_secs(15);
 const DIGEST_PER_FILE: Duration = Duration::from_secs(1);
 /// A row whose deadline is this near must be gone before the bucket counts as compact.
 const NEAR_DEADLINE_MS: u64 = 30_000;
-const MAX_DIGEST_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const MAX_DIGEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl World {
     /// Runs the whole liveness phase: heals, converges and sweeps. Writes must have stopped.
@@ -63,7 +63,7 @@ impl World {
             // A strong read may wait for LIST. If it answers, the oracle checks the answer.
             self.client().read(&self.replicas[0], Vec::new(), Pull::Strong).await.ok();
             tracing::info!("LIST is served again");
-            self.context.network.outages.lock().retain(|outage| outage.0 != RequestKind::List);
+            self.context.home().outages.lock().retain(|outage| outage.0 != RequestKind::List);
             sleep(HUNG_LIST_TIMEOUT).await;
         }
         let shows = |replica| async move {
@@ -75,7 +75,7 @@ impl World {
 
     /// Whether LIST fails while a live log has no running owner.
     fn has_dead_log_without_list(&self) -> bool {
-        let outages = self.context.network.outages.lock().clone();
+        let outages = self.context.home().outages.lock().clone();
         let has_reaper =
             self.plan().expire && self.compactors.iter().any(|it| it.compactor_status().is_some());
         !self.is_quorum()
@@ -156,13 +156,13 @@ impl World {
         // An idle cluster still writes heartbeats, so only what is here by now has to go.
         let mut suspects = self.objects();
         let is_clean = || {
-            suspects.retain(|&key| self.context.network.objects.lock().contains(key));
+            suspects.retain(|&key| self.context.home().objects.lock().contains(key));
             let garbage = suspects.iter().find(|&&key| !self.may_stay(key));
             garbage.map_or(Ok(()), |key| Err(format!("{key} is still in the bucket")))
         };
         self.within(limit, Promise::Bounded, is_clean).await?;
 
-        self.newcomer_shows_everything(Region::UsEast).await?;
+        self.newcomer_shows_everything(self.home()).await?;
         if self.plan().mirrors {
             self.mirrors_recover_within(limit + CLEANUP_TIME_PER_FILE * self.files()).await?;
         }
@@ -174,18 +174,24 @@ impl World {
         &self,
         region: Region,
     ) -> Result<Node, Violation> {
+        let newcomer = self.start_newcomer(region).await?;
+        self.shows_everything(&newcomer, Pull::Recent).await?;
+        newcomer.kill();
+        Ok(newcomer)
+    }
+
+    /// Checks that a new replica in `region` starts in time.
+    pub(super) async fn start_newcomer(&self, region: Region) -> Result<Node, Violation> {
         let plan = ReplicaPlan::roomy(region, Hold::Hot);
         let newcomer = Node::new_replica(&self.context, "newcomer".into(), plan);
         newcomer.start();
         // If the gatherer must give way first, a standby in London needs longer than a read waits.
-        let is_up = || match self.compactors.iter().any(|it| it.region() != Region::UsEast) {
+        let is_up = || match self.compactors.iter().any(|it| it.region() != self.home()) {
             true => newcomer.is_ready(),
             false => newcomer.replica_status().is_some(),
         };
         let is_up = || is_up().then_some(()).ok_or("a newcomer is not up".into());
         self.within(CONVERGENCE_TIMEOUT, Promise::Convergence, is_up).await?;
-        self.shows_everything(&newcomer, Pull::Recent).await?;
-        newcomer.kill();
         Ok(newcomer)
     }
 
@@ -244,7 +250,7 @@ impl World {
     }
 
     fn may_stay(&self, key: ObjectKey) -> bool {
-        let is_seal = self.context.network.objects.lock().size_of(key) == Some(Seal::SIZE);
+        let is_seal = self.context.home().objects.lock().size_of(key) == Some(Seal::SIZE);
         let oracle = self.context.oracle.lock();
         match key {
             ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::LossReport(_) => true,

@@ -17,18 +17,18 @@ const FILE_RESTORE_TIMEOUT: Duration = Duration::from_secs(70);
 impl World {
     /// Makes the bucket lose `key`, if it is there.
     pub fn lose(&self, key: ObjectKey) {
-        self.context.network.lose(key);
+        self.context.home().lose(key);
     }
 
     /// Damages `key` until a process stores it again.
     pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
         self.context.oracle.lock().damaged_object(key);
-        self.context.network.damage_for_good(key, damage);
+        self.context.home().damage_for_good(key, damage);
     }
 
     /// Whether `key` is a snapshot file or a twin, and the bucket holds the same bytes for both.
     pub fn has_equal_twin(&self, key: ObjectKey) -> bool {
-        self.context.network.has_equal_twin(key)
+        self.context.home().has_equal_twin(key)
     }
 
     /// Checks that a running compactor stores every lost file again, and that `repair` overcomes
@@ -50,23 +50,23 @@ impl World {
 
     /// Whether `key` is in the bucket, and holds a seal.
     pub fn is_seal(&self, key: ObjectKey) -> bool {
-        self.context.network.objects.lock().is_seal(key)
+        self.context.home().objects.lock().is_seal(key)
     }
 
     /// The size of the object at `key`.
     pub fn size_of(&self, key: ObjectKey) -> Option<u64> {
-        self.context.network.objects.lock().size_of(key)
+        self.context.home().objects.lock().size_of(key)
     }
 
     /// Whether the rest of the bucket shows that `key` was stored.
     pub fn is_attested(&self, key: ObjectKey) -> bool {
-        let objects = self.context.network.objects.lock();
+        let objects = self.context.home().objects.lock();
         self.context.oracle.lock().is_attested(key, &objects)
     }
 
     /// Whether the bucket would show that the tide `key` was stored, even without its copy.
     pub fn is_attested_by_later_copy(&self, key: ObjectKey) -> bool {
-        let objects = self.context.network.objects.lock();
+        let objects = self.context.home().objects.lock();
         self.context.oracle.lock().is_attested_by_later_copy(key, &objects)
     }
 
@@ -77,7 +77,7 @@ impl World {
 
     /// The needed lost objects that the bucket shows to have been stored.
     fn proven_losses(&self) -> Vec<ObjectKey> {
-        let (mut losses, objects) = (self.needed_losses(), self.context.network.objects.lock());
+        let (mut losses, objects) = (self.needed_losses(), self.context.home().objects.lock());
         // Without the manifest, nothing says which other objects are needed.
         if losses.contains(&ObjectKey::Manifest) {
             losses = vec![ObjectKey::Manifest];
@@ -102,7 +102,7 @@ impl World {
         let is_owed = |key: &ObjectKey| evident.contains(key) && keeps_evidence(*key);
         for key in self.needed_losses().into_iter().filter(is_owed) {
             let named = problems.iter().any(|problem| problem.key == key);
-            let excused = is_blocked && self.context.network.fault_rates.lock().garbled > 0.0;
+            let excused = is_blocked && self.context.home().fault_rates.lock().garbled > 0.0;
             ensure!(named || excused, Loss, "verify does not name {key}, but finds {problems:?}");
             self.context.oracle.lock().tally.named_losses += 1;
         }
@@ -125,7 +125,7 @@ impl World {
         if let losses @ [_, _, ..] = &self.needed_losses()[..]
             && losses.contains(&ObjectKey::Manifest)
         {
-            self.context.network.put_back(ObjectKey::Manifest);
+            self.context.home().put_back(ObjectKey::Manifest);
             ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
             // `repair` must still overcome all the losses together.
             if self.is_attested(ObjectKey::Manifest) {
@@ -196,7 +196,7 @@ impl World {
                 Some(Remedy::Truncate { .. } | Remedy::Replay { .. } | Remedy::Blocked(_))
             );
             if matches!(key, ObjectKey::Tide(..)) && gives_up && !self.is_attested(key) {
-                self.context.network.put_back(key);
+                self.context.home().put_back(key);
             }
         }
     }

@@ -28,7 +28,7 @@ impl World {
 
         for region in regions {
             let newcomer = self.newcomer_shows_everything(region).await?;
-            let far_reads = newcomer.0.link.traffic[Region::UsEast as usize].lock().file_reads;
+            let far_reads = newcomer.0.link.traffic[self.home() as usize].lock().file_reads;
             ensure!(far_reads == 0, Progress, "{region:?} reads {far_reads} files from the home");
         }
         Ok(())

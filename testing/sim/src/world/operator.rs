@@ -110,7 +110,7 @@ impl World {
     /// Copies the bucket.
     pub fn back_up(&self) -> Backup {
         tracing::info!("the bucket is backed up");
-        let objects = self.context.network.objects.lock().clone();
+        let objects = self.context.home().objects.lock().clone();
         Backup { objects, oracle: self.context.oracle.lock().clone(), taken: Instant::now() }
     }
 
@@ -131,18 +131,18 @@ impl World {
     /// takes that for the loss of the manifest, which may cost no write.
     pub fn put_back_old_manifest(&self, backup: &Backup) {
         tracing::info!("FAULT: an old manifest is put back");
-        self.context.network.replace_manifest(&backup.objects);
+        self.context.home().replace_manifest(&backup.objects);
     }
 
     /// Puts the object `key` of `backup` in the bucket, and changes nothing else.
     pub fn put_back_old_object(&self, backup: &Backup, key: ObjectKey) {
         tracing::info!("FAULT: an old {key} is put back");
-        self.context.network.replace(key, &backup.objects);
+        self.context.home().replace(key, &backup.objects);
     }
 
     fn roll_back(&self, backup: &Backup) {
         tracing::info!("FAULT: the bucket is rolled back");
-        *self.context.network.objects.lock() = backup.objects.clone();
+        *self.context.home().objects.lock() = backup.objects.clone();
         let (mut oracle, next) =
             (self.context.oracle.lock(), self.context.scheduler.next_process());
         oracle.replace_history(backup.oracle.clone(), Some(backup.taken), next);
@@ -154,7 +154,7 @@ impl World {
         // A process that has not read a manifest yet belongs to whichever database comes next.
         let starting: Vec<_> = self.nodes().filter(|node| node.is_starting()).collect();
         starting.iter().for_each(|node| node.kill());
-        self.context.network.empty();
+        self.context.home().empty();
         let next = self.context.scheduler.next_process();
         self.context.oracle.lock().replace_history(Oracle::default(), None, next);
         starting.iter().for_each(|node| node.start());

@@ -29,18 +29,23 @@ impl SimContext {
         .in_region(region.name())
     }
 
-    /// Finds a quorum as a process does that is given the URLs of all its places.
-    pub(super) async fn find_quorum(
-        &self,
-        process: &Arc<Process>,
-        link: &Arc<NodeLink>,
-    ) -> Result<Found> {
-        let listed = self.oracle.lock().manifest().places.clone();
-        let addresses = Vec::from_iter(listed.iter().map(Address::from));
+    /// What a process is given as `--bucket`: all places of a quorum, or else the first home while
+    /// that exists.
+    pub(super) fn addresses(&self) -> Vec<Address> {
+        if self.home().in_quorum() {
+            return self.oracle.lock().manifest().places.iter().map(Address::from).collect();
+        }
+        let first = Some(self.buckets.get(Region::UsEast)).filter(|it| !it.is_destroyed());
+        vec![Address::from(&first.unwrap_or(self.buckets.home()).place())]
+    }
+
+    /// Finds the database as a process does when it starts.
+    pub(super) async fn find(&self, process: &Arc<Process>, link: &Arc<NodeLink>) -> Result<Found> {
+        let addresses = self.addresses();
         find_database(&addresses, |address| self.connect_to_url(&address.url, process, link)).await
     }
 
-    fn connect_to_url(
+    pub(super) fn connect_to_url(
         &self,
         url: &str,
         process: &Arc<Process>,
@@ -56,7 +61,7 @@ impl SimContext {
 impl World {
     /// Whether the places are a quorum by now.
     pub fn is_quorum(&self) -> bool {
-        self.context.network.in_quorum()
+        self.context.home().in_quorum()
     }
 
     /// Gives `region` a new, empty bucket, which [`Self::bucket`] returns from now on. Returns the
@@ -80,8 +85,8 @@ impl World {
         let env = process.env();
         let run = async move {
             let mut places = context.places(home, &process, &link);
-            if context.network.in_quorum() {
-                places = context.find_quorum(&process, &link).await?.places(places)?;
+            if context.home().in_quorum() {
+                places = context.find(&process, &link).await?.places(places)?;
             }
             command(places).await
         };

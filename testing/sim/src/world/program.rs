@@ -58,14 +58,14 @@ impl Machine {
         let cluster = &self.context.plan;
         let (name, tide_gap, compaction) =
             (self.name.clone(), cluster.tide_gap, cluster.compaction);
-        let quorum = match self.context.network.in_quorum() {
-            true => Some(self.context.find_quorum(process, &self.link).await?),
+        let found = match self.context.home().in_quorum() || cluster.promotes {
+            true => Some(self.context.find(process, &self.link).await?),
             false => None,
         };
         let places = || {
             let home = self.context.connect(process, &self.link);
             let places = self.context.places(home, process, &self.link);
-            quorum.as_ref().map_or(Ok(places.clone()), |found| found.places(places))
+            found.as_ref().map_or(Ok(places.clone()), |found| found.places(places))
         };
         let Some(ReplicaPlan { region, hold, memory, disk }) = self.plan else {
             let config = tidemark_compactor::Config { name, tide_gap, compaction };

@@ -185,3 +185,33 @@ fn a_quorum_survives_many_takeovers_while_a_place_forgets_or_is_missed() {
     let total @ Tally { saved, terms, .. } = tally_of(Kind::QuorumTakeovers, 20);
     assert!(saved > 500 && terms > 50, "{total:?}");
 }
+
+#[test]
+fn a_quorum_loses_nothing_if_one_place_forgets_while_another_fails() {
+    let total = Mutex::new(Tally::default());
+    check_each(0..30, |seed| {
+        let mut report = Kind::QuorumLosses.run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report.violation.take_if(|it| it.detail.starts_with("all else held"));
+        report
+    });
+    let total @ Tally { saved, terms, .. } = total.into_inner();
+    assert!(saved > 1_000 && terms > 60, "{total:?}");
+}
+
+/// Still open. Standbys that have all waited for the silent place undo each other's takeovers.
+#[test]
+#[should_panic(expected = "took writes again too late")]
+fn a_quorum_takes_writes_in_time_after_one_place_forgot_while_another_failed() {
+    check_each(0..150, |seed| {
+        let mut report = Kind::QuorumLosses.run(seed, Level::INFO);
+        report.violation.take_if(|it| !it.detail.starts_with("all else held"));
+        report
+    });
+}
+
+#[test]
+fn a_promotion_loses_no_more_than_it_says() {
+    let total @ Tally { saved, promotions, halts, .. } = tally_of(Kind::Promotion, 40);
+    assert!(saved > 1_000 && promotions > 25 && halts > 40, "{total:?}");
+}
