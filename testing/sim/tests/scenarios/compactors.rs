@@ -11,7 +11,9 @@ use tidemark_bucket::format::Settings;
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::RowKey;
 use tidemark_replica::{Pull, Scan};
-use tidemark_sim::{FaultRates, Level, Node, Plan, Request, Violation, Workload, World, simulate};
+use tidemark_sim::{
+    FaultRates, Level, Node, Plan, Region, Request, Violation, Workload, World, simulate,
+};
 use tokio::time::sleep;
 
 use crate::{check_each, expect, millis, run_scenario, secs, short_timers};
@@ -199,5 +201,23 @@ fn a_standby_whose_writes_land_unanswered_does_not_keep_a_healthy_compactor_out(
         compacts_within(world, secs(30)).await?;
         deaf.reconnect();
         world.quiesce().await
+    });
+}
+
+#[test]
+fn a_far_compactor_replaces_a_stand_in_although_snapshots_are_frequent() {
+    let mut plan = Plan { compactors: 1, long_backlog: 100, ..short_timers() };
+    plan.settings.snapshot_every = millis(200);
+    plan.replicas.truncate(1);
+    run_scenario(plan, async |world| {
+        let world = &world.move_compactors(Region::Sydney);
+        let _clients = Workload::default().start(world);
+        sleep(secs(20)).await;
+        world.compactors[0]
+            .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Manifest, .. }));
+        expect(world, secs(60), "a replica stands in", || world.manifest().is_vacant()).await?;
+        sleep(secs(3)).await;
+        world.heal();
+        expect(world, secs(15), "the compactor is back", || !world.manifest().is_vacant()).await
     });
 }
