@@ -4,6 +4,47 @@ When a fault test fails, the system is presumed wrong. Where the test was wrong 
 replacement has to be as strict, and a second reader, who wrote neither, has to agree. Each change
 below was held against [the promises](../docs/promises.md) and [the API](../docs/api.md).
 
+## Every test that was loosened, and its state
+
+The later sections have the history. *Restored* means that the strict form passes. *Open* means that it is expected to fail and has a line in the known issues, while the loose form checks the rest.
+The second readings here are by someone who wrote neither form.
+
+| Test | What was loose | State |
+|---|---|---|
+| The check of the promises in CI | No quorum | **Restored:** the mix `short-quorum` |
+| Its needless errors | They counted from 15 s after a fault. | **Restored** to the promised 10 s |
+| Its timers | Each gets 1 s more. | That stays, since they are timed from outside on a busy machine. `timers.rs` now holds B5, D7, L5 and L10 exactly in the simulator, whose oracle already held D14. W4 has no exact test. |
+| Its excuses for commands | `changes`, `verify` and `repair` might refuse. | That for `changes` is gone. `verify` may now refuse only while a home becomes a quorum. That and `repair` are **open**. |
+| Its `verify` at a forgetful place | It may fail. | Second reading: right. The manual says so, it must name that place, and the last one must pass. |
+| Its forgeries | None for moves, floods or promotion | Five are added, and caught. CI does not run those mixes. |
+| D19, D21, D22 and E3 on real processes | Their checkers are not in the repository. | **Not mended** |
+| Random runs | None promoted, restored a whole quorum, or had a place forget while another failed. | **Restored:** the kinds `promotion` and `quorum-losses`. One [deadline](bugs/takeovers_collide_after_a_place_forgot.md) is **open**. |
+| Random runs | None loses a file with its twin, follows two chains, has a client wait over 5 s, or has a row too large to read whole. | **Not mended** |
+| `LATE_MIRROR_SEED`, `REPLICA_FIRST_SEED` | Cut out, as expected failures | **Restored.** Both must pass. |
+| `history` 3 with mirrors, `keyed` 53, `conditions` on a quorum | They passed by taking another course, or were not drawn. | SWEEPS |
+| The oracle: `invalid` for a keyed write | Always accepted | **Restored.** It needs a key from the future, a store that is behind, or a lost token. |
+| The oracle: starting replicas, and snapshots | Any pair of faults ended the check for the run. | **Restored.** A pair excuses only the writes behind it, and outside the logs it must be a tide and its copy. Garbled answers still end the check. |
+| The oracle: any earlier tide's time excuses an expiry | | Second reading: right. With only the write's own tide, `keyed` 38 fails: clocks are set back there, and the time of expiry may fall. The true time is checked too. |
+| The oracle: strong reads without LIST, slow clocks, timestamps after a wrong clock, seals that stay | Excused | **Open,** each with its own test |
+| The oracle: `scratch/` | It may stay. | Second reading: right. Only an interrupted command leaves it, as the manual says. |
+| `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
+| `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. |
+| `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit, and later none. |
+| `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. |
+| `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |
+| The scripts of open bugs | They passed whether or not the bug showed. | **Restored.** Each must show in one of ten tries. The second try at setting up stays: such a run has judged nothing. |
+| `takeover_is_late_after_failing_requests` | It never showed its bug. | Deleted. In 21 more runs, writes came back within 3.1 s. The issue is listed as having no test. |
+| `replicas_whose_start_makes_the_store_throttle…` | Looked for in 2,600 seeds | Second reading: right. It stops at the first failure, and more seeds only demand more. |
+| `one_token_keeps_the_turn…`, and its two siblings | Any status but 429 passed. | **Restored:** they demand 200. |
+| The manual on `expire` | "To within a few seconds" | **Restored.** It is exact while the replica's clock or the store's is right, as released. The 3 s concern only a case that the release did not cover. |
+| The manual on an interrupted `import` | "All rows or none", for "nothing" | Second reading: the released sentence was [never true](bugs/interrupted_import_has_imported.md). A process can be killed just after any last step. |
+| The flood's fix for HTTP/1.1 | Only a unit test | **Restored:** `fixed/whole_flood_closes_requests_over_http_1` |
+| A resync that skips a token's log; a reader that halts on a fork | Only unit tests | **Not mended** |
+| The bound on cold reads in a round | No test | The rule is gone. |
+| The test of a clock before 1970 | It can fail on a busy machine. | **Not mended.** It meets a real crash in a library, which is a known issue. |
+
+## The first changes
+
 | Test | Was the test wrong? | As strict as it should be? |
 |---|---|---|
 | The watcher's hang-ups, `a2405c3` and `86df613` | Yes | Yes |

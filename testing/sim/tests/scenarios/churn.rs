@@ -110,6 +110,17 @@ async fn keep_failing(world: &World, node: &Node) {
 
 #[test]
 fn rows_expire_while_every_process_keeps_failing() {
+    rows_expire_in_a_failing_fleet_within(150);
+}
+
+/// Still open. The waits count only while tides are stored, and the reaper rarely has a turn.
+#[test]
+#[should_panic(expected = "it is still not true that the next row has expired")]
+fn rows_expire_within_a_minute_while_every_process_keeps_failing() {
+    rows_expire_in_a_failing_fleet_within(60);
+}
+
+fn rows_expire_in_a_failing_fleet_within(seconds: u64) {
     let plan = short_timers();
     run_scenario(Plan { expire: true, replicas: plan.replicas.repeat(2), ..plan }, async |world| {
         all_ready(world).await?;
@@ -126,8 +137,7 @@ fn rows_expire_while_every_process_keeps_failing() {
         let watch = async {
             for number in 1..=rows {
                 let is_gone = || world.tally().expired_rows >= number;
-                // The waits count only while tides are stored, and the reaper rarely has a turn.
-                let limit = secs(apart * number + 150).saturating_sub(began.elapsed());
+                let limit = secs(apart * number + seconds).saturating_sub(began.elapsed());
                 expect(world, limit, "the next row has expired", is_gone).await?;
             }
             Ok::<_, Violation>(())

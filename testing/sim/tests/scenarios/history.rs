@@ -151,7 +151,7 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
     run_scenario(short_timers(), async |world| {
         world.set_history(secs(40)).await.unwrap();
         all_ready(world).await?;
-        let mut times = Vec::new();
+        let (mut times, mut in_takeovers) = (Vec::new(), Vec::new());
         for round in 0..40 {
             let ops = set("S1", &round.to_string());
             let saved = world.client().write(&world.replicas[0], ops).await.unwrap();
@@ -160,6 +160,7 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
             // A moment may lack the writes that wait for a takeover.
             if round % 13 == 6 {
                 let is_gathered = || world.newest_tide().vector.includes(saved.position);
+                in_takeovers.push((world.true_time_ms(), round, is_gathered()));
                 expect(world, secs(1), "the write is gathered", is_gathered).await?;
             }
             times.push(world.true_time_ms());
@@ -178,6 +179,14 @@ fn any_moment_within_the_history_is_restored_and_an_earlier_one_is_refused() {
             }
         }
         assert!((20..36).contains(&world.tally().restores), "{:?}", world.tally());
+        for (time_ms, round, was_gathered) in in_takeovers {
+            let rows = match world.restore_at(At::Time(time_ms)).await {
+                Err(Error::NotKept(_)) if now_ms - time_ms > 40_000 => continue,
+                rows => rows.unwrap(),
+            };
+            let found: i32 = status_in(&rows, "S1").unwrap().parse().unwrap();
+            assert!(found == round || found == round - 1 && !was_gathered, "{found} in {round}");
+        }
         world.quiesce().await
     });
 }

@@ -69,6 +69,7 @@ mod takeovers;
 mod takeovers_in_a_row;
 mod throttled_recovery;
 mod throttling;
+mod timers;
 mod twins;
 mod waiting_writes;
 mod wrong_times;
@@ -99,6 +100,9 @@ fn run_scenario(plan: Plan, scenario: impl AsyncFn(&World) -> Result<(), Violati
 
 /// Makes a run for each of `numbers`, and fails the test at the first that breaks a promise.
 fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
+    if let Ok(count) = std::env::var("SCENARIO_SEEDS") {
+        return try_more_seeds(count.parse().expect("SCENARIO_SEEDS is a number"), run);
+    }
     let failure = Mutex::new(None);
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(6);
     for_each_in_parallel(numbers, threads, |number| {
@@ -114,6 +118,18 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
         let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
         panic!("{ending}\n\nin run {number}, {report}");
     }
+}
+
+/// Makes `count` runs in place of a test's own, and names every one that fails.
+fn try_more_seeds(count: u64, run: impl Fn(u64) -> Report + Sync) {
+    let failures = Mutex::new(Vec::new());
+    for_each_in_parallel(0..count, 6, |seed| {
+        let report = run(seed);
+        failures.lock().extend(report.violation.is_some().then(|| report.to_string()));
+        ControlFlow::Continue(())
+    });
+    let failures = failures.into_inner();
+    assert!(failures.is_empty(), "{} of {count} fail:\n{}", failures.len(), failures.join("\n"));
 }
 
 /// The default cluster, with short timers for retiring, folding and sweeping.

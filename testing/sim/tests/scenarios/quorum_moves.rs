@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{Kind, Latency, Level, Node, Plan, Region, Workload, World};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::quorum_takeovers::{quorum, settle};
 use crate::{check_each, expect, key, millis, run_scenario, secs, set, short_timers};
@@ -124,7 +124,15 @@ fn a_command_that_is_interrupted_again_and_again_ends_its_move() {
                 None => world.make_quorum().await,
             };
             let (mut limit, mut was_moving) = (millis(300), false);
-            while timeout(limit, command()).await.map(Result::unwrap).is_err() {
+            loop {
+                // The move may be shorter than the step between two limits.
+                let is_moving = || world.manifest().places.is_moving();
+                tokio::select! {
+                    biased;
+                    _ = expect(world, limit, "it moves", is_moving), if !was_moving => {}
+                    () = sleep(limit) => {}
+                    ended = command() => break drop(ended.unwrap()),
+                }
                 was_moving |= world.manifest().places.is_moving();
                 limit = limit.mul_f64(1.2);
             }

@@ -162,11 +162,18 @@ fn an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone() {
 #[test]
 fn a_reader_goes_around_its_own_place_and_comes_back() {
     for harm in 0..5 {
-        crate::check_each(0..6, |seed| go_around(harm, seed));
+        crate::check_each(0..6, |seed| go_around(harm, seed, true));
     }
 }
 
-fn go_around(harm: usize, seed: u64) -> tidemark_sim::Report {
+/// Still open. The estimates that time its probes remember the fault for longer than that.
+#[test]
+#[should_panic(expected = "still slower")]
+fn a_reader_is_as_fast_as_before_five_seconds_after_its_own_place_is_back() {
+    crate::check_each(0..200, |seed| go_around([0, 4][seed as usize % 2], seed, false));
+}
+
+fn go_around(harm: usize, seed: u64, is_patient: bool) -> tidemark_sim::Report {
     let harms: [fn(&World, Region); 5] = [
         |world, own| world.bucket(own).link().cut_off(Cut::BLACK_HOLE),
         |world, own| world.bucket(own).fail_requests(RequestKind::Get, Failure::Error),
@@ -188,9 +195,11 @@ fn go_around(harm: usize, seed: u64) -> tidemark_sim::Report {
         assert!(reader.is_ready());
         world.bucket(own).heal();
         sleep(secs(5)).await;
-        reads_nearby(world, own, sleep(secs(10))).await;
+        if is_patient {
+            reads_nearby(world, own, sleep(secs(10))).await;
+        }
         let after = times_to_show(world, writer, reader, 20).await;
-        assert!(after[10] < before[10] + millis(60), "{after:?} against {before:?}");
+        assert!(after[10] < before[10] + millis(60), "still slower: {after:?} against {before:?}");
         Ok(())
     })
 }
