@@ -92,8 +92,8 @@ def names_a_place(h, verify):
 
 
 def waits_for_a_move(h, tool):
-    """It may refuse from the first command of a move until one has succeeded. `verify` may do so only
-    while a home becomes a quorum. Both are known issues."""
+    """It may refuse from the first command of a move until one has succeeded. `verify` may do so
+    only while a home becomes a quorum. Both are known issues."""
     kinds = ("Q4",) if tool.e == "verify" else ("Q4", "Q5")
     moves = [it for it in h.all["places"] if it.promise in kinds and it.t0 < tool.t1]
     began = max((it.t0 for it in moves), default=None)
