@@ -146,7 +146,9 @@ impl Client {
 
     async fn follow(&mut self, mut stream: Stream) -> Result<()> {
         let mut left = self.rng.random_range(1..20_u32);
-        let resumed_from = self.last_tide();
+        // The deadline is for a client that takes its backlog in a few streams, so only some of
+        // them may end within their first round.
+        let (resumed_from, is_impatient) = (self.last_tide(), self.rng.random_bool(0.4));
         while !self.must_scan && left > 0 {
             let message = match self.last_id {
                 Some(_) => timeout(IDLE_TIMEOUT, stream.next_message()).await??,
@@ -163,8 +165,7 @@ impl Client {
                 }
                 _ => continue,
             }
-            // The deadline is for a client that takes its backlog in one stream.
-            if self.last_tide() != resumed_from {
+            if is_impatient || self.last_tide() != resumed_from {
                 left -= 1;
             }
         }

@@ -10,6 +10,7 @@ mod bad_input;
 mod corruption;
 mod cut_off;
 mod damage;
+mod failing_store;
 mod failover;
 mod gatherer;
 mod tokens_and_vectors;

@@ -1,6 +1,7 @@
 //! A long process pause. A replica is paused in mid-write, the other nodes go on and sweep all that
 //! it missed, and then it resumes with its old state.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -65,12 +66,15 @@ struct Scenario<'a> {
 }
 
 /// The `missed` objects that are still there `now`, besides the seals that must stay: the pair that
-/// ends the paused `log`, and the seal and its copy that each takeover leaves.
+/// ends the paused `log`, and one seal and one copy for each term.
 fn unswept<'a>(missed: &'a Listing, now: &Listing, log: u64) -> Vec<&'a String> {
     let (log, mut log_seals) = (log.to_string(), 0);
+    let (mut sealed_terms, mut copied_seals) = (BTreeSet::new(), BTreeSet::new());
     let mut is_needed_seal = |name: &str| match name.split('/').collect::<Vec<_>>()[..] {
-        ["tides", ..] => true,
-        ["copies", .., last] => last.starts_with("tide-"),
+        ["tides", .., term, _] => sealed_terms.insert(term.to_owned()),
+        ["copies", .., last] if last.starts_with("tide-") => {
+            copied_seals.insert(last.rsplit('-').next().map(str::to_owned))
+        }
         ["logs", .., owner, _] if owner == log => {
             log_seals += 1;
             log_seals <= 2
