@@ -21,7 +21,7 @@ The second readings here are by someone who wrote neither form.
 | Random runs | None promoted, restored a whole quorum, or had a place forget while another failed. | **Restored:** the kinds `promotion` and `quorum-losses`. One [deadline](bugs/takeovers_collide_after_a_place_forgot.md) is **open**. |
 | Random runs | None loses a file with its twin, follows two chains, has a client wait over 5 s, or has a row too large to read whole. | **Not mended** |
 | `LATE_MIRROR_SEED`, `REPLICA_FIRST_SEED` | Cut out, as expected failures | **Restored.** Both must pass. |
-| `history` 3 with mirrors, `keyed` 53, `conditions` on a quorum | They passed by taking another course, or were not drawn. | SWEEPS |
+| `history` 3 with mirrors, `keyed` 53, `conditions` on a quorum | They passed by taking another course, or were not drawn. | `history` with mirrors passes 200 seeds, and CI has 150 of `keyed`. `conditions` on a quorum is a test of its own. |
 | The oracle: `invalid` for a keyed write | Always accepted | **Restored.** It needs a key from the future, a store that is behind, or a lost token. |
 | The oracle: starting replicas, and snapshots | Any pair of faults ended the check for the run. | **Restored.** A pair excuses only the writes behind it, and outside the logs it must be a tide and its copy. Garbled answers still end the check. |
 | The oracle: any earlier tide's time excuses an expiry | | Second reading: right. With only the write's own tide, `keyed` 38 fails: clocks are set back there, and the time of expiry may fall. The true time is checked too. |
@@ -38,6 +38,9 @@ The second readings here are by someone who wrote neither form.
 | `one_token_keeps_the_turn…`, and its two siblings | Any status but 429 passed. | **Restored:** they demand 200. |
 | The manual on `expire` | "To within a few seconds" | **Restored.** It is exact while the replica's clock or the store's is right, as released. The 3 s concern only a case that the release did not cover. |
 | The manual on an interrupted `import` | "All rows or none", for "nothing" | Second reading: the released sentence was [never true](bugs/interrupted_import_has_imported.md). A process can be killed just after any last step. |
+| Torture | No faults of the store | **Restored** as the lab's scenario `failing_store`, with the same load and checker |
+| The lab's `paused-replica` | Any number of seals, and a live log's mark | **Restored:** one seal and one copy for each term. Second reading of the mark: right, since its owner keeps storing it. |
+| The lab's watcher | It never resumed within a first round. | **Restored** for two streams in five |
 | The flood's fix for HTTP/1.1 | Only a unit test | **Restored:** `fixed/whole_flood_closes_requests_over_http_1` |
 | A resync that skips a token's log; a reader that halts on a fork | Only unit tests | **Not mended** |
 | The bound on cold reads in a round | No test | The rule is gone. |
