@@ -53,7 +53,7 @@ export class Failure {
   toError(attempts: Attempts | undefined): errors.TidemarkError {
     const { reason, problem } = this;
     if (!attempts) return new errors.ReadFailed(reason);
-    if (attempts.mayBeStored && !errors.FROM_RECEIPT.has(reason.code)) {
+    if (attempts.mayBeStored && !(this.isRefused && errors.FROM_RECEIPT.has(reason.code))) {
       if (reason.code === "key_expired") return new errors.KeyExpired(reason);
       return new errors.WriteUnknown(reason, attempts.key);
     }

@@ -2,7 +2,7 @@
 
 import type { RowId } from "./model.js";
 
-/** A receipt gives these answers, and they hold for every attempt at the write. */
+/** A receipt gives these answers. As refusals, they hold for every attempt at the write. */
 export const FROM_RECEIPT = new Set([
   "no_such_row",
   "condition_failed",

@@ -49,6 +49,8 @@ struct Attempts {
     was_redated: bool,
     /// Whether an attempt of this very call was not refused.
     is_in_doubt: bool,
+    /// Whether that was so for the last attempt.
+    is_last_in_doubt: bool,
 }
 
 impl Attempts {
@@ -66,11 +68,12 @@ impl Attempts {
         }
         self.may_be_stored |= !failure.refused;
         self.is_in_doubt |= !failure.refused;
+        self.is_last_in_doubt = !failure.refused;
         failure.needs_retry = self.is_in_doubt || may_be_misdated && !self.may_be_stored;
     }
 
     fn into_error(self, cause: Error) -> WriteError {
-        let is_decided = cause.code().is_some_and(Code::is_from_receipt);
+        let is_decided = cause.code().is_some_and(Code::is_from_receipt) && !self.is_last_in_doubt;
         match self.key.filter(|_| self.may_be_stored && !is_decided) {
             Some(_) if cause.code() == Some(Code::KeyExpired) => WriteError::KeyExpired(cause),
             Some(key) => WriteError::Unknown { key, cause },

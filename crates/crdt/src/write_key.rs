@@ -39,7 +39,7 @@ pub struct WriteKey {
 pub enum AliasKind {
     /// Only this client's. One counts as if it were under the key itself.
     Own,
-    /// Those of the very same write, by clients that may or may not be this one. It is then refused.
+    /// Those of the very same write, by clients that may or may not be this one. It is then in doubt.
     Foreign,
     /// As [`Self::Foreign`], and those of their other writes too. So it guards no proposal.
     Unrelated,
@@ -196,30 +196,34 @@ impl WriteKey {
     }
 
     /// Of the receipts `found` in [`Self::receipt_rows`], the one that answers a request whose
-    /// checksum `is_same`, and its index. One that may be another client's matches no write.
+    /// checksum `is_same`, and its index. One that may or may not be of this write has the checksum
+    /// [`Receipt::NO_WRITE`], and goes before that of a different write.
     pub fn choose_receipt(
         &self,
         found: impl Iterator<Item = Option<Receipt>>,
         is_same: impl Fn(u64) -> bool,
     ) -> Option<(usize, Receipt)> {
-        let mut refusal = None;
+        let (mut in_doubt, mut different) = (None, None);
         for (index, ((_, kind), receipt)) in self.receipt_rows().zip(found).enumerate() {
             let Some(receipt) = receipt else { continue };
-            let refuses = match kind {
+            let may_be_same = match kind {
                 AliasKind::Own if is_same(receipt.checksum) => return Some((index, receipt)),
                 AliasKind::Loads if receipt.checksum == FIRST_LOAD => {
                     return Some((index, receipt));
                 }
                 _ if receipt.checksum == Receipt::NO_WRITE => true,
-                AliasKind::Own => true,
+                AliasKind::Own => {
+                    different.get_or_insert((index, receipt));
+                    false
+                }
                 AliasKind::Foreign | AliasKind::Unrelated => is_same(receipt.checksum),
                 AliasKind::Loads => false,
             };
-            if refuses {
-                refusal.get_or_insert((index, Receipt { checksum: Receipt::NO_WRITE, ..receipt }));
+            if may_be_same {
+                in_doubt.get_or_insert((index, Receipt { checksum: Receipt::NO_WRITE, ..receipt }));
             }
         }
-        refusal
+        in_doubt.or(different)
     }
 
     /// Sorts after the receipts of the dated keys that were born before `born`, and before those

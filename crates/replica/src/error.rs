@@ -46,10 +46,14 @@ pub enum Error {
     )]
     KeyExpired,
     /// A different write has this idempotency key.
-    #[error(
-        "another write or client has used this idempotency key; give each write a key of its own"
-    )]
+    #[error("another write has used this idempotency key; give each write a key of its own")]
     KeyReused,
+    /// The key has a receipt that may be this write's, or that of another client.
+    #[error(
+        "this idempotency key was used with a token that has other limits, or before a partial \
+         restore, so this write may have taken effect; read its rows to find out"
+    )]
+    KeyInDoubt,
     /// Too many writes are waiting, the memory for answers or the CPU is used up, or the store is
     /// throttling and the rows would have to be fetched.
     #[error("this replica has too much work in progress; retry shortly, or use another")]
@@ -95,6 +99,7 @@ impl Error {
                 | Self::RowDeleted(_)
                 | Self::ConditionFailed { .. }
                 | Self::KeyReused
+                | Self::KeyInDoubt
                 | Self::KeyExpired
                 | Self::TooLarge
                 | Self::RowTooLarge(_)
@@ -138,7 +143,7 @@ impl ApiError for Error {
             Self::ConditionFailed { .. } => Code::ConditionFailed,
             Self::Contended => Code::Contended,
             Self::KeyExpired => Code::KeyExpired,
-            Self::KeyReused => Code::KeyReused,
+            Self::KeyReused | Self::KeyInDoubt => Code::KeyReused,
             Self::Overloaded => Code::Overloaded,
             Self::BucketUnreachable => Code::BucketUnreachable,
             Self::NotReady | Self::ClocksDisagree => Code::NotReady,

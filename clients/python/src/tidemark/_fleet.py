@@ -86,7 +86,7 @@ class Failure:
     def as_error(self, attempts: Attempts | None, replica: str) -> TidemarkError:
         if attempts is None:
             return ReadFailed(self.code, self.detail, replica)
-        if attempts.may_be_stored and self.code not in FROM_RECEIPT:
+        if attempts.may_be_stored and not (self.refused and self.code in FROM_RECEIPT):
             if self.code == "key_expired":
                 return KeyExpired(self.code, self.detail, replica)
             return WriteUnknown(self.code, self.detail, replica, attempts.key)

@@ -82,7 +82,9 @@ async fn send(
     let how = WriteOptions { key, only_if, pull: Pull::None, ..WriteOptions::default() };
     match client.write_with(ops, how).await {
         // The receipt is from a backup that lacks rows, so the write is older than every tide.
-        Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused) => {
+        Err(WriteError::Refused(why) | WriteError::Unknown { cause: why, .. })
+            if why.code() == Some(Code::KeyReused) =>
+        {
             Ok(Verdict::Saved(0))
         }
         Err(WriteError::KeyExpired(_)) if has_key => Err(too_late()),

@@ -248,7 +248,8 @@ async fn equal_limits_share_a_key_and_other_customers_do_not() {
             send(replica, "acme-again", "1", 2).await.refused(422, "key_reused");
             // Each of these may be a repeat, or somebody else's write.
             for (token, order) in [("root", "1"), ("namesake", "1"), ("acme", "2")] {
-                send(replica, token, order, 1).await.refused(422, "key_reused");
+                let answer = send(replica, token, order, 1).await;
+                assert_eq!(answer.problem(422, "key_reused")["outcome"], "unknown");
             }
         }
         for (token, order) in [("root", "1"), ("namesake", "1"), ("acme", "2")] {

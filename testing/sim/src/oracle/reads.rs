@@ -123,6 +123,7 @@ impl Oracle {
             | Error::ConditionFailed { .. }
             | Error::RowDeleted(_)
             | Error::KeyExpired
+            | Error::KeyInDoubt
             | Error::KeyReused => false,
             Error::Corrupt(_) => self.damage_done,
             _ => true,
