@@ -3,14 +3,16 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import subprocess
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import PROGRAM, ROOT, answers, send, wait_until
+from cluster import BUCKET, PROGRAM, ROOT, answers, send, wait_until
 
 from tidemark import Client, RowId, WriteRefused, WriteUnknown
 
@@ -229,7 +231,6 @@ def test_a_read_or_a_query_leaves_a_replica_that_has_just_been_paused(cluster, s
     assert {it.result() for it in calls} == {200}
 
 
-@pytest.mark.xfail(strict=True, reason="HAProxy can repeat only a request that fits in its buffer")
 def test_a_large_query_reaches_the_only_replica_with_the_index(cluster, spawn):
     cluster.flags["replica-1"] = INDEX
     balancer = Balancer(cluster, spawn)
@@ -237,3 +238,103 @@ def test_a_large_query_reaches_the_only_replica_with_the_index(cluster, spawn):
     query = json.dumps({"table": "t", "index": "by_depot", "equals": ["x" * 40_000]})
     with balancer.connect() as connection:
         assert call(connection, QUERY[0], query)[0] == 200
+
+
+def begin_outage(cluster, balancer, replicas=range(3)):
+    for replica in replicas:
+        cluster.cut(replica)
+        balancer.wait_for("DOWN", "writes", replica)
+
+
+@pytest.mark.parametrize("writer", range(3))
+def test_in_an_outage_a_session_finds_the_only_replica_with_its_write(cluster, spawn, writer):
+    cluster.flags.update({f"replica-{number}": INDEX for number in range(3)})
+    balancer = Balancer(cluster, spawn)
+    for url in cluster.urls:
+        wait_for_index(url)
+    begin_outage(cluster, balancer, {0, 1, 2} - {writer})
+    with Client(cluster.urls[writer]) as direct:
+        direct.write([RowId("t", "k").set("depot", "SYD")])
+    begin_outage(cluster, balancer, [writer])
+    with Client(balancer.url) as db:
+        assert db.session(direct.session_token).count("t", "by_depot", ["SYD"]).value == 1
+        assert db.session(direct.session_token).get(RowId("t", "k")).value
+
+
+def test_in_an_outage_a_client_stays_with_its_replica(cluster, balancer):
+    def name(source):
+        with balancer.connect(source) as connection:
+            return call(connection, "/v1/status")[1]["name"]
+
+    before = [name(source) for source in SOURCES]
+    begin_outage(cluster, balancer)
+    assert [name(source) for source in SOURCES] == before
+
+
+def test_in_an_outage_every_read_finds_the_only_replica_with_its_rows(cluster, spawn, monkeypatch):
+    def import_first(*arguments, start=cluster.compactor):
+        rows = (
+            {"table": "t", "key": f"k{n:05}", "registers": {"v": os.urandom(100).hex()}}
+            for n in range(50_000)
+        )
+        file = cluster.folder / "rows.jsonl"
+        file.write_text("".join(json.dumps(row) + "\n" for row in rows))
+        cluster.execute("import", BUCKET, file, check=True)
+        return start(*arguments)
+
+    def batch(numbers):
+        return json.dumps({"rows": [{"table": "t", "key": f"k{n:05}"} for n in numbers]})
+
+    def read_at(replica, number):
+        address = cluster.urls[replica].split("/")[-1]
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            connection.request("POST", "/v1/read", batch([number]))
+            return connection.getresponse()
+
+    monkeypatch.setattr(cluster, "compactor", import_first)
+    for number, hold in enumerate(["hot", "hot", "all"]):
+        cluster.flags[f"replica-{number}"] = [f"--hold={hold}"]
+    balancer, unread = Balancer(cluster, spawn), iter(range(49_999, 7000, -100))
+    wait_until(
+        lambda: all(read_at(2, next(unread)).getheader("Tidemark-Cache") == "hit" for _ in range(5))
+    )
+    begin_outage(cluster, balancer)
+    assert [read_at(replica, 5000).status for replica in range(3)] == [503, 503, 200]
+
+    def statuses(source):
+        with balancer.connect(source) as connection:
+            return [
+                call(connection, "/v1/read", batch(range(5000, end)))[0] for end in (5001, 6000)
+            ]
+
+    with ThreadPoolExecutor(len(SOURCES)) as threads:
+        assert list(threads.map(statuses, SOURCES)) == [[200, 200]] * len(SOURCES)
+
+
+HUGE_QUERY = QUERY[0], QUERY[1] + " " * 300_000
+
+
+@pytest.mark.parametrize(
+    "enough",
+    [any, pytest.param(all, marks=pytest.mark.xfail(strict=True, reason="it gets only one try"))],
+)
+def test_a_query_beyond_the_buffer_reaches_the_only_replica_with_the_index(cluster, spawn, enough):
+    cluster.flags["replica-1"] = INDEX
+    balancer = Balancer(cluster, spawn)
+    wait_for_index(cluster.urls[1])
+    with balancer.connect() as connection:
+        assert enough(call(connection, *HUGE_QUERY)[0] == 200 for _ in range(60))
+
+
+def test_a_write_whose_client_has_left_is_not_saved(cluster, balancer):
+    for replica in range(3):
+        cluster.pause(replica)
+    with balancer.connect() as connection:
+        connection.request("POST", WRITE, INCREMENT)
+        time.sleep(0.2)
+    time.sleep(0.3)
+    for replica in range(3):
+        cluster.resume(replica)
+    time.sleep(1)
+    with Client(balancer.url) as db:
+        assert db.get(RowId("t", "k"), pull="strong").value is None

@@ -21,6 +21,7 @@ use tidemark_http::{Budget, Peer, Permit, Problem, RequestBody, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
 const KNOWN_VECTOR: HeaderName = HeaderName::from_static("tidemark-known-vector");
+const FAILOVER: HeaderName = HeaderName::from_static("tidemark-failover");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// The most time that a body may take to arrive, whatever the request's `timeout_ms`.
@@ -109,7 +110,12 @@ impl<'a> Input<'a> {
         let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
         let SessionHeader { first, others } = self.header(SESSION, advice)?.unwrap_or_default();
         let timeout = params.timeout.saturating_sub(self.arrived.elapsed());
-        Ok(RequestOptions { session: first, other_sessions: others, timeout, pull: params.pull })
+        let options =
+            RequestOptions { session: first, other_sessions: others, timeout, pull: params.pull };
+        if self.head.headers.contains_key(FAILOVER) {
+            replica.check_can_reach(&options)?;
+        }
+        Ok(options)
     }
 
     pub fn requester(&self) -> Requester {
