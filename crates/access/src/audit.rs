@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
@@ -20,7 +19,7 @@ use tidemark_http::{Budget, Permit, Problem};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use crate::audit_writer::{Health, Job, count_failure, run_jobs};
+use crate::audit_writer::{Health, Job, count_failure, end_torn_line, run_jobs};
 use crate::tokens::Grant;
 
 /// The most bytes of lines that may wait for the disk.
@@ -83,6 +82,7 @@ impl AuditLog {
     /// Appends to the file at `path`, which is created if need be.
     pub fn open(path: &Path) -> Result<Self> {
         let (file, (jobs, queue)) = (open_file(path)?, mpsc::channel());
+        end_torn_line(&file, path);
         let health = Arc::<Health>::default();
         health.measure_space(&file);
         let reported = health.clone();
@@ -99,7 +99,7 @@ impl AuditLog {
 
     /// Opens the path again, after the file has been rotated. If that fails, the old file stays.
     pub fn reopen(&self) -> Result<()> {
-        self.send(Job::Switch(open_file(&self.path)?));
+        self.send(Job::Switch(open_file(&self.path)?, self.path.clone()));
         Ok(())
     }
 
@@ -236,17 +236,5 @@ fn describe(change: &Change) -> String {
 
 fn open_file(path: &Path) -> Result<File> {
     let file = File::options().append(true).create(true).mode(0o600).open(path);
-    let file = file.with_context(|| format!("cannot open the audit log {}", path.display()))?;
-    // The replica may have no right to read the file. If it cannot write, the next line shows that.
-    _ = end_torn_line(&file, path);
-    Ok(file)
-}
-
-/// A killed process can leave a part of a line, to which the next line would be joined.
-fn end_torn_line(mut file: &File, path: &Path) -> io::Result<()> {
-    let (metadata, mut last) = (file.metadata()?, *b"\n");
-    if metadata.is_file() && metadata.len() > 0 {
-        File::open(path)?.read_exact_at(&mut last, metadata.len() - 1)?;
-    }
-    if last == *b"\n" { Ok(()) } else { file.write_all(b"\n") }
+    file.with_context(|| format!("cannot open the audit log {}", path.display()))
 }

@@ -4,6 +4,8 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -24,7 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) enum Job {
     /// The sender is told once the line is on the disk.
     Append(Vec<u8>, Permit, oneshot::Sender<()>),
-    Switch(File),
+    Switch(File, PathBuf),
 }
 
 /// What the thread tells others of the file.
@@ -100,8 +102,9 @@ struct Writer<'a> {
 impl Writer<'_> {
     fn run(&mut self, job: Job) {
         match job {
-            Job::Switch(next) => {
+            Job::Switch(next, path) => {
                 self.sync();
+                end_torn_line(&next, &path);
                 self.file = next;
                 *self.health.space.lock() = Space::default();
             }
@@ -141,4 +144,17 @@ impl Writer<'_> {
 
 pub(crate) fn count_failure() {
     metrics::counter!("tidemark_audit_failures_total").increment(1);
+}
+
+/// A killed process can leave a part of a line, to which the next line would be joined. A line that
+/// is being written looks the same, so this must not run beside the writer.
+pub(crate) fn end_torn_line(mut file: &File, path: &Path) {
+    let size = file.metadata().ok().filter(|it| it.is_file()).map_or(0, |it| it.len());
+    let Some(offset) = size.checked_sub(1) else { return };
+    let mut last = *b"\n";
+    // The replica may have no right to read the file. If it cannot write, the next line shows that.
+    _ = File::open(path).and_then(|it| it.read_exact_at(&mut last, offset));
+    if last != *b"\n" {
+        _ = file.write_all(b"\n");
+    }
 }
