@@ -137,4 +137,13 @@ async fn a_certificate_is_renewed_once_its_key_is_there_too() {
     file(cluster.dir(), "key.pem", &new.signing_key.serialize_pem());
     reload(&cluster, FIRST).await;
     assert_eq!(statuses().await, [None, Some(401)]);
+
+    for year in [2000, 3000] {
+        let mut dated = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        dated.not_before = rcgen::date_time_ymd(year, 1, 1);
+        dated.not_after = rcgen::date_time_ymd(year, 2, 1);
+        file(cluster.dir(), "cert.pem", &dated.self_signed(&new.signing_key).unwrap().pem());
+        reload(&cluster, FIRST).await;
+        assert_eq!(statuses().await, [None, Some(401)], "a certificate of {year} is in use");
+    }
 }
