@@ -1,6 +1,6 @@
 //! The token that a task is working for, as a task-local value.
 //!
-//! The memory for answers and the fetches from the bucket are shared out by token. Work with no
+//! The memory for answers and writes, and the fetches, are shared out by token. Work with no
 //! caller, such as all that an embedded replica does, has no share to keep to.
 
 tokio::task_local! {
@@ -12,7 +12,7 @@ tokio::task_local! {
 pub struct Caller {
     /// Tells the token from the server's others.
     pub token: u64,
-    /// Whether it must leave half of the memory for answers to other tokens.
+    /// Whether it must leave half of the memory for answers, and for writes, to other tokens.
     pub must_share: bool,
 }
 
@@ -22,7 +22,7 @@ impl Caller {
         CALLER.scope(caller, work)
     }
 
-    pub(super) fn current() -> Option<Self> {
+    pub(crate) fn current() -> Option<Self> {
         CALLER.try_with(|caller| *caller).ok().flatten()
     }
 }
