@@ -393,7 +393,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             let more = poll_fn(|context| stream.poll_capacity(context));
             let is_open = |more: Option<Result<_, _>>| more.is_some_and(|it| it.is_ok());
             if !timeout(BLOCKED_CHECK_INTERVAL, more).await.map_or(true, is_open)
-                || is_too_slow(since, last_progress, self.handler.time_to_read(size))
+                || is_too_slow(size, since, last_progress, self.handler.time_to_read(size))
             {
                 return None;
             }

@@ -27,15 +27,25 @@ pub const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 /// For a client that reads no byte of its answer.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often the two write timeouts are checked while a write is blocked.
+/// While memory is short, that time for an answer of over [`HUGE_SIZE`]. A client that reads one in
+/// time is never silent for so long, and another request can wait this out within its default timeout.
+const HUGE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const HUGE_SIZE: usize = 16 << 20;
+/// How often the write timeouts are checked while a write is blocked.
 pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// As [`super::Handler::time_to_read`].
 type TimeToRead<'a> = &'a (dyn Fn(Option<usize>) -> Option<Duration> + Sync);
 
-/// Whether to disconnect a client for which an answer has been waiting `since` then.
-pub fn is_too_slow(since: Instant, last_progress: Instant, time_to_read: Option<Duration>) -> bool {
-    last_progress.elapsed() >= WRITE_STALL_TIMEOUT
+/// Whether to disconnect a client for which an answer of `size` has been waiting `since` then.
+pub fn is_too_slow(
+    size: Option<usize>,
+    since: Instant,
+    last_progress: Instant,
+    time_to_read: Option<Duration>,
+) -> bool {
+    let blocks_others = time_to_read.is_some() && size > Some(HUGE_SIZE);
+    last_progress.elapsed() >= if blocks_others { HUGE_STALL_TIMEOUT } else { WRITE_STALL_TIMEOUT }
         || time_to_read.is_some_and(|limit| since.elapsed() >= limit)
 }
 
@@ -179,8 +189,8 @@ impl<'a, S> TimeoutStream<'a, S> {
             Backlog { since: now, last_progress: now, next_check }
         });
         while backlog.next_check.as_mut().poll(context).is_ready() {
-            let time_to_read = (self.time_to_read)(*self.phase.1.lock());
-            if is_too_slow(backlog.since, backlog.last_progress, time_to_read) {
+            let size = *self.phase.1.lock();
+            if is_too_slow(size, backlog.since, backlog.last_progress, (self.time_to_read)(size)) {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
             }
             backlog.next_check.as_mut().reset(now + BLOCKED_CHECK_INTERVAL);
