@@ -112,6 +112,23 @@ def test_an_unknown_write_carries_the_key_with_which_to_send_it_again(
     assert scans(db) == 1
 
 
+def test_a_saved_write_is_not_called_refused_under_a_token_with_other_limits(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    tokens = cluster.folder / "tokens"
+    tokens.write_text("write old\nwrite new table=shipments\n")
+    urls = cluster.start(1, f"--token-file={tokens}")
+    old, new = connect(urls, token="old"), connect(urls, token="new")
+    for key, first, second in [("a", old, new), ("b", new, old)]:
+        first.write([S1.incr("scans")], idempotency_key=key)
+        with pytest.raises(WriteUnknown) as unknown:
+            second.write([S1.incr("scans")], idempotency_key=key)
+        assert (unknown.value.code, unknown.value.is_transient) == ("key_reused", False)
+        with pytest.raises(WriteRefused, match="key_reused"):
+            first.write([S1.incr("scans", 100)], idempotency_key=key)
+    assert scans(new) == 2
+
+
 def test_a_first_write_does_not_wait_for_the_gatherer(
     cluster: Cluster, connect: type[Client]
 ) -> None:
@@ -256,11 +273,7 @@ def test_failing_fast_still_settles_a_write_in_doubt(
     assert scans(connect(cluster.urls)) == 1
 
 
-def test_an_attempt_ends_with_retry_for(
-    cluster: Cluster, connect: type[Client], request: pytest.FixtureRequest
-) -> None:
-    if request.node.callspec.id == "rust":
-        request.applymarker(pytest.mark.xfail(strict=True, reason="it finishes its attempt"))
+def test_an_attempt_ends_with_retry_for(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(1), timeout=10, retry_for=1)
     cluster.pause(0)
     began = time.monotonic()

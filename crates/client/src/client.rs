@@ -292,6 +292,7 @@ impl Client {
         let mut asked = vec![replica];
         while answer.0.stale
             && pull == Pull::Recent
+            && !begin(None).spare_time().is_zero()
             && let Some(first) = self.fleet.take_alternative(&asked)
         {
             let retry = self.fleet.retry_with(begin(Some(first)), attempt, |_, _| {});

@@ -13,7 +13,7 @@ use reqwest::{Method, Url};
 pub(crate) use tidemark_retry::{Access, ExpectedLatency};
 use tidemark_retry::{Condition, Limits, Retries, Rounds};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{self, Instant};
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
@@ -52,9 +52,7 @@ impl Fleet {
         }
         let replicas: Vec<_> =
             replicas.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
-        let Options { timeout, retry_for, fail_fast, .. } = options;
-        let limits = Limits { timeout, retry_for, fail_fast, ..Limits::default() };
-        let retries = Arc::new(Retries::new(replicas.len(), limits));
+        let retries = Arc::new(Retries::new(replicas.len(), options.limits()));
         let keys = Keys::new(replicas.len());
         let connections = Connections::new(&replicas, &options)?;
         Ok(Self {
@@ -133,13 +131,15 @@ impl Fleet {
             self.check_nearer_replica();
             if makes_key() && !self.keys.has_clock() {
                 // Boxed, so that this rare step does not enlarge the future of every call.
-                Box::pin(self.find_clock()).await;
+                _ = Box::pin(time::timeout(rounds.spare_time() / 2, self.find_clock())).await;
                 if self.keys.has_clock() {
                     rounds.restart_round();
                 }
             }
             let (replica, timeout) = rounds.next_attempt();
-            let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
+            let sent = Instant::now();
+            let deadline = rounds.until_deadline().and_then(|left| sent.checked_add(left));
+            let this = Attempt { fleet: self, replica, timeout, deadline };
             let mut obstacle = None;
             let must_ask = || self.has_met_unready.load(Relaxed) || self.keys.has_lost_clock();
             if makes_key() && !self.keys.has_clock() && must_ask() {
@@ -163,7 +163,9 @@ impl Fleet {
             if failure.is_final {
                 return Err(failure.error);
             }
-            if let Some(condition) = this.condition_after(&failure.error).await {
+            let condition =
+                time::timeout(rounds.spare_time(), this.condition_after(&failure.error));
+            if let Ok(Some(condition)) = condition.await {
                 self.demote(replica, condition);
             }
             if !rounds.back_off(failure.setback()).await {

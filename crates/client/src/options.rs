@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use tidemark_retry::Limits;
 
+/// The nanosecond tells the default from fifteen seconds that a program has chosen.
+const DEFAULT_RETRY_FOR: Duration = Duration::new(15, 1);
+
 /// A client's settings.
 #[derive(Clone)]
 pub struct Options {
@@ -15,9 +18,14 @@ pub struct Options {
     /// The longest that one replica gets for one request. Five seconds by default. If there are
     /// other replicas, it gets less at first.
     pub timeout: Duration,
-    /// How long to keep retrying. Each is tried once however short this is. Fifteen seconds by
-    /// default, which outlasts a replica's recovery.
+    /// The longest that a call takes, with all its attempts. If it is zero, each replica gets one.
+    /// The default stands for fifteen seconds, which outlast a replica's recovery, or three times
+    /// `timeout` if that is more.
     pub retry_for: Duration,
+    /// Let a call outlast `retry_for`, to try each replica and to finish its last attempt.
+    // Fewer writes then end as unknown. Off because `retry_for` is then no bound. Turn it on as the
+    // shell does, where `retry_for` is below `timeout`. See journal/bugs/rust_call_outlasts_retry_for.md.
+    pub finish_attempts: bool,
     /// End a call once every replica has failed it, unless it is a write that may have been stored.
     // In an outage, a write then fails in milliseconds and not after 15 s. Off because a replica's
     // restart then fails calls too. Turn it on where a person waits. See journal/load-balancer.md.
@@ -44,14 +52,31 @@ pub struct Options {
     pub writers: Vec<String>,
 }
 
+impl Options {
+    pub(crate) fn limits(&self) -> Limits {
+        let Self { timeout, mut retry_for, fail_fast, finish_attempts, .. } = *self;
+        if retry_for == DEFAULT_RETRY_FOR && !finish_attempts {
+            retry_for = retry_for.max(timeout.saturating_mul(3));
+        }
+        Limits {
+            timeout,
+            retry_for,
+            fail_fast,
+            has_deadline: !finish_attempts,
+            ..Limits::default()
+        }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
-        let Limits { timeout, retry_for, fail_fast, .. } = Limits::default();
+        let Limits { timeout, fail_fast, .. } = Limits::default();
         Self {
             token: None,
             ca_pem: None,
             timeout,
-            retry_for,
+            retry_for: DEFAULT_RETRY_FOR,
+            finish_attempts: false,
             fail_fast,
             http1: false,
             single_write: false,
@@ -66,10 +91,24 @@ impl fmt::Debug for Options {
         f.debug_struct("Options")
             .field("timeout", &self.timeout)
             .field("retry_for", &self.retry_for)
+            .field("finish_attempts", &self.finish_attempts)
             .field("fail_fast", &self.fail_fast)
             .field("http1", &self.http1)
             .field("single_write", &self.single_write)
             .field("writers", &self.writers)
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_timeout_extends_only_the_default_retry_for() {
+        let patient = Options { timeout: Duration::from_secs(60), ..Options::default() };
+        assert_eq!(patient.limits().retry_for, Duration::from_secs(180));
+        let retry_for = Duration::from_secs(15);
+        assert_eq!(Options { retry_for, ..patient }.limits().retry_for, retry_for);
     }
 }

@@ -23,8 +23,11 @@ pub struct Limits {
     pub timeout: Duration,
     /// The least that a replica gets for a quick request, before another is tried.
     pub min_timeout: Duration,
-    /// How long to keep retrying. Each replica is tried once however short this is.
+    /// How long to keep retrying. If it is zero, each replica is tried once.
     pub retry_for: Duration,
+    /// Whether a call ends within `retry_for`. Otherwise it tries each replica, and finishes its
+    /// last attempt.
+    pub has_deadline: bool,
     /// Whether a call ends after one round, unless it [needs a retry](Setback::needs_retry).
     pub fail_fast: bool,
 }
@@ -36,6 +39,7 @@ impl Default for Limits {
             // A write from the far side of the world takes well under this.
             min_timeout: Duration::from_millis(1250),
             retry_for: Duration::from_secs(15),
+            has_deadline: false,
             fail_fast: false,
         }
     }

@@ -4,14 +4,18 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::Retries;
 use crate::window::Window;
+use crate::{Limits, Retries};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A call leaves an unresponsive replica out for this many times as long as it waited for it. So a
 /// replica that is down is in every round, and one that is paused takes little of the call's time.
 const REST_FACTOR: u32 = 3;
+/// With less time, an attempt would probably time out, and so make a refused write unknown.
+const MIN_ATTEMPT_TIME: Duration = Duration::from_secs(1);
+/// Timers fire late, so a call's deadline is this much before the end of `retry_for`.
+const TIMER_SLACK: Duration = Duration::from_millis(50);
 
 /// How soon a healthy replica answers a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +100,19 @@ impl Rounds<'_> {
         Self { began, ..self }
     }
 
+    /// The time until the call must end, if it has a deadline.
+    pub fn until_deadline(&self) -> Option<Duration> {
+        let Limits { retry_for, has_deadline, .. } = self.client.limits;
+        let used = self.began.elapsed() + TIMER_SLACK.min(retry_for / 10);
+        (has_deadline && !retry_for.is_zero()).then(|| retry_for.saturating_sub(used))
+    }
+
+    /// The time that the call can spend on other things, and still make an attempt.
+    pub fn spare_time(&self) -> Duration {
+        let needed = MIN_ATTEMPT_TIME.min(self.client.limits.retry_for / 4);
+        self.until_deadline().map_or(Duration::MAX, |left| left.saturating_sub(needed))
+    }
+
     /// Waits until the first attempt may go out. Returns false if the call is to be refused as
     /// overloaded, without one.
     pub async fn wait_for_room(&mut self) -> bool {
@@ -120,6 +137,10 @@ impl Rounds<'_> {
             // twice.
             let short = limits.min_timeout.max(3 * health.latency(replica));
             self.timeout = limits.timeout.min(short * (1 << self.round.min(8)));
+        }
+        if let Some(left) = self.until_deadline() {
+            // The replica's answer at its own deadline must still arrive before the call's.
+            self.timeout = self.timeout.min(left / 5 * 4).max(Duration::from_millis(1));
         }
         (replica, self.timeout)
     }
@@ -152,7 +173,9 @@ impl Rounds<'_> {
         }
         let was_cut_short = self.timeout < limits.timeout && self.sent.elapsed() >= self.timeout;
         let has_tried_all = self.round > 0 || self.tried == *replicas;
-        if self.time_left().is_zero() && has_tried_all && !was_cut_short {
+        if self.spare_time().is_zero()
+            || self.time_left().is_zero() && has_tried_all && !was_cut_short
+        {
             return false;
         } else if self.tried < self.order.len() {
             return true;
@@ -183,7 +206,7 @@ impl Rounds<'_> {
     }
 
     fn time_left(&self) -> Duration {
-        self.client.limits.retry_for.saturating_sub(self.began.elapsed())
+        self.client.limits.retry_for.saturating_sub(self.began.elapsed()).min(self.spare_time())
     }
 }
 
@@ -194,7 +217,7 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
-    use crate::{Condition, Limits};
+    use crate::Condition;
 
     /// The attempts that 100 calls a second make in a minute, if all fail in this way.
     async fn attempts_of_6000_calls(setback: Setback) -> u32 {

@@ -8,7 +8,7 @@ use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use tidemark_api::{CONNECTION_HEADER, Outcome, connection_id};
 use tidemark_retry::{Condition, Setback};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Fleet;
 use crate::keys::Hints;
@@ -28,6 +28,8 @@ pub(crate) struct Attempt<'a> {
     pub replica: usize,
     /// The time that the replica is given.
     pub(super) timeout: Duration,
+    /// When the whole call must end.
+    pub(super) deadline: Option<Instant>,
 }
 
 /// Why an attempt failed.
@@ -147,6 +149,7 @@ impl Attempt<'_> {
         exchange: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         let limit = self.fleet.options.timeout.saturating_add(RESPONSE_MARGIN);
+        let limit = self.deadline.map_or(limit, |at| limit.min(at - Instant::now()));
         timeout(limit, exchange).await.unwrap_or_else(|_| Err(self.timed_out(limit)))
     }
 

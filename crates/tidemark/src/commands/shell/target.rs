@@ -62,8 +62,15 @@ impl Target {
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let ca_pem = tls_ca.map(read).transpose()?;
-        let options =
-            Options { token, ca_pem, timeout, retry_for, fail_fast, ..Options::default() };
+        let options = Options {
+            token,
+            ca_pem,
+            timeout,
+            retry_for,
+            fail_fast,
+            finish_attempts: true,
+            ..Options::default()
+        };
         let client = Client::with_options(url, adjust(options))?;
         Ok(match session {
             Some(token) => client.resume(token),
