@@ -108,7 +108,6 @@ def test_a_child_does_not_wait_for_an_answer_that_its_parent_is_decoding(
             reading.join()
 
 
-@pytest.mark.xfail(strict=True, reason="the watch stays with the event loop of the parent")
 def test_a_child_continues_an_asynchronous_watch(cluster: Cluster) -> None:
     db = AsyncClient(cluster.start(1))
 

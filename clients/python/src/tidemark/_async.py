@@ -14,7 +14,7 @@ from ._calls import Call, KeyRange, Query
 from ._fleet import Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
-from ._process import PerProcess, current_process
+from ._process import PerProcess
 from ._rows import AsyncRows
 from ._session import Session
 from ._watch import WatchCursor
@@ -230,15 +230,25 @@ class AsyncClient:
         return _execute(self._http.get(), self._fleet.plan(call, session))
 
 
+class _Link:
+    """One process's connection for a watch. A forked child opens its own, from the bookmark."""
+
+    stream: Connection | None = None
+    receiving: asyncio.Task[None] | None = None
+    is_intact = False
+
+    def close(self) -> None:
+        if self.stream:
+            self.stream.close()
+
+
 class AsyncWatch:
     """As `Watch`, for `async for`. A wait may be cancelled, and no event is lost."""
 
     def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
         self._cursor = cursor
-        self._receiving: asyncio.Task[None] | None = None
-        self._is_intact = False
-        self._process = current_process()
+        self._link = PerProcess(_Link)
 
     @property
     def bookmark(self) -> str:
@@ -250,14 +260,12 @@ class AsyncWatch:
         return self
 
     async def __anext__(self) -> Event:
-        if self._process != current_process():
-            raise RuntimeError("this watch belongs to the event loop of the parent process")
-        token = self._cursor.session.token
-        while self._receiving or (event := self._cursor.next_event(token)) is None:
+        link, token = self._link.get(), self._cursor.session.token
+        while link.receiving or (event := self._cursor.next_event(token)) is None:
             # In a task of its own, so that a cancelled wait interrupts no reconnection or read.
-            self._receiving = self._receiving or asyncio.create_task(self._receive())
-            await asyncio.wait([self._receiving])
-            received, self._receiving = self._receiving, None
+            link.receiving = link.receiving or asyncio.create_task(self._receive())
+            await asyncio.wait([link.receiving])
+            received, link.receiving = link.receiving, None
             received.result()
         return event
 
@@ -265,27 +273,28 @@ class AsyncWatch:
         if self._cursor.must_read_again():
             await _execute(self._http.get(), self._cursor.read_again())
             return
+        link = self._link.get()
         with suppress(TransportError):
-            if self._is_intact:
+            if link.stream and link.is_intact:
                 # An exception, as from a signal's handler, may drop bytes that have been read.
-                self._is_intact = False
-                self._cursor.feed(await self._stream.read())
-                self._is_intact = True
-        if not self._is_intact:
-            self._stream.close()
+                link.is_intact = False
+                self._cursor.feed(await link.stream.read())
+                link.is_intact = True
+        if not link.is_intact:
+            link.close()
             await self._connect()
 
     async def _close(self) -> None:
-        if self._process != current_process():
-            return
-        if self._receiving is not None:
-            self._receiving.cancel()
-            await asyncio.gather(self._receiving, return_exceptions=True)
-        self._stream.close()
+        link = self._link.get()
+        if link.receiving is not None:
+            link.receiving.cancel()
+            await asyncio.gather(link.receiving, return_exceptions=True)
+        link.close()
 
     async def _connect(self) -> None:
+        link = self._link.get()
         stream = await _execute(self._http.get(), self._cursor.connect())
-        self._stream, self._is_intact = cast(Connection, stream), True
+        link.stream, link.is_intact = cast(Connection, stream), True
 
 
 async def _execute(http: Transport, plan: Plan[T]) -> T:
