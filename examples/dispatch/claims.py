@@ -29,7 +29,8 @@ def claim(db: Client, driver: str, load: RowId) -> bool:
 
 def main(urls: list[str]) -> None:
     with ExitStack() as stack:
-        regions = [stack.enter_context(Client(url)) for url in urls]
+        # Each region lists its own replica first, and fails over to the others.
+        regions = [stack.enter_context(Client(urls[at:] + urls[:at])) for at in range(len(urls))]
         desk = regions[0]
         desk.write(load.set("status", "open") for load in LOADS)
         print(f"us-east  offered {len(LOADS)} loads")

@@ -47,7 +47,8 @@ interface WirePage {
 }
 
 export function write(ops: Iterable<Op>, given: options.WriteOptions): Call<Saved> {
-  const { onlyIf, ifExists = false, idempotencyKey: key, pull = "recent", signal } = given;
+  const { onlyIf, ifExists = false, pull = "recent", signal } = given;
+  const key = given.idempotencyKey ?? undefined;
   if (key !== undefined) checkKey(key);
   const body = stringifyJson({
     ops: [...ops],

@@ -6,7 +6,9 @@ import process from "node:process";
 import { Client, RowId } from "tidemark-client";
 
 const db = new Client(process.argv[2]);
-await db.write(["a", "b", "c"].map((key) => new RowId("t", key).incr("n")));
+const ops = ["a", "b", "c"].map((key) => new RowId("t", key).incr("n"));
+// Plain JavaScript often has `null` for a missing value.
+await db.write(ops, { idempotencyKey: null });
 
 const rows = db.scan("t", { pageSize: 1 });
 assert.equal((await rows.next()).value.key, "a");
