@@ -1,6 +1,5 @@
 //! The bodies of requests and of answers.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -34,8 +33,12 @@ pub struct Body {
 
 enum Content {
     Whole(Option<Bytes>),
-    /// A whole body too, in pieces.
-    Chunks(VecDeque<Bytes>),
+    /// A whole body too, in pieces: `size` more bytes from `chunks`, and then `last`.
+    Chunks {
+        chunks: Box<dyn Iterator<Item = Bytes> + Send>,
+        size: usize,
+        last: Option<Bytes>,
+    },
     Stream(BoxStream<'static, Bytes>),
 }
 
@@ -60,13 +63,18 @@ impl Body {
         Self { content: Content::Stream(chunks.boxed()), request_guard: None }
     }
 
-    /// A body of known length, which consists of `chunks`.
-    pub fn from_chunks(chunks: impl Iterator<Item = Bytes>) -> Self {
-        let chunks = Vec::from_iter(chunks.filter(|chunk| !chunk.is_empty()));
-        if chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_JOINED_SIZE {
-            return chunks.concat().into();
+    /// A body of `chunks`, which have exactly `size` bytes, and then `last`. If it is large, each
+    /// chunk is taken only when the client has room for it.
+    pub fn from_chunks(
+        chunks: impl Iterator<Item = Bytes> + Send + 'static,
+        size: usize,
+        last: Bytes,
+    ) -> Self {
+        if size + last.len() <= MAX_JOINED_SIZE {
+            return Vec::from_iter(chunks.chain([last])).concat().into();
         }
-        Self { content: Content::Chunks(chunks.into()), request_guard: None }
+        let chunks = Box::new(chunks.filter(|chunk| !chunk.is_empty()).fuse());
+        Self { content: Content::Chunks { chunks, size, last: Some(last) }, request_guard: None }
     }
 
     /// The length of a body that is not a stream.
@@ -82,8 +90,7 @@ impl Body {
     /// Keeps `guard` until the last byte of this body has left the process.
     pub fn hold(&mut self, guard: impl Send + 'static) {
         let last = match &mut self.content {
-            Content::Whole(bytes) => bytes.as_mut(),
-            Content::Chunks(chunks) => chunks.back_mut(),
+            Content::Whole(last) | Content::Chunks { last, .. } => last.as_mut(),
             Content::Stream(_) => None,
         };
         if let Some(bytes) = last {
@@ -124,7 +131,9 @@ impl hyper::body::Body for Body {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let next = match &mut self.content {
             Content::Whole(bytes) => Poll::Ready(bytes.take()),
-            Content::Chunks(chunks) => Poll::Ready(chunks.pop_front()),
+            Content::Chunks { chunks, size, last } => {
+                Poll::Ready(chunks.next().inspect(|it| *size -= it.len()).or_else(|| last.take()))
+            }
             Content::Stream(chunks) => chunks.poll_next_unpin(context),
         };
         next.map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
@@ -132,8 +141,7 @@ impl hyper::body::Body for Body {
 
     fn is_end_stream(&self) -> bool {
         match &self.content {
-            Content::Whole(bytes) => bytes.is_none(),
-            Content::Chunks(chunks) => chunks.is_empty(),
+            Content::Whole(last) | Content::Chunks { last, .. } => last.is_none(),
             Content::Stream(_) => false,
         }
     }
@@ -143,8 +151,8 @@ impl hyper::body::Body for Body {
             Content::Whole(bytes) => {
                 SizeHint::with_exact(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64))
             }
-            Content::Chunks(chunks) => {
-                SizeHint::with_exact(chunks.iter().map(|it| it.len() as u64).sum())
+            Content::Chunks { size, last, .. } => {
+                SizeHint::with_exact((size + last.as_ref().map_or(0, Bytes::len)) as u64)
             }
             Content::Stream(_) => SizeHint::default(),
         }

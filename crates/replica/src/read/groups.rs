@@ -4,7 +4,7 @@ use tidemark_crdt::{RowKey, RowValue, limits};
 use tokio::time::Instant;
 
 use super::large::LargeRows;
-use super::{Found, JsonRows, MAX_BATCH_MEMORY, RowList, answer, batch_estimate, read_when_fresh};
+use super::{Found, JsonRows, MAX_BATCH_MEMORY, answer, batch_estimate, read_when_fresh};
 use crate::admission::memory::{Priority, cooperate, set_charge_or_stop};
 use crate::shared::Shared;
 use crate::{Error, ReadResult, Replica, RequestOptions};
@@ -86,5 +86,5 @@ async fn encode(
 async fn append(shared: &Shared, rows: &mut JsonRows, row: Option<RowValue>) {
     let Some(row) = row else { return rows.add_null() };
     cooperate(row.size()).await;
-    rows.add(row, shared.bucket.env()).await;
+    rows.add_or_keep(row, shared.bucket.env()).await;
 }

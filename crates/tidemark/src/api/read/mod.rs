@@ -69,8 +69,9 @@ fn json_with_rows(empty: &impl Serialize, rows: JsonRows) -> Response {
     const START: &[u8] = br#"{"rows":["#;
     let empty = serde_json::to_vec(empty).expect("answers are made of JSON's own types");
     let end = [empty.strip_prefix(START).expect("the rows come first"), b"\n"].concat();
-    let chunks = [START.into()].into_iter().chain(rows.into_chunks()).chain([end.into()]);
-    respond("application/json", Body::from_chunks(chunks))
+    let size = START.len() + rows.size();
+    let chunks = [START.into()].into_iter().chain(rows.into_chunks());
+    respond("application/json", Body::from_chunks(chunks, size, end.into()))
 }
 
 fn finish_reply<T>(mut answer: ReadResult<T>, mut response: Response) -> Result<Response, Problem> {
