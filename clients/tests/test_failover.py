@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from remote import WITH_FETCH
 
 from tidemark import Client, ReadFailed, RowDeleted, RowId, WriteRefused, WriteUnknown
@@ -214,7 +214,12 @@ def lose_one_answer(replica: str, instead: bytes) -> str:
     return url
 
 
-def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: type[Client]) -> None:
+@pytest.mark.parametrize(
+    "after", [1.1, pytest.param(0, marks=pytest.mark.xfail(reason="it is left out for a second"))]
+)
+def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(
+    connect: type[Client], after: float
+) -> None:
     ages: dict[int, int] = {}
     reads: list[int] = []
 
@@ -242,8 +247,25 @@ def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: ty
         assert db.get(S1).age_ms == 2000
         assert reads == [2000, 9000]
         ages[far] = 0
-        time.sleep(1.1)
+        time.sleep(after)
         assert not db.get(S1).stale
+
+
+def test_a_silent_replica_delays_one_stale_read_and_is_used_once_it_is_back(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(2))
+    far = connect(cluster.urls[1])
+    cluster.cut(0)
+    # This waits for a takeover, if the replica that is cut off was the gatherer.
+    far.write([S1.incr("scans")], idempotency_key="scan")
+    cluster.pause(1)
+    assert db.get(S1).stale
+    assert all(db.get(S1).stale for _ in range(20))
+    cluster.resume(1)
+    wait_until(lambda: not far.get(S1).stale)
+    time.sleep(0.6)
+    assert not db.get(S1).stale
 
 
 def test_failing_fast_ends_a_call_once_every_replica_has_failed_it(

@@ -3,7 +3,7 @@
 import pytest
 from cluster import Cluster
 
-from tidemark import Client, RowId
+from tidemark import Client, ReadFailed, RowId
 
 S1 = RowId("shipments", "S1")
 
@@ -27,3 +27,19 @@ def test_a_session_reads_its_writes_while_the_writers_fail_one_after_the_other(
     assert logs[0] == logs[1] != 0, "a client keeps its writer"
     with pytest.raises(ValueError, match="not a URL"):
         connect(own, writers=["replica-7"])
+
+
+@pytest.mark.parametrize(
+    "is_listed",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=ReadFailed))],
+)
+def test_a_session_reads_a_write_that_only_its_writer_has(
+    cluster: Cluster, connect: type[Client], is_listed: bool
+) -> None:
+    own, writer = cluster.start(2)
+    db = connect([own, writer] if is_listed else own, writers=[writer], retry_for=6)
+    cluster.cut(0)
+    connect(writer).write([S1.incr("scans")], idempotency_key="scan")
+    db.write([S1.incr("scans")], idempotency_key="scan")
+    cluster.cut(1)
+    assert db.get(S1).value is not None

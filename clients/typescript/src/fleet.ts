@@ -17,6 +17,8 @@ const DEFAULT_TIMEOUT_MS = 5000;
 /** Longer than a replica takes to recover. */
 const DEFAULT_RETRY_FOR_MS = 15_000;
 const READY_CHECK_TIMEOUT_MS = 1000;
+/** How often a silent replica is asked again, while answers are stale. */
+const RECOVERY_POLL_MS = 250;
 /** With less time, an attempt would probably time out, and so make a refused write unknown. */
 const MIN_RETRY_TIME_MS = 1000;
 /** Timers fire late, so a call's deadline is this much before the end of `retryForMs`. */
@@ -128,7 +130,20 @@ export class Fleet {
       const { stale, age_ms: ageMs = 0 } = other.envelope;
       if (!stale || ageMs < (best.envelope.age_ms ?? 0)) best = other;
     }
+    if (best.envelope.stale) for (const it of this.replicas.all) void this.#awaitRecovery(it);
     return best;
+  }
+
+  /** Waits in the background for a silent replica, which a stale read has left out. */
+  async #awaitRecovery(replica: Replica): Promise<void> {
+    const until = replica.takeWait() ?? 0;
+    while (!this.#isClosed && performance.now() < until) {
+      if ((await this.#askReady(replica, until - performance.now(), Infinity)) === "working") {
+        replica.setHealth("working");
+        return;
+      }
+      await sleep(RECOVERY_POLL_MS, undefined);
+    }
   }
 
   async #retry<T>(sending: Sending<T>, order: Replica[] | undefined): Promise<Success<T>> {

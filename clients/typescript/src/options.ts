@@ -48,7 +48,7 @@ export interface WriteOptions extends CallOptions {
    * The write's key, if the client should not make one: a message's id or any other text of 1 to 255
    * bytes without control characters, or the key of a `WriteUnknown`.
    */
-  idempotencyKey?: string;
+  idempotencyKey?: string | null;
   /** With `strong`, the write first sees every write that was saved anywhere before. */
   pull?: Pull;
 }

@@ -27,6 +27,8 @@ export class Replica {
   health: Health = "working";
   /** When a call last showed the health, or set out to. */
   triedAt = 0;
+  /** Until when a task waits for the silent replica to be ready again. */
+  #awaitedUntil = 0;
   #probedAt = 0;
   #probeIntervalMs = MIN_PROBE_INTERVAL_MS;
   /** About how long its slower successful requests have taken lately. */
@@ -46,7 +48,15 @@ export class Replica {
       [this.#probedAt, this.#probeIntervalMs] = [this.triedAt, MIN_PROBE_INTERVAL_MS];
     }
     this.health = health;
-    if (health !== "working") this.home.forget();
+    if (health === "working") this.#awaitedUntil = 0;
+    else this.home.forget();
+  }
+
+  /** Until when the caller should wait for this replica, if it is silent and nobody else does. */
+  takeWait(): number | undefined {
+    if (this.health !== "unresponsive" || performance.now() < this.#awaitedUntil) return undefined;
+    this.#awaitedUntil = performance.now() + MAX_PROBE_INTERVAL_MS;
+    return this.#awaitedUntil;
   }
 
   /** Says whether a probe is due, and if so schedules the next. */

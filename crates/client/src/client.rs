@@ -307,6 +307,9 @@ impl Client {
                 (answer, replica) = (other, from);
             }
         }
+        if answer.0.stale && pull == Pull::Recent {
+            self.fleet.await_silent_replicas();
+        }
         if let Some(index) = index {
             self.fleet.index_hosts.record(index, replica);
         }

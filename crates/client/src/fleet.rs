@@ -24,6 +24,8 @@ use crate::vectors::LastVector;
 use crate::{Code, Error, Options};
 
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a silent replica is asked again, while answers are stale.
+const RECOVERY_POLL: Duration = Duration::from_millis(250);
 /// Room for a token from each of 300 replicas, joined, and well below a replica's limit on headers.
 const MAX_TOKEN_LENGTH: usize = 16 * 1024;
 
@@ -264,11 +266,32 @@ impl Fleet {
         });
     }
 
-    fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
-        let request = self.connections.exclusive.get(format!("{}/readyz", self.replicas[replica]));
-        let answer = request.timeout(READY_CHECK_TIMEOUT).send();
-        async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
+    /// Waits in the background for the silent replicas, which a stale read has left out.
+    pub fn await_silent_replicas(&self) {
+        for (replica, until) in self.retries.health.take_silent() {
+            let (http, url) = (self.connections.exclusive.clone(), self.replicas[replica].clone());
+            let retries = self.retries.clone();
+            tokio::spawn(time::timeout_at(until, async move {
+                while !ask_ready(&http, &url, until - Instant::now()).await {
+                    time::sleep(RECOVERY_POLL).await;
+                }
+                retries.health.set(replica, Condition::Healthy);
+            }));
+        }
     }
+
+    fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
+        ask_ready(&self.connections.exclusive, &self.replicas[replica], READY_CHECK_TIMEOUT)
+    }
+}
+
+fn ask_ready(
+    http: &reqwest::Client,
+    url: &str,
+    limit: Duration,
+) -> impl Future<Output = bool> + use<> {
+    let answer = http.get(format!("{url}/readyz")).timeout(limit).send();
+    async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
 }
 
 /// A header that is too long breaks the connection, which would look like a failed replica.

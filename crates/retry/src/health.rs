@@ -33,6 +33,8 @@ struct Replica {
     /// While the replica is not healthy: the time of the last health check, and the wait until the
     /// next.
     last_check: Option<(Instant, Duration)>,
+    /// Until when a task waits for the silent replica to be ready again.
+    awaited_until: Option<Instant>,
     /// A moving average of the latency of successful requests, weighted towards the slow ones.
     latency: Duration,
 }
@@ -84,12 +86,25 @@ impl Health {
         Some(found)
     }
 
+    /// The silent replicas that nobody is waiting for, each with the time until which the caller
+    /// should.
+    pub fn take_silent(&self) -> Vec<(usize, Instant)> {
+        let (now, mut silent) = (Instant::now(), Vec::new());
+        for (at, replica) in self.replicas().iter_mut().enumerate() {
+            if replica.condition == Condition::Unresponsive && replica.awaited_until < Some(now) {
+                silent.push((at, *replica.awaited_until.insert(now + MAX_HEALTH_CHECK_INTERVAL)));
+            }
+        }
+        silent
+    }
+
     /// Records what a call or a health check has shown.
     pub fn set(&self, replica: usize, condition: Condition) {
         let replica = &mut self.replicas()[replica];
         replica.tried_at = Some(Instant::now());
         let last_check = replica.last_check.unwrap_or((Instant::now(), MIN_HEALTH_CHECK_INTERVAL));
         replica.last_check = (condition != Condition::Healthy).then_some(last_check);
+        replica.awaited_until.take_if(|_| condition == Condition::Healthy);
         replica.condition = condition;
     }
 

@@ -11,7 +11,7 @@ from ._admission import Admission, Permit
 from ._async_transport import Connection, Transport
 from ._batches import Batches
 from ._calls import Call, KeyRange, Query
-from ._fleet import Fleet, Plan, Reply
+from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess
@@ -311,7 +311,14 @@ async def _execute(http: Transport, plan: Plan[T]) -> T:
                     reply = await http.send(step)
                 except TransportError as error:
                     reply = error
+            elif isinstance(step, Background):
+                http.spawn(_execute_until_closed(http, step.plan))
             elif isinstance(step, Admission):
                 await permit.move(step)
             else:
                 await asyncio.sleep(step)
+
+
+async def _execute_until_closed(http: Transport, plan: Plan[None]) -> None:
+    with suppress(RuntimeError):
+        await _execute(http, plan)

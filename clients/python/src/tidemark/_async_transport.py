@@ -5,8 +5,9 @@ import math
 import ssl
 import threading
 import time
+from collections.abc import Coroutine
 from contextlib import suppress
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, cast
 
 from ._admission import Lanes, make_lanes
 from ._http import (
@@ -134,6 +135,7 @@ class _LoopState(NamedTuple):
     pool: Pool[Connection]
     lanes: Lanes
     thread: threading.Thread
+    tasks: set[asyncio.Task[None]]
 
 
 class Transport:
@@ -150,6 +152,12 @@ class Transport:
 
     def lanes(self) -> Lanes:
         return self._of_running_loop().lanes
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        """Runs `work` in a task, and keeps that from being collected."""
+        tasks, task = self._of_running_loop().tasks, asyncio.create_task(work)
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
 
     async def send(self, request: Request) -> Response:
         """Sends the request once. Raises `TransportError`."""
@@ -191,7 +199,9 @@ class Transport:
                 is_left = its.thread is thread or not its.thread.is_alive()
                 if earlier.is_closed() or (is_left and not earlier.is_running()):
                     self._forget(earlier)
-            state = self._by_loop[loop] = _LoopState(Pool(self._origins), make_lanes(), thread)
+            state = self._by_loop[loop] = _LoopState(
+                Pool(self._origins), make_lanes(), thread, set()
+            )
         return state
 
     async def _connect(self, origin: Origin, deadline: float) -> Connection:

@@ -38,7 +38,16 @@ from ._window import Window
 T = TypeVar("T")
 
 Reply: TypeAlias = Response | TransportError
-Plan: TypeAlias = Generator[Request | Admission | float, Reply | None, T]
+
+
+@dataclass(frozen=True)
+class Background:
+    """A step that starts another plan, and does not wait for it."""
+
+    plan: "Plan[None]"
+
+
+Plan: TypeAlias = Generator[Request | Admission | Background | float, Reply | None, T]
 
 # Longer than a replica takes to recover.
 DEFAULT_RETRY_FOR = 15.0
@@ -48,6 +57,8 @@ CONNECT_TIMEOUT = 2.0
 READY_CHECK_TIMEOUT = 1.0
 # A call waits this long for a nearer replica that it avoids to say that it is ready again.
 PROBE_TIMEOUT = 0.25
+# How often a silent replica is asked again, while answers are stale.
+RECOVERY_POLL = 0.25
 # A further attempt needs this much time. With less, it would probably time out, and so turn a
 # refused write into an unknown one.
 MIN_RETRY_TIME = 1.0
@@ -166,6 +177,9 @@ class Fleet:
             self._note_freshness(index, other)
             if isinstance(other, Answer) and (not other.stale or other.age_ms < result.age_ms):
                 result, received, source = other, token, index
+        if isinstance(result, Answer) and result.stale and call.params["pull"] == "recent":
+            for silent, until in self._health.take_silent():
+                yield Background(self._await_recovery(silent, until))
         if call.index is not None:
             self._index_hosts.note(call.index, source)
         if received is not None:
@@ -325,6 +339,14 @@ class Fleet:
         index = self._health.take_probe() if len(self.origins) > 1 else None
         if index is not None and (yield from self._is_ready(index, PROBE_TIMEOUT, deadline)):
             self._health.set(index, Condition.WORKING)
+
+    def _await_recovery(self, index: int, until: float) -> Plan[None]:
+        """Waits for a silent replica, which a stale read has left out."""
+        while (left := until - time.monotonic()) > 0:
+            if (yield from self._is_ready(index, left, math.inf)):
+                self._health.set(index, Condition.WORKING)
+                return
+            yield RECOVERY_POLL
 
     def _find_clock(self, deadline: float) -> Plan[None]:
         """Asks the replicas in turn for the clock and their home, until one tells them.

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -37,6 +37,8 @@ class _Replica:
     """When a call last showed the condition, or set out to."""
     probed_at: float = 0.0
     probe_interval: float = MIN_PROBE_INTERVAL
+    awaited_until: float = 0.0
+    """Until when a task waits for the silent replica to be ready again."""
     latency: float = 0.0
     """About how long the replica's slower successful requests have taken lately."""
 
@@ -72,11 +74,21 @@ class Health:
                 return index
         return None
 
+    def take_silent(self) -> Iterator[tuple[int, float]]:
+        """The silent replicas that nobody is waiting for, and until when the caller should."""
+        now = time.monotonic()
+        for index, replica in enumerate(self._replicas):
+            if replica.condition == Condition.UNRESPONSIVE and replica.awaited_until < now:
+                replica.awaited_until = now + MAX_PROBE_INTERVAL
+                yield index, replica.awaited_until
+
     def set(self, index: int, condition: Condition) -> None:
         replica = self._replicas[index]
         replica.tried_at = time.monotonic()
         if replica.condition == Condition.WORKING:
             replica.probed_at, replica.probe_interval = time.monotonic(), MIN_PROBE_INTERVAL
+        if condition == Condition.WORKING:
+            replica.awaited_until = 0.0
         replica.condition = condition
 
     def take_probe(self) -> int | None:

@@ -1,15 +1,16 @@
 """The blocking client."""
 
 import copy
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Self, TypeVar, cast
 
 from . import _calls
 from ._admission import Admission
 from ._calls import Call, KeyRange, Query
-from ._fleet import Fleet, Plan, Reply
+from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
@@ -339,5 +340,14 @@ def _execute(http: Transport, plan: Plan[T]) -> T:
                 reply = http.send(step)
             except TransportError as error:
                 reply = error
+        elif isinstance(step, Background):
+            threading.Thread(
+                target=_execute_until_closed, args=(http, step.plan), daemon=True
+            ).start()
         elif not isinstance(step, Admission):
             time.sleep(step)
+
+
+def _execute_until_closed(http: Transport, plan: Plan[None]) -> None:
+    with suppress(RuntimeError):
+        _execute(http, plan)

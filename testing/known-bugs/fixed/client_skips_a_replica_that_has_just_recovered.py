@@ -1,7 +1,5 @@
-"""A client gives a stale answer although another of its replicas is fresh again (C3).
+"""A client must give no stale answer once a replica that was silent is fresh again (C3).
 
-Cause: `take_alternative` in each library leaves out a replica that was silent in the last four
-seconds, or stale in the last one, so that an outage does not delay or multiply every read.
 CONTROL=1 waits for five seconds before the last read.
 """
 
