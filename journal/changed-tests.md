@@ -1362,3 +1362,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_quorum_that_queues_gets_no_write_refused` | It passed when it was written, and is an expected failure since [the fixes of a quorum's proofs](bugs/queueing_store_gets_writes_refused.md). Its workload and limit are the same. | Weaker: the test that must pass allows a quarter of the writes to fail. The rest is a known issue. |
 | The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | Slightly weaker, and as the sweeper's rule is. |
 | The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved. | About as strict. It hardly tests resuming within a first round. |
+| `equal_limits_share_a_key_and_other_customers_do_not` | The same write under another token's key must have the outcome `unknown`. It demanded `refused`, [which was the bug](bugs/saved_write_is_called_refused_after_a_new_token.md). | As strict. |
+| `unread_huge_answer_outlasts_anothers_timeout` | It demands 200, and allowed all but 429. | Stricter. |

@@ -11,6 +11,6 @@
 **Cost.** A replica that is over 2 s late has its read repeated elsewhere.
 
 **What is left.** HAProxy cannot repeat a query that is larger than its buffer, so that gets 503 if the first replica lacks the index. A query may have 8 MB, and every connection would need such buffers.
-`test_a_large_query_reaches_the_only_replica_with_the_index` is expected to fail.
+The buffer [is larger now](balancer_misses_a_replica_in_an_outage.md).
 
 **Found by** a review of the file.

@@ -10,6 +10,9 @@
 
 **Cost.** Such a request learns of an overload only at its timeout.
 
-**What is left.** The default timeout is shorter than those 10 s, so the request must then be repeated: `security/unread_huge_answer_outlasts_anothers_timeout.py`. Less time to read would let any token end another's slow download.
+**An answer that is not read at all.** The default timeout is shorter than those 10 s. So while memory is short, a client that takes nothing of an answer of over 16 MiB for 2 s is disconnected. One that would finish in 10 s at a steady rate is never silent for so long.
+`fixed/unread_huge_answer_outlasts_anothers_timeout.py` is the test.
+
+**What is left.** A slow reader still keeps the turn for 10 s: `security/slow_huge_answer_outlasts_anothers_timeout.py`. Less time to read would let any token end another's slow download, and a turn for each token would leave the memory unbounded.
 
 **Found by** an independent test of access.

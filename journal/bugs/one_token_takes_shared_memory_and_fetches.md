@@ -17,6 +17,6 @@ Two designs were rejected. Dropping the unread answers of the largest holder wou
 
 - Only one answer of more than half a pool (24 MiB) exists at a time, since two need not fit. Tokens now [take turns at that](one_token_keeps_the_turn_for_huge_answers.md).
 - Two tokens together can take both halves.
-- The memory for writes that wait for a tide, and the prefetches of watches, are not shared out. `security/one_token_takes_the_memory_for_waiting_writes.py` shows the first. The second was only read.
+- The prefetches of watches are not shared out. That was only read. The memory for waiting writes [now is](one_token_takes_the_memory_for_waiting_writes.md).
 
 **Found by** an independent test of access.

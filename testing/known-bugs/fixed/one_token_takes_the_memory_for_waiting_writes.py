@@ -1,7 +1,6 @@
-"""While tides are late, one limited token's large writes get another token's refused (S7).
+"""While tides are late, one limited token's large writes must not get another's refused (S7).
 
-Cause: the memory for writes that wait for a tide has one count for all tokens (`has_room_for`, from
-replica/src/write/stamp.rs). CONTROL=1 makes the first token's writes small.
+CONTROL=1 makes the first token's writes small.
 """
 
 from concurrent.futures import ThreadPoolExecutor

@@ -1,10 +1,6 @@
-"""S17: the audit log is JSON Lines. A SIGHUP under load puts empty lines in it, at which a reader
-that parses each line fails. A SIGHUP is also how tokens and certificates are reloaded.
+"""A SIGHUP amid writes must put no empty line in the audit log (S17).
 
-Cause: `reopen` in crates/access/src/audit.rs calls `end_torn_line`, on another thread than the
-writer's. A line that is just being written looks torn, and gets a second newline.
-
-It is a race, so the script reloads often. CONTROL=1 sends no signal.
+That was a race, so the script reloads often. CONTROL=1 sends no signal.
 """
 
 import os

@@ -1,11 +1,5 @@
-"""C2: `WriteRefused` means that no attempt will appear. A write is saved, its token is replaced by
-one with the same name and one more table, and the write is sent again with its key. The library
-says "the write was refused and will never appear", and the command exits with 1. A caller who
-believes that, and makes the write anew, counts it twice.
-
-Cause: `key_reused` used to mean that a different write has the key. It now also comes for the very
-same write (`AliasKind::Foreign` in crates/access/src/keys.rs), but the libraries still take it as
-proof of a refusal (`FROM_RECEIPT` in _errors.py and errors.ts).
+"""A saved write must not be called refused when it is sent again with a token that has the same
+name and other limits (C2).
 
 CASE=unlimited gives the first token no limits, and neither a name. CONTROL=1 keeps the limits.
 """

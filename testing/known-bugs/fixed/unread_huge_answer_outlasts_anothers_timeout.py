@@ -1,6 +1,5 @@
-"""One token's unread page of 30 MB delays another token's past its default timeout (S7).
+"""One token's unread page of 30 MB must not delay another token's past its default timeout (S7).
 
-Only one such answer exists at a time, and its client has 10 s to read it (http/src/unsent.rs).
 CONTROL=1 leaves a page of 10 MB unread."""
 
 from _access import read_behind_an_unread_page
@@ -8,4 +7,4 @@ from _faults import CONTROL
 from rig import Rig, verdict
 
 status = read_behind_an_unread_page(Rig("none", limit=240), 200 if CONTROL else 600, 5000)
-verdict(status == 429, f"the other token's read got {status}")
+verdict(status != 200, f"the other token's read got {status}")
