@@ -147,7 +147,8 @@ mod tests {
             ..RowValue::empty(&RowKey::new("t", "k").unwrap())
         };
         let rows = [200_000, 0, 1, 30_000, 200_000, 200_000, 1].map(|n| (n > 0).then(|| row(n)));
-        let long = RowValue { sets: [("s".into(), vec!["\n".repeat(900); 20])].into(), ..row(0) };
+        let long =
+            RowValue { sets: [("s".into(), vec!["\n".repeat(900).into(); 20])].into(), ..row(0) };
         let rows = [&rows[..], &[Some(long.clone()), None, Some(long)]].concat();
         let mut list = JsonRows::default();
         for row in rows.clone() {
