@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from remote import WITH_FETCH
 
 from tidemark import Client, ReadFailed, RowDeleted, RowId, WriteRefused, WriteUnknown
@@ -112,6 +112,23 @@ def test_an_unknown_write_carries_the_key_with_which_to_send_it_again(
     assert scans(db) == 1
 
 
+def test_a_saved_write_is_not_called_refused_under_a_token_with_other_limits(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    tokens = cluster.folder / "tokens"
+    tokens.write_text("write old\nwrite new table=shipments\n")
+    urls = cluster.start(1, f"--token-file={tokens}")
+    old, new = connect(urls, token="old"), connect(urls, token="new")
+    for key, first, second in [("a", old, new), ("b", new, old)]:
+        first.write([S1.incr("scans")], idempotency_key=key)
+        with pytest.raises(WriteUnknown) as unknown:
+            second.write([S1.incr("scans")], idempotency_key=key)
+        assert (unknown.value.code, unknown.value.is_transient) == ("key_reused", False)
+        with pytest.raises(WriteRefused, match="key_reused"):
+            first.write([S1.incr("scans", 100)], idempotency_key=key)
+    assert scans(new) == 2
+
+
 def test_a_first_write_does_not_wait_for_the_gatherer(
     cluster: Cluster, connect: type[Client]
 ) -> None:
@@ -197,7 +214,12 @@ def lose_one_answer(replica: str, instead: bytes) -> str:
     return url
 
 
-def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: type[Client]) -> None:
+@pytest.mark.parametrize(
+    "after", [1.1, pytest.param(0, marks=pytest.mark.xfail(reason="it is left out for a second"))]
+)
+def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(
+    connect: type[Client], after: float
+) -> None:
     ages: dict[int, int] = {}
     reads: list[int] = []
 
@@ -225,8 +247,25 @@ def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(connect: ty
         assert db.get(S1).age_ms == 2000
         assert reads == [2000, 9000]
         ages[far] = 0
-        time.sleep(1.1)
+        time.sleep(after)
         assert not db.get(S1).stale
+
+
+def test_a_silent_replica_delays_one_stale_read_and_is_used_once_it_is_back(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(2))
+    far = connect(cluster.urls[1])
+    cluster.cut(0)
+    # This waits for a takeover, if the replica that is cut off was the gatherer.
+    far.write([S1.incr("scans")], idempotency_key="scan")
+    cluster.pause(1)
+    assert db.get(S1).stale
+    assert all(db.get(S1).stale for _ in range(20))
+    cluster.resume(1)
+    wait_until(lambda: not far.get(S1).stale)
+    time.sleep(0.6)
+    assert not db.get(S1).stale
 
 
 def test_failing_fast_ends_a_call_once_every_replica_has_failed_it(
@@ -256,11 +295,7 @@ def test_failing_fast_still_settles_a_write_in_doubt(
     assert scans(connect(cluster.urls)) == 1
 
 
-def test_an_attempt_ends_with_retry_for(
-    cluster: Cluster, connect: type[Client], request: pytest.FixtureRequest
-) -> None:
-    if request.node.callspec.id == "rust":
-        request.applymarker(pytest.mark.xfail(strict=True, reason="it finishes its attempt"))
+def test_an_attempt_ends_with_retry_for(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(1), timeout=10, retry_for=1)
     cluster.pause(0)
     began = time.monotonic()

@@ -1,6 +1,5 @@
-"""One token's unread page of 30 MB delays another token's past its default timeout (S7).
+"""One token's unread page of 30 MB must not delay another token's past its default timeout (S7).
 
-Only one such answer exists at a time, and its client has 10 s to read it (http/src/unsent.rs).
 CONTROL=1 leaves a page of 10 MB unread."""
 
 from _access import read_behind_an_unread_page
