@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceList};
-use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Revision, Versioned};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result, Revision, Versioned};
 
 /// The object under a bucket's manifest key.
 #[derive(Clone, Debug)]
@@ -44,12 +44,7 @@ impl Root {
         let [id] = bucket.databases_with_manifest_copy().await?[..] else {
             return Ok(Self::Missing);
         };
-        let bucket = bucket.for_database(id);
-        let keys = bucket.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
-        match keys.filter(|key| matches!(key, ObjectKey::ManifestCopy(_))).max() {
-            Some(key) => bucket.get_versioned(key).await.map(Self::decode),
-            None => Ok(Self::Missing),
-        }
+        bucket.for_database(id).newest_manifest_copy().await.map(Self::decode)
     }
 
     fn decode(object: Option<Versioned<Bytes>>) -> Self {

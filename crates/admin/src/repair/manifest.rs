@@ -10,7 +10,7 @@ use super::rows::rows_apart_from;
 use super::{Finding, Outcome, Remedy, announce};
 use crate::Store;
 use crate::store::Held;
-use crate::verify::{Content, History, Problem, check_manifest_copy};
+use crate::verify::{Content, History, Problem, Remains, check_manifest_copy};
 use crate::{Progress, Result};
 
 /// Added to the generation and the epoch of the copy, because later ones may have been published
@@ -19,14 +19,17 @@ use crate::{Progress, Result};
 /// newest.
 const COUNTER_MARGIN: u64 = 1000;
 const NO_COPY: &str = "it has no copy, and nothing else says which files make up the snapshot";
+const IN_DOUBT: &str = "several databases have objects here, and nothing shows which was the last. \
+                        For a quorum, give all its places as --bucket. Otherwise move the folders \
+                        of the earlier databases away";
 
 /// Replaces a manifest that is missing or corrupt. Also returns the new one, if there can be one.
 pub(super) async fn restore_lost(store: &Store, act: bool) -> Result<(Outcome, Option<Manifest>)> {
     let unrepairable = |why| Ok(((Remedy::Unrepairable(why), false), None));
-    let id = match store.home().databases_with_manifest_copy().await?[..] {
-        [id] => id,
-        [] => return unrepairable(NO_COPY),
-        _ => return unrepairable("`copies/` has the manifests of several databases"),
+    let id = match Box::pin(Remains::read(store.home())).await? {
+        Remains::Home(id) => id,
+        Remains::Place(_) | Remains::Unknown => return unrepairable(NO_COPY),
+        Remains::InDoubt => return unrepairable(IN_DOUBT),
     };
     let (places, store) = (store.places(), &Store::from(&store.home().for_database(id)));
     let old = store.get_versioned(ObjectKey::Manifest).await?;
@@ -166,11 +169,8 @@ pub(super) fn successor_of(copy: &Manifest) -> Manifest {
 
 /// An older copy is of no use, because the sweeper protects only what the newest one needs.
 async fn newest_copy(store: &Store) -> Result<Option<Arc<Manifest>>> {
-    let copies = store.list(Prefix::Copies).await?.into_iter().map(|copy| copy.key);
-    let Some(key) = copies.filter(|key| matches!(key, ObjectKey::ManifestCopy(_))).max() else {
-        return Ok(None);
-    };
-    match store.get(key).await?.map(|bytes| Manifest::decode_valid(&bytes)).transpose() {
+    let found = store.home().newest_manifest_copy().await?;
+    match found.map(|it| Manifest::decode_valid(&it.value)).transpose() {
         Err(BucketError::Corrupt { .. }) => Ok(None),
         copy => Ok(copy?.map(Arc::new)),
     }

@@ -8,6 +8,7 @@
 //! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names. `kept`
 //!   reads those of the history, and `file_copies` each copy of one.
 //! - `votes` checks the manifest of a quorum, and `redundancy` that its slots are in two places.
+//! - `remains` finds the database of a bucket that has lost its manifest.
 //! - `problem` describes what these checks find.
 
 mod contents;
@@ -18,6 +19,7 @@ mod kept;
 mod manifest_copy;
 mod problem;
 mod redundancy;
+mod remains;
 mod rules;
 mod snapshot;
 mod tide_copies;
@@ -36,6 +38,7 @@ pub(crate) use self::kept::Kept;
 pub(crate) use self::manifest_copy::check_manifest_copy;
 pub use self::problem::{Damage, Problem};
 pub(crate) use self::redundancy::{Cure, WeakSlot, find_weak_slots};
+pub(crate) use self::remains::Remains;
 pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::votes::Register;
 use crate::Store;
@@ -182,7 +185,9 @@ pub(crate) async fn check_manifest(mut store: Store) -> Result<(Store, Option<Pr
             }
             error => Problem::of(error)?,
         });
-        store = votes::find_quorum(&store).await?.unwrap_or(store);
+        if let Remains::Place(manifest) = Box::pin(Remains::read(store.home())).await? {
+            store = Store::from(&store.places().clone().in_quorum(&manifest, 0)?);
+        }
     }
     if let Some(quorum) = store.quorum() {
         let database = Some(store.home().database().await?);

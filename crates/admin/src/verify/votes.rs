@@ -129,22 +129,7 @@ impl Register {
     }
 }
 
-/// The quorum that a vote in the bucket of `store` names, if that bucket has lost its manifest.
-pub(super) async fn find_quorum(store: &Store) -> Result<Option<Store>> {
-    let mut found = Vec::new();
-    for id in store.home().stored_databases().await? {
-        let database = Store::from(&store.home().for_database(id));
-        let Some(key) = last_vote_key(&database).await? else { continue };
-        match database.read(key, |bytes| Vote::decode(key, &bytes)).await {
-            Err(BucketError::Corrupt { .. }) => {}
-            vote => found.extend(vote?.and_then(|it| it.accepted)),
-        }
-    }
-    let [(_, manifest)] = &found[..] else { return Ok(None) };
-    Ok(Some(Store::from(&store.places().clone().in_quorum(manifest, 0)?)))
-}
-
-async fn last_vote_key(store: &Store) -> Result<Option<ObjectKey>> {
+pub(super) async fn last_vote_key(store: &Store) -> Result<Option<ObjectKey>> {
     let keys = store.list(Prefix::Copies).await?.into_iter().map(|it| it.key);
     Ok(keys.filter(|key| matches!(key, ObjectKey::Vote(_))).max())
 }
@@ -158,6 +143,8 @@ async fn read_published(place: Place) -> Result<Result<Arc<Manifest>, Damage>, B
     Ok(match Root::read(place.bucket()).await? {
         Root::Home(manifest) if manifest.database == database => Ok(manifest.into()),
         Root::Missing => Err(Damage::Missing),
+        // The move to the quorum has not published a manifest there yet.
+        Root::Mirror(it) if it.value.database == database => Err(Damage::Missing),
         Root::Unreadable(_, BucketError::Corrupt { why, .. }) => Err(Damage::Corrupt(why)),
         Root::Unreadable(_, error) => return Err(error),
         Root::Home(_) | Root::Mirror(_) => {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -161,6 +162,15 @@ impl Bucket {
             }
         }
         Ok(ids)
+    }
+
+    /// The manifest's copy with the highest generation that a LIST shows.
+    pub async fn newest_manifest_copy(&self) -> Result<Option<Versioned<Bytes>>> {
+        let keys = self.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
+        match keys.filter(|key| matches!(key, ObjectKey::ManifestCopy(_))).max() {
+            Some(key) => self.get_versioned(key).await,
+            None => Ok(None),
+        }
     }
 
     /// The name of an object as the store lists it, for people.

@@ -65,6 +65,9 @@ impl Bucket {
             if held.as_ref().is_some_and(|held| !is_behind(held)) {
                 return Ok(());
             }
+            if held.as_ref().is_none_or(|held| held.value.is_none()) {
+                Box::pin(self.check_has_no_successor(manifest)).await?;
+            }
             let old = held.map(|held| held.revision);
             let stored = self.swap_or_create(ObjectKey::Manifest, manifest.encode(), old).await?;
             let stored = stored.map(|revision| Held { value: Some(manifest.clone()), revision });
@@ -74,6 +77,29 @@ impl Bucket {
             }
         }
         Err(Error::Unreachable("the manifest changes each time that it is read".into()))
+    }
+
+    /// Fails if this place has been promoted by force since `manifest`, and has lost its new manifest.
+    async fn check_has_no_successor(&self, manifest: &Manifest) -> Result<()> {
+        let root = self.get(ObjectKey::Manifest).await?;
+        if root.is_some_and(|bytes| MirrorManifest::decode(&bytes).is_ok()) {
+            return Ok(());
+        }
+        for id in self.stored_databases().await?.into_iter().filter(|&id| id != manifest.database) {
+            if let Some(copy) = self.for_database(id).newest_manifest_copy().await?
+                && let Ok(other) = Manifest::decode(&copy.value)
+                && other.places.version >= manifest.places.version
+            {
+                return Err(self.leave_to_another_database());
+            }
+        }
+        Ok(())
+    }
+
+    /// Nothing more is sent to this place, and the other two still make a quorum.
+    fn leave_to_another_database(&self) -> Error {
+        let error = || Error::Misconfigured("it holds another database".into());
+        self.shared.unusable.get_or_init(error).clone()
     }
 
     /// Notes that `manifest` has been chosen. Halts the process if it cannot be in one history with
@@ -129,9 +155,7 @@ impl Bucket {
             if Some(&database) == self.database.id.get() {
                 return Ok(manifest);
             }
-            // Nothing more is sent there, and the other two places still make a quorum.
-            let error = || Error::Misconfigured("it holds another database".into());
-            Err(self.shared.unusable.get_or_init(error).clone())
+            Err(self.leave_to_another_database())
         };
         let held = self.decode_or_confirm_damage(ObjectKey::Manifest, found, decode).await?;
         Ok(held.map(|Versioned { value, revision }| Held { value: value.flatten(), revision }))

@@ -1,15 +1,8 @@
-"""One lost object undoes the forced promotion of a quorum's last place, and drops later writes.
+"""A quorum's last place is promoted by force and loses its manifest. `repair` puts that one back.
 
-Promises B2, U3 and O18: one lost object costs no saved write. The runbook says that `repair` puts a
-lost manifest back, and that an earlier database's folders under the same prefix do no harm.
+Promises B2, U3 and O18. The bucket still has the old quorum's votes, which must not be followed.
 
-The promoted bucket keeps the old quorum's votes. If its manifest is lost, `find_quorum`
-(admin/src/verify/votes.rs) follows those, although the bucket has a copy of a later database's
-manifest. If the other buckets answer again, `repair` stores the old quorum's manifest there, and
-says that nothing is lost.
-
-GONE=1 leaves the other buckets down: `repair` then fails, since it cannot reach them.
-CONTROL=1 first deletes the earlier database's folders.
+GONE=1 leaves the other buckets down. CONTROL=1 first deletes the earlier database's folders.
 """
 
 import os
