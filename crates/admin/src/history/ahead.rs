@@ -5,35 +5,31 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_bucket::format::{Tide, TideHeader};
+use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{Row, RowChanges, RowKey, TideNo, VersionVector};
-use tidemark_places::Places;
 
-use super::At;
-use super::moment::Moment;
-use crate::Result;
-
-/// The tide in which the version `at` keeps such writes, if it has any. It is no tide of the database.
-pub(super) async fn extra_tide(places: &Places, at: &At) -> Result<Option<Tide>> {
-    let At::Snapshot(_) = at else { return Ok(None) };
-    let moment = Moment::find(places, at).await?;
-    moment.tides(places, moment.tide).next().await
-}
-
-/// The writes of an [`extra_tide`] that the tides so far do not all have.
-#[derive(Default)]
+/// The writes in a snapshot's own tides, of which the tides so far do not have all.
 pub(super) struct Ahead {
     /// The last tide of the database that the snapshot has.
     after: TideNo,
     vector: VersionVector,
     /// The snapshot's changes to each row, and those of the tides so far.
-    rows: BTreeMap<RowKey, (RowChanges, Row)>,
+    rows: BTreeMap<RowKey, (Row, Row)>,
 }
 
 impl Ahead {
-    pub fn new(extra: &TideHeader, rows: Vec<(RowKey, Row)>) -> Self {
-        let rows = rows.into_iter().map(|(key, row)| (key, (row.into_changes(), Row::default())));
-        Self { after: extra.tide - 1, vector: extra.vector.clone(), rows: rows.collect() }
+    pub fn after(after: TideNo) -> Self {
+        Self { after, vector: VersionVector::default(), rows: BTreeMap::new() }
+    }
+
+    /// Takes the `delta` of the row `key` in one of the snapshot's own tides.
+    pub fn add(&mut self, key: RowKey, delta: Row) {
+        self.rows.entry(key).or_default().0.join(delta, self.after);
+    }
+
+    /// Notes the `header` of each of the snapshot's own tides, in order.
+    pub fn extend_to(&mut self, header: &TideHeader) {
+        self.vector.clone_from(&header.vector);
     }
 
     /// Takes a tide's `delta` of the row `key`. Returns its changes, unless they have to wait.
@@ -51,7 +47,7 @@ impl Ahead {
     /// The changes that have waited, once the tides have all of the snapshot's writes.
     pub fn take_rest(&mut self) -> impl Iterator<Item = (RowKey, RowChanges)> + use<> {
         let rows = std::mem::take(&mut self.rows).into_iter();
-        rows.map(|(key, (part, sum))| (key, sum.into_changes().without(&part)))
+        rows.map(|(key, (part, sum))| (key, sum.into_changes().without(&part.into_changes())))
             .filter(|(_, rest)| *rest != RowChanges::default())
     }
 }

@@ -10,9 +10,10 @@ use tidemark_bucket::sst::{Block, InMemorySst, Source};
 use tidemark_crdt::{Delete, ElementRange, Row, RowChanges, RowKey, Span, TideNo, VersionVector};
 use tidemark_places::Places;
 
-use super::ahead::{Ahead, extra_tide};
+use super::ahead::Ahead;
 use super::gathered::{Gathered, TAKEOVER_TIMEOUT, wait_for_saved};
 use super::moment::{Moment, last_tide, read_numbered};
+use super::point::Point;
 use super::tides::Tides;
 use super::{At, format_time};
 use crate::import::traces::follows_import;
@@ -40,7 +41,9 @@ pub async fn print(
     rows: &Selection,
     mut out: impl Write,
 ) -> Result<u64> {
-    let (after, _) = last_tide(places, from).await?;
+    let start = Point::find(places, from).await?;
+    let (after, mut own) = (start.shared, start.own_tides(places));
+    start.doubt.map_or(Ok(()), Err)?;
     if after == 1 && matches!(from, At::Time(_)) && Box::pin(is_before_import(places, from)).await?
     {
         return Err(Error::NotKept(format!(
@@ -48,20 +51,15 @@ pub async fn print(
              changes since the import"
         )));
     }
-    let mut ahead = Ahead::default();
-    if let Some(extra) = extra_tide(places, from).await? {
-        let mut deltas = Vec::new();
-        for_each_row(&extra, rows, |key, delta| {
-            deltas.push((key, delta));
+    let mut ahead = Ahead::after(after);
+    while let Some(tide) = own.next().await? {
+        ahead.extend_to(&tide.header);
+        for_each_row(&tide, rows, |key, delta| {
+            ahead.add(key, delta);
             Ok(())
         })?;
-        ahead = Ahead::new(&extra.header, deltas);
     }
     let (mut tides, is_whole) = between(places, after, to).await?;
-    let mut last = match to {
-        Some(to) => extra_tide(places, to).await?,
-        None => None,
-    };
     let mut lines = 0;
     let mut print_line = |(tide, time): &(TideNo, String), key: &RowKey, changes| {
         let line = Line { tide: *tide, time, table: key.table(), key: key.key(), changes };
@@ -71,7 +69,7 @@ pub async fn print(
         out.write_all(&text).map_err(Error::Output)
     };
     let mut when = (after, String::new());
-    while let Some(tide) = tides.next().await?.or_else(|| last.take()) {
+    while let Some(tide) = tides.next().await? {
         when = (tide.header.tide, format_time(tide.time_ms()));
         for_each_row(&tide, rows, |key, delta| {
             ahead.pass(&key, delta).map_or(Ok(()), |changes| print_line(&when, &key, changes))
@@ -133,18 +131,39 @@ pub async fn deleted_since(
 }
 
 /// The tides after `after`, up to `to` or else the newest, and the reason if they lack a saved write.
-async fn between(places: &Places, after: TideNo, to: Option<&At>) -> Result<(Tides, Result<()>)> {
+async fn between(places: &Places, after: TideNo, to: Option<&At>) -> Result<(Between, Result<()>)> {
+    let mut own = None;
     let ((upto, head), is_whole) = match to {
-        Some(to) => (last_tide(places, to).await?, Ok(())),
+        Some(to) => {
+            let end = Point::find(places, to).await?;
+            own = Some(end.own_tides(places));
+            end.doubt.filter(|_| end.shared < after).map_or(Ok(()), Err)?;
+            ((end.shared, end.head), Ok(()))
+        }
         None => {
-            let (walk, is_whole) = walk_to_now(&places.into()).await?;
+            let (walk, is_whole) = walk_to_now(&Store::from(places).across_move().await?).await?;
             ((walk.last_stored_tide(), walk.decided().clone()), is_whole)
         }
     };
     if upto < after {
         return Err(Error::Refused("`--to` is before `--from`".into()));
     }
-    Ok((Tides::of_chain(places, &head, Span { after, upto }), is_whole))
+    Ok((Between { shared: Tides::of_chain(places, &head, Span { after, upto }), own }, is_whole))
+}
+
+/// Tides of the database, and then those of the version with which they end.
+struct Between {
+    shared: Tides,
+    own: Option<Tides>,
+}
+
+impl Between {
+    async fn next(&mut self) -> Result<Option<Tide>> {
+        match (self.shared.next().await?, &mut self.own) {
+            (None, Some(own)) => own.next().await,
+            (next, _) => Ok(next),
+        }
+    }
 }
 
 async fn walk_to_now(store: &Store) -> Result<(Walk, Result<()>)> {

@@ -1,9 +1,10 @@
-//! Using what the database keeps of its past (rules H1 to H8 in `docs/protocol.md`).
+//! Using what the database keeps of its past (rules H1 to H9 in `docs/protocol.md`).
 //!
 //! - [`snapshots`] creates, lists and drops named snapshots, and [`set_window`] changes the setting.
 //! - `moment` finds the version that an [`At`] names: a pinned snapshot, and the `tides` after it.
 //!   `gathered` waits until those have all its writes, and `repaired` refuses one that is no longer known.
 //! - [`restore`] makes a new database of such a version, and [`changes`] prints what came between two.
+//!   For that, `point` says where each lies among the tides.
 //! - `cost` says how much all this keeps.
 
 mod ahead;
@@ -12,6 +13,7 @@ pub mod changes;
 mod cost;
 mod gathered;
 mod moment;
+mod point;
 mod repaired;
 pub mod restore;
 pub mod snapshots;
@@ -29,6 +31,7 @@ use tidemark_places::Places;
 pub use self::at::{At, format_time};
 pub use self::cost::HistoryStatus;
 pub(crate) use self::moment::Moment;
+pub use self::point::last_shared_tide;
 use crate::Result;
 use crate::change::{change_manifest, read_before_change};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::{Manifest, Pin, Tide, TideHeader, TideId};
 use tidemark_crdt::{Span, TideNo};
-use tidemark_history::{pin, unswept};
+use tidemark_history::{pin, rules, unswept};
 use tidemark_places::Places;
 
 use super::gathered::{date_ms, wait_for_time};
@@ -13,7 +13,7 @@ use super::repaired::check_is_exact;
 use super::tides::Tides;
 use super::{At, format_time};
 use crate::walk::Walk;
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 /// A version: a snapshot, and the tides that follow it.
 pub(crate) struct Moment {
@@ -57,12 +57,17 @@ impl Moment {
         Ok(Self { base: pin::read(places, pin).await?, tide: pin.tide, head: None })
     }
 
-    /// The tides between the base and the version. A named snapshot may have one more, which holds
-    /// the saved writes that no gatherer had read yet.
+    /// The tides between the base and the version. A named snapshot may have more: those that were
+    /// undecided, and one of the saved writes that no gatherer had read yet.
     pub fn span(&self) -> Span {
         let last_packed = self.base.history.packs.last().filter(|_| self.head.is_none());
         let upto = last_packed.map_or(self.tide, |pack| pack.span.upto.max(self.tide));
         Span { after: self.base.header.tide, upto }
+    }
+
+    /// Whether `repair` may have replaced `tide`, which the version has had.
+    pub fn may_have_lost(&self, tide: TideId) -> bool {
+        self.head.as_ref().is_some_and(|head| !head.descends_from(tide))
     }
 
     /// The tides of [`Self::span`] that come `after` this one.
@@ -76,22 +81,26 @@ impl Moment {
 }
 
 /// The last tide of the version `at`, and the newest tide. Only tides need to be kept for this.
+/// A named snapshot may have another tide of that number: see [`Point`](super::point::Point).
 pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<TideHeader>)> {
+    let store = &Store::from(places).across_move().await?;
     let (walk, is_final) = match *at {
-        At::Time(time_ms) => wait_for_time(&places.into(), time_ms).await?,
-        _ => (Walk::past_damage(&places.into()).await?, true),
+        At::Time(time_ms) => wait_for_time(store, time_ms).await?,
+        _ => (Walk::past_damage(store).await?, true),
     };
     let head = walk.decided().clone();
     let manifest = &walk.manifest;
     let tide = match *at {
-        At::Snapshot(ref name) => named(manifest, name)?.tide,
+        At::Snapshot(ref name) => named(manifest, name)?.tide.min(head.tide),
         At::Tide(tide) => tide,
         At::Time(time_ms) => {
             let pin = manifest.history.automatic().rfind(|pin| pin.time_ms <= time_ms);
             let after = match pin.map(|pin| pin.tide) {
                 Some(tide) => Some(tide),
                 None if manifest.history.from() == Some(1) => Some(1),
-                None => search_slots(places, &head, time_ms).await?,
+                None => {
+                    search_slots(places, &head, time_ms).await?.or(first_pin(manifest, time_ms))
+                }
             };
             let span =
                 Span { after: after.ok_or_else(|| not_kept(manifest, at))?, upto: head.tide };
@@ -112,6 +121,12 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
         }
         _ => Err(Error::Refused(format!("there is no tide {tide}; the newest is {}", head.tide))),
     }
+}
+
+/// The tide that the first automatic pin will have, if that is yet to come and will serve `time_ms`.
+fn first_pin(Manifest { history, header, .. }: &Manifest, time_ms: u64) -> Option<TideNo> {
+    let due_ms = rules::pin_due(history, header).filter(|_| history.from().is_none())?;
+    (due_ms <= time_ms).then_some(header.tide)
 }
 
 /// A tide with no later time than `time_ms`, from which on the tides are still in their slots. This

@@ -63,3 +63,13 @@ async fn joined_span(
     }
     Ok(None)
 }
+
+/// Whether `repair` has made `tide` of lost or later ones, of which `original` was one.
+pub(super) fn stands_for(tide: &tidemark_bucket::format::Tide, original: &TideHeader) -> bool {
+    let header = &tide.header;
+    &*header.gatherer.name == REPAIR_GATHERER
+        && tide.rows.is_some()
+        && header.tide >= original.tide
+        && header.vector.descends_from(&original.vector)
+        && header.lineage.last().is_some_and(|&before| original.descends_from(before))
+}

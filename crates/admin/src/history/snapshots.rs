@@ -69,7 +69,8 @@ pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
     check_new(&manifest, &name)?;
     // The compactor sees a request only at its next listing, so that wait runs beside the read.
     request_turn(places).await?;
-    let (mut saved, mut sent) = (Saved::read(store).await?, Vec::new());
+    let (mut saved, ()) = futures::try_join!(Saved::read(store), Box::pin(check_files(places)))?;
+    let mut sent = Vec::new();
     for _ in 0..MAX_ATTEMPTS {
         manifest = bucket.manifest().await?.value;
         let listed = match manifest.history.pins.iter().any(|pin| sent.contains(pin)) {
@@ -105,6 +106,23 @@ fn check_new(manifest: &Manifest, name: &str) -> Result<()> {
     } else {
         return Ok(());
     }))
+}
+
+/// Fails if a file of the database has no copy left. A snapshot copies none, and could not be read.
+async fn check_files(places: &Places) -> Result<()> {
+    let store = Store::from(places).across_move().await?;
+    let mut manifest = store.manifest().await?;
+    for _ in 0..MAX_ATTEMPTS {
+        if store.has_all_files(&manifest).await? {
+            return Ok(());
+        }
+        let checked = std::mem::replace(&mut manifest, store.manifest().await?);
+        if checked.generation == manifest.generation {
+            let why = "some of the database's files are lost; run `tidemark repair`";
+            return Err(Error::Refused(why.into()));
+        }
+    }
+    Err(TOO_SLOW)
 }
 
 /// Stores a pin of `manifest`, with the later `tides`. Its files have the next epoch, so no sweeper

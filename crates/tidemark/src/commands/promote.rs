@@ -90,13 +90,15 @@ fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
         }
         Promoted::WouldLose(salvage) => {
             bail!(
-                "{}. Nothing has been given up; add --accept-loss to go on without them",
+                "{}. The history and the named snapshots would be dropped too. Nothing has been \
+                 given up; add --accept-loss to go on without them",
                 describe(salvage)
             )
         }
         Promoted::Forced(salvage) => {
             say!("Note that {}.", describe(salvage));
             say!("There is a new database in {place}, with no mirrors and no history.");
+            say!("It has no named snapshots, and its setting `history` is 0.");
             say!("Restart every replica and compactor with --bucket {place}.");
         }
     }

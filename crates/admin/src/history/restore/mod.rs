@@ -22,7 +22,7 @@ use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{TideNo, VersionVector};
 use tidemark_places::Places;
 
-use super::{At, Moment, now_ms};
+use super::{At, Moment, last_shared_tide, now_ms};
 use crate::places::enclosing_place;
 use crate::{Error, Progress, Result};
 
@@ -81,8 +81,13 @@ async fn try_restore(
     if let Some(done) = check_target(target, earlier.as_ref()).await? {
         return Ok(done);
     }
-    // A time may stand for a later, empty tide by now.
-    let again = earlier.as_ref().filter(|_| matches!(at, At::Time(_))).map(|it| At::Tide(it.tide));
+    // A time may stand for a later, empty tide by now. After a repair it may stand for an earlier one.
+    let again = match (&earlier, at) {
+        (Some(plan), At::Time(_)) => {
+            Some(At::Tide(plan.tide.min(Box::pin(last_shared_tide(source, at)).await?)))
+        }
+        _ => None,
+    };
     let moment = Moment::find_in(source, original.clone(), again.as_ref().unwrap_or(at)).await?;
     let mut plan = match earlier {
         Some(plan) => plan,

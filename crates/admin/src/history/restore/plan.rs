@@ -47,7 +47,7 @@ pub async fn begin(
     read(target, original.database, at).await?.ok_or_else(other_restore)
 }
 
-/// Keeps the runs that were folded before, if they lie on the same base as `moment` has.
+/// Keeps the runs that were folded before, if they have the same base and tides as `moment`.
 pub fn continue_from(plan: &mut RestorePlan, original: &Manifest, moment: &Moment) -> Result<()> {
     if plan.tide != moment.tide {
         return Err(other_restore());
@@ -60,7 +60,7 @@ pub fn continue_from(plan: &mut RestorePlan, original: &Manifest, moment: &Momen
         let names = base.files.iter().map(|file| file.name);
         runs.next().is_some_and(|(span, own)| span == base.span && own.eq(names))
     });
-    if !has_same_base {
+    if !has_same_base || moment.may_have_lost(plan.manifest.header.id()) {
         restart(plan, moment);
     }
     Ok(())

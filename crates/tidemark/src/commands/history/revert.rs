@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures::stream;
 use indicatif::HumanCount;
 use tidemark_admin::export::{self, Rows};
-use tidemark_admin::history::{At, changes};
+use tidemark_admin::history::{At, changes, last_shared_tide};
 use tidemark_admin::{Error, Selection};
 use tidemark_bucket::Env;
 use tidemark_bulk::revert::{Action, Difference, History, Options, Report, revert};
@@ -80,7 +80,8 @@ impl Args {
         let Self { table, undelete, delete_new, without_history, apply, .. } = self;
         let (prefix, fields) = (self.prefix.unwrap_or_default(), self.field.into_iter().collect());
         let rows = Selection::new(Some(&table), &prefix)?;
-        let mut version = export::Options { at: Some(self.at), rows, ..export::Options::default() };
+        let mut version =
+            export::Options { at: Some(self.at.clone()), rows, ..export::Options::default() };
         version.temp = self.temp.unwrap_or(version.temp);
         let options =
             Options { table, prefix, fields, undelete, delete_new, without_history, apply };
@@ -94,7 +95,11 @@ impl Args {
             );
             let rows =
                 bar::with_progress(async |bar| Rows::open(&places, &version, bar).await).await?;
-            let (tide, vector) = (rows.tide, rows.vector.clone());
+            let tide = match self.at {
+                At::Snapshot(_) => rows.tide.min(last_shared_tide(&places, &self.at).await?),
+                At::Time(_) | At::Tide(_) => rows.tide,
+            };
+            let vector = rows.vector.clone();
             let history = InBucket { places: &places, rows: &version.rows, tide, vector };
             let earlier = stream::try_unfold(rows, async |mut rows| {
                 Ok(rows.next().await.map_err(unreadable)?.map(|row| (row, rows)))

@@ -1,11 +1,7 @@
-"""`changes` is wrong around a snapshot that was made after a crash of every process.
-
-Promise H4: `changes` lists exactly the writes between two versions. Here `--to SNAPSHOT` lacks a
-saved write that the snapshot has, and `--from SNAPSHOT` lists it as a later change.
+"""`changes` is exact around a snapshot that was made after a crash of every process (H4).
 
 The gatherer dies when its last tide has only its copy, and a write is saved after that. The
 snapshot then holds two tides beyond its own: the undecided one, and one of the ungathered writes.
-`extra_tide` (admin/src/history/ahead.rs) reads only the first.
 
 CONTROL=1 lets the last tide be stored whole.
 """

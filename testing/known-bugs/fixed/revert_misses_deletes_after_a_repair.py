@@ -1,12 +1,7 @@
-"""After `repair` has ended the history before a snapshot's tide, `revert` revives erased rows.
+"""After `repair` has ended the history before a snapshot's tide, `revert` revives no erased row.
 
-Promises B8, H4 and H5: without --undelete a deleted row stays deleted, and `changes --from` lists
-every later write.
-
-The repair gives the numbers of the lost tides out again, but the snapshot keeps its number.
-`changes` and `deleted_since` (admin/src/history/changes.rs) read only the tides after that number,
-and never check that those descend from the snapshot. So they miss all that is written until the new
-tides have reached it.
+Promises B8, H4 and H5. The repair gives the numbers of the lost tides out again, but the snapshot
+keeps its number.
 
 CONTROL=1 loses no tide.
 """

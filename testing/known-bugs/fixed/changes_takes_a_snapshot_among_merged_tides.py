@@ -1,9 +1,4 @@
-"""`changes` is wrong around a snapshot whose tide is among lost ones that `repair` has merged.
-
-Promise H4, and history.md: a version among such tides is refused. `last_tide`
-(admin/src/history/moment.rs) skips that check for a snapshot, whose own rows are still right. But
-`changes` uses only its number. So `--to` lacks a write that the snapshot has, and `--from` lists
-it.
+"""`changes` is exact, or refuses, around a snapshot among tides that `repair` has merged (H4).
 
 CONTROL=1 loses no tide.
 """
