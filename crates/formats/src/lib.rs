@@ -24,6 +24,7 @@ mod objects;
 mod parquet;
 mod records;
 mod sets;
+pub mod sort;
 mod spool;
 mod table;
 #[cfg(test)]

@@ -44,6 +44,11 @@ impl<R: Read> Read for Recorded<R> {
     }
 }
 
+fn write_sized(file: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    file.write_all(&bytes.len().to_ne_bytes())?;
+    file.write_all(bytes)
+}
+
 fn in_temp(error: io::Error) -> io::Error {
     io::Error::other(format!("its copy cannot be kept in the temporary folder: {error}"))
 }
@@ -66,9 +71,12 @@ impl Spool {
     pub fn push(&mut self, row: &RowValue) -> io::Result<&[u8]> {
         self.encoded.clear();
         postcard::to_io(row, &mut self.encoded).expect("a vector takes any bytes");
-        self.file.write_all(&self.encoded.len().to_ne_bytes())?;
-        self.file.write_all(&self.encoded)?;
+        write_sized(&mut self.file, &self.encoded)?;
         Ok(&self.encoded)
+    }
+
+    pub(crate) fn push_encoded(&mut self, row: &[u8]) -> io::Result<()> {
+        write_sized(&mut self.file, row)
     }
 
     /// The rows, in the order in which they came.

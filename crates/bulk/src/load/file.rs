@@ -6,6 +6,7 @@ use std::path::Path;
 use tidemark_client::RowId;
 use tidemark_crdt::{Change, RowValue, Text};
 use tidemark_formats::Spool;
+use tidemark_formats::sort::{rank, sorted};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::Loaded;
@@ -40,8 +41,12 @@ pub fn check(
     let (mut counts, mut digest, mut keys) = (Loaded::default(), Xxh3::new(), Vec::new());
     let mut tables = BTreeMap::<Text, [Text; 2]>::new();
     let mut copy = Spool::new(temp).map_err(Error::Temp)?;
+    let (mut last, mut is_sorted, mut has_counters) = (None, true, false);
     for row in rows {
-        let (line, row) = row?;
+        let (line, mut row) = row?;
+        row.sets.values_mut().for_each(|members| members.sort_unstable());
+        is_sorted &= last.replace(rank(&row)) < last;
+        has_counters |= !row.counters.is_empty();
         let key = xxh3_128([&row.table, "/", &row.key].concat().as_bytes());
         keys.push(key << LINE_BITS | u128::from(line));
         if row.counters.values().any(|count| i64::try_from(*count).is_err()) {
@@ -73,12 +78,22 @@ pub fn check(
     keys.sort_unstable();
     let twice = keys.windows(2).filter(|pair| pair[0] >> LINE_BITS == pair[1] >> LINE_BITS);
     let line = |key: u128| key as u64 % (1 << LINE_BITS);
-    match twice.map(|pair| (line(pair[1]), line(pair[0]))).min() {
-        Some((second, first)) => {
-            Err(Error::Input(format!("lines {first} and {second} have the same key").into()))
-        }
-        None => Ok(Checked { rows: copy, digest: digest.digest128(), counts, bounds }),
+    if let Some((second, first)) = twice.map(|pair| (line(pair[1]), line(pair[0]))).min() {
+        return Err(Error::Input(format!("lines {first} and {second} have the same key").into()));
     }
+    let (rows, digest) = match has_counters && !is_sorted {
+        true => in_order(copy, temp).map_err(Error::Temp)?,
+        false => (copy, digest.digest128()),
+    };
+    Ok(Checked { rows, digest, counts, bounds })
+}
+
+/// The sorted `rows` and their digest. An increment's key has that digest and the number of its write,
+/// so neither may depend on the order of the file.
+fn in_order(rows: Spool, temp: &Path) -> std::io::Result<(Spool, u128)> {
+    let mut digest = Xxh3::new();
+    let rows = sorted(rows, temp, |encoded| digest.update(encoded))?;
+    Ok((rows, digest.digest128()))
 }
 
 /// The same rows always give the same writes. Only a row that fills a write by itself is split.

@@ -1,9 +1,4 @@
-"""`load --add SECOND` adds the same rows twice if the second run gets them in another order.
-
-files.md: "If the same rows are loaded again within the database's `remember`, each counter counts
-once", and the same SECOND finishes a run. But the writes' keys hold a digest of the rows in their
-order (`check`, bulk/src/load/file.rs). So the output of a query without ORDER BY is another file
-each time, and nothing notices that SECOND has been used for these rows already.
+"""`load --add SECOND` counts the same rows once, in whatever order each run gets them.
 
 CONTROL=1 keeps the order.
 """
