@@ -27,6 +27,8 @@ pub(crate) struct Csv {
 struct Columns {
     names: Vec<String>,
     types: Vec<Type>,
+    /// For each column of sets, what has been between the members so far.
+    separators: Vec<Option<char>>,
     layout: Layout,
     /// Whether the spaces around a cell without quotes are no part of it.
     is_padded: bool,
@@ -119,7 +121,8 @@ impl Survey {
             }
             types.push(kind);
         }
-        Ok(Columns { names: header.names.clone(), types, layout, is_padded })
+        let separators = vec![None; types.len()];
+        Ok(Columns { names: header.names.clone(), types, separators, layout, is_padded })
     }
 }
 
@@ -130,7 +133,7 @@ impl Source for Csv {
 }
 
 impl Columns {
-    fn row(&self, record: &Record<'_>, order: &[usize]) -> Result<String, String> {
+    fn row(&mut self, record: &Record<'_>, order: &[usize]) -> Result<String, String> {
         let mut fields = Vec::with_capacity(order.len());
         for (cell, &column) in record.cells.iter().zip(order) {
             let (name, kind, trimmed) = (&self.names[column], self.types[column], cell.text.trim());
@@ -153,7 +156,9 @@ impl Columns {
                          `{text:.50}`"
                     ));
                 }
-                Type::Set => members(trimmed).map_err(|why| format!("`{name}` {why}"))?.into(),
+                Type::Set => members(trimmed, &mut self.separators[column])
+                    .map_err(|why| format!("`{name}` {why}"))?
+                    .into(),
             };
             fields.push(Field { name: name.into(), json, is_set: false });
         }

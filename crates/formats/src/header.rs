@@ -89,13 +89,18 @@ impl Header {
         }
     }
 
-    /// What the user should know of the names that lost more than their case and their spaces.
+    /// What the user should know of the titles, and of the names that lost more than their case and their spaces.
     pub fn notes(&self) -> impl Iterator<Item = String> {
         let is_changed = |(cell, name): &(&String, &String)| {
             !Vec::from_iter(cell.split_whitespace()).join("_").eq_ignore_ascii_case(name)
         };
         let changed = self.cells.iter().zip(&self.names).filter(is_changed);
-        changed.map(|(cell, name)| format!("The column `{cell}` is the field `{name}`."))
+        let titles = self.titles.iter().filter_map(|it| it.iter().find(|cell| !cell.is_empty()));
+        titles
+            .map(|it| format!("The line with `{it:.40}` is above the header, and is left out."))
+            .chain(
+                changed.map(|(cell, name)| format!("The column `{cell}` is the field `{name}`.")),
+            )
     }
 }
 

@@ -15,6 +15,7 @@ pub struct Layout {
     pub(crate) key: Vec<String>,
     counters: Vec<String>,
     sets: Vec<String>,
+    pub(crate) trusts_quotes: bool,
 }
 
 /// One named value of a record.
@@ -40,7 +41,7 @@ impl Layout {
         };
         let [key, counters, sets] =
             [key, counters, sets].map(|it| it.into_iter().map(as_field).collect());
-        let layout = Self { table, key, counters, sets };
+        let layout = Self { table, key, counters, sets, trusts_quotes: false };
         for (index, name) in layout.named().enumerate() {
             check_name("field", name)?;
             if layout.named().take(index).any(|earlier| earlier == name) {
@@ -48,6 +49,12 @@ impl Layout {
             }
         }
         Ok(layout)
+    }
+
+    /// Whether a quoted cell of a CSV file is one value even if its lines look like rows.
+    #[must_use]
+    pub fn trusting_quotes(self, trusts_quotes: bool) -> Self {
+        Self { trusts_quotes, ..self }
     }
 
     pub(crate) fn named(&self) -> impl Iterator<Item = &str> {

@@ -9,6 +9,8 @@ use crate::{Notes, bad_line};
 
 /// A longer whole number is an id, which many readers of JSON would round.
 const MAX_WHOLE_DIGITS: usize = 15;
+/// The room around a number for its sign and a unit, such as ` EUR`.
+const MAX_UNIT_BYTES: usize = 6;
 const MAX_QUOTED_CHARS: usize = 40;
 
 /// What separates a number's fraction.
@@ -54,6 +56,25 @@ pub(crate) fn may_have_thousands_point(cell: &str) -> bool {
         && fraction.bytes().all(|it| it.is_ascii_digit())
 }
 
+/// Whether `cell` is a number as it is written where a point separates thousands: `6,5`, `1.234,50 €`
+/// or `1.234.567`.
+fn is_of_comma_notation(cell: &str) -> bool {
+    let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
+    let is_part = |it: char| it.is_ascii_digit() || it.is_whitespace() || ".,'".contains(it);
+    if cell.len() - number.len() > MAX_UNIT_BYTES || !number.chars().all(is_part) {
+        return false;
+    }
+    match number.split_once(',') {
+        Some((whole, fraction)) => {
+            fraction.bytes().all(|it| it.is_ascii_digit())
+                && (fraction.len() != 3 || whole.len() > 3 || whole == "0")
+        }
+        None => number.rsplit_once('.').is_some_and(|(thousands, last)| {
+            last.len() == 3 && may_have_thousands_point(thousands)
+        }),
+    }
+}
+
 /// What the cells of one column have shown. Each example is a cell with its line.
 #[derive(Clone, Default)]
 pub(crate) struct Evidence {
@@ -63,6 +84,8 @@ pub(crate) struct Evidence {
     /// A mark before three digits may also separate thousands, and so shows nothing.
     has_sure_comma: bool,
     has_sure_point: bool,
+    /// Whatever the other cells have.
+    has_comma_notation: bool,
     unsure_point: Option<(u64, String)>,
 }
 
@@ -77,7 +100,7 @@ pub(crate) struct FileEvidence {
 
 impl FileEvidence {
     pub fn of<'a>(columns: impl Iterator<Item = &'a Evidence> + Clone, delimiter: u8) -> Self {
-        let has_comma = columns.clone().any(Evidence::has_decimal_commas);
+        let has_comma = columns.clone().any(|it| it.has_comma_notation || it.has_decimal_commas());
         let has_point =
             columns.into_iter().any(|it| it.not_with_point.is_none() && it.has_sure_point);
         Self {
@@ -101,6 +124,7 @@ impl Evidence {
             }
         }
         let cell = cell.trim();
+        self.has_comma_notation |= is_of_comma_notation(cell);
         self.has_sure_comma |=
             cell.split_once(',').is_some_and(|(_, fraction)| fraction.len() != 3);
         if may_have_thousands_point(cell) {

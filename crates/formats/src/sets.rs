@@ -9,8 +9,9 @@ const QUOTES: [char; 2] = ['"', '\''];
 /// The JSON array for a trimmed `cell`, which is one already or else a plain list.
 ///
 /// Other programs put brackets around a list, and quotes around its members. Those could also belong to
-/// the members, so such a cell is refused.
-pub(crate) fn members(cell: &str) -> Result<String, String> {
+/// the members, so such a cell is refused. So is a second kind of `separator` in a column, since either
+/// kind may be part of a member, as in `Smith, John; Doe, Jane`.
+pub(crate) fn members(cell: &str, separator: &mut Option<char>) -> Result<String, String> {
     if cell.starts_with('[') {
         let array: &RawValue = serde_json::from_str(cell).map_err(|_| "is no JSON array")?;
         return Ok(array.get().replace(['\r', '\n'], " "));
@@ -33,6 +34,15 @@ pub(crate) fn members(cell: &str) -> Result<String, String> {
             "has `{cell:.50}`, whose brackets or quotes may or may not belong to the members; write \
              the set as a JSON array, or as a plain list such as `a,b`"
         ));
+    }
+    for found in cell.chars().filter(|it| SEPARATORS.contains(it)) {
+        let first = *separator.get_or_insert(found);
+        if found != first {
+            return Err(format!(
+                "has `{cell:.50}`, and both {first:?} and {found:?} in its column, so either may \
+                 belong to a member; use one of them, or write the sets as JSON arrays"
+            ));
+        }
     }
     Ok(serde_json::to_string(&members).expect("any texts are a JSON array"))
 }

@@ -53,6 +53,13 @@ impl<R: BufRead> Table<R> {
 impl Columns {
     fn is_row(&mut self, record: &Record<'_>) -> Result<bool, String> {
         self.check_line_breaks(record)?;
+        if record.line < self.header.line && self.may_be_row(record) {
+            return Err(format!(
+                "it may be a row, but the header is only on line {}, which is the first to name \
+                 `{}`; put the header first, or remove this line if it is a title",
+                self.header.line, self.layout.key[0]
+            ));
+        }
         let is_title = |title: &Vec<String>| {
             record.cells.iter().map(|cell| cell.text.trim()).eq(title.iter().map(String::as_str))
         };
@@ -69,6 +76,16 @@ impl Columns {
             *known = Some(known.unwrap_or(true) && is_numeric(cell.text));
         }
         Ok(true)
+    }
+
+    /// Whether `record` has a row's cells, and more in them than one text, which may have commas.
+    fn may_be_row(&self, record: &Record<'_>) -> bool {
+        let Some(last) = record.cells.get(self.order.len() - 1) else { return false };
+        let filled = Vec::from_iter(record.filled_cells());
+        let is_one_text = !self.header.is_padded
+            && !last.follows_space
+            && filled.iter().skip(1).all(|(_, cell)| cell.follows_space);
+        filled.len() >= self.order.len() || filled.len() > 1 && !is_one_text
     }
 
     /// Returns whether `record` repeats the header, in any order and spelling.
@@ -170,31 +187,43 @@ impl Columns {
     /// Fails if a cell of several lines may be several rows. A stray quote makes such a cell, if a later
     /// one ends with a quote, as `5"` does.
     fn check_line_breaks(&self, record: &Record<'_>) -> Result<(), String> {
+        if self.layout.trusts_quotes {
+            return Ok(());
+        }
         let mut long = record.filled_cells().filter(|it| it.1.text.contains(LINE_ENDS));
         match long.find(|&(index, _)| self.may_hold_rows(record, index)) {
             Some((index, _)) => Err(format!(
                 "the quote of cell {} is closed only on a later line, and its lines may be rows; \
-                 close it, or if that is one value, give the file as JSON Lines",
+                 close it, or if that is one value, add --multiline",
                 index + 1
             )),
             None => Ok(()),
         }
     }
 
-    /// Whether any two lines would have enough cells for a row, if the cell `index` had no quotes.
+    /// Whether the lines would be rows if the cell `index` had no quotes.
     fn may_hold_rows(&self, record: &Record<'_>, index: usize) -> bool {
-        let (text, delimiter) = (record.cells[index].text, char::from(self.header.delimiter));
-        let mut cells = Vec::from_iter(text.split(LINE_ENDS).map(|it| it.split(delimiter).count()));
-        cells[0] += index;
-        *cells.last_mut().expect("there is a line") += record.cells.len() - index - 1;
+        let (delimiter, columns) = (char::from(self.header.delimiter), self.order.len());
         // In ordinary text, a space or a line end follows a comma. Rows show a delimiter that has neither
         // before the closing quote, unless they are padded or that is in their first cell.
         let is_padded = self.header.is_padded || record.is_padded() == Some(true);
-        let is_text = text.split(delimiter).skip(1).all(|rest| {
-            !is_padded && (rest.starts_with(' ') || index > 0 && rest.starts_with(LINE_ENDS))
-        });
-        let columns = self.order.len();
-        columns == 1 || !is_text && cells.iter().filter(|&&it| it >= columns).count() > 1
+        let is_text =
+            |rest: &str| !is_padded && (rest.starts_with(' ') || index > 0 && rest.is_empty());
+        let lines = Vec::from_iter(record.cells[index].text.split(LINE_ENDS));
+        let (mut rows, mut full_lines, mut is_full) = (0, 0, false);
+        for (number, line) in lines.iter().enumerate() {
+            let is_last = number + 1 == lines.len();
+            let before = record.cells[..index].iter().filter(|_| number == 0).map(|it| it.text);
+            let after = record.cells[index + 1..].iter().filter(|_| is_last).map(|it| it.text);
+            let mut cells = before.chain(line.split(delimiter)).chain(after);
+            is_full = cells.nth(columns - 1).is_some();
+            full_lines += usize::from(is_full);
+            let is_prose = line.split(delimiter).skip(1).all(is_text)
+                && !(is_last && line.ends_with(delimiter));
+            rows += usize::from(is_full && !is_prose && cells.all(|it| it.trim().is_empty()));
+        }
+        // The quote that closes a stray one is in a row.
+        columns == 1 || rows > 1 || rows == 1 && is_full && full_lines > 1
     }
 }
 

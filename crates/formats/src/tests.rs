@@ -195,6 +195,64 @@ fn a_set_in_another_programs_notation_is_refused() {
 }
 
 #[test]
+fn a_column_of_sets_has_one_kind_of_separator() {
+    let format = Format::Csv(layout(&["id"], &[], &["a", "b"]));
+    for (text, line) in [("1,\"Doe, Jo; Al\",\n", 2), ("1,x|y,\n2,\"Doe, Jo\",\n", 3)] {
+        let said = convert(format!("id,a,b\n{text}"), &format).expect_err(text);
+        assert!(said.starts_with(&format!("line {line}: `a` has `Doe, Jo")), "{said}");
+    }
+    let rows = rows("id,a,b\n1,x;y,x|y\n2,\"[1,2]\",z\n", &format);
+    assert_eq!(rows[0]["sets"], json!({"a": ["x", "y"], "b": ["x", "y"]}));
+}
+
+#[test]
+fn a_line_above_the_header_is_refused_if_it_may_be_a_row_and_else_noted() {
+    for text in [
+        "ams,booked,5\nid,a,b\n",
+        "ams,,5\nid,a,b\n",
+        "ams, booked, 5\nid,a,b\n",
+        "ams, booked, \nid,a,b\n",
+        "ams\nid\nlon\n",
+        "code,country\nFR,France\nID,Indonesia\nIT,Italy\n",
+    ] {
+        let said = convert(text, &csv()).expect_err(text);
+        assert!(said.starts_with("line 1: it may be a row, but the header"), "{said}");
+    }
+    let said = notes("Stock,,\n\nid,a,b\n1,2,3\n", &csv());
+    assert_eq!(said, "The line with `Stock` is above the header, and is left out.");
+}
+
+#[test]
+fn one_number_with_a_decimal_comma_puts_the_points_of_its_file_in_doubt() {
+    let file = |price| format!("id|kg|price\na|1.250|{price}\nb|980|n/a\n");
+    for price in ["1.234,50", "12,50", "-1 234,5", "12,50 €", "1.234,500", "0,500", "1.234.567"] {
+        let said = convert(file(price), &csv()).expect_err(price);
+        assert!(said.starts_with("line 2: the point of `1.250`"), "{said}");
+    }
+    for price in ["1,234.50", "1,234", "1,2,3", "3, 4", "10.100.200.250", "see parts 1,2"] {
+        assert_eq!(rows(file(price), &csv())[0]["registers"]["kg"], 1.25, "{price}");
+    }
+}
+
+#[test]
+fn an_ordinary_value_of_several_lines_is_taken_and_any_other_on_request() {
+    let value_of = |value: &str, format: &Format| {
+        rows(format!("id,a\n1,\"{value}\"\n"), format)[0]["registers"]["a"].clone()
+    };
+    for value in [
+        "Jo Smith\n12 High St,Flat 2\nLondon",
+        "Paid 1,200 today\nthanks, Al",
+        "12 High St,Flat 2\nLondon, UK",
+        "Sizes:\n1,2,3",
+    ] {
+        assert_eq!(value_of(value, &csv()), value);
+    }
+    let trusting = Format::Csv(layout(&["id"], &[], &[]).trusting_quotes(true));
+    assert!(convert("id,a\n1,\"x\n2,y\"\n", &csv()).unwrap_err().ends_with("--multiline"));
+    assert_eq!(value_of("x\n2,y", &trusting), "x\n2,y");
+}
+
+#[test]
 fn the_last_cell_of_a_column_decides_its_type_as_the_first_does() {
     let filler = String::from_iter((0..20_000).map(|it| format!("{it};{:60};;7\n", "x")));
     let text = format!("id;a;kg;zip\n{filler}S1;x;6,5;02134\n");

@@ -41,6 +41,12 @@ pub struct FileFlags {
     /// A column that is a set. It may be repeated
     #[arg(long, env = "TIDEMARK_SET", value_name = "FIELD", requires = "table")]
     set: Vec<String>,
+
+    /// Take a quoted cell of a CSV file for one value, even if its lines look like rows
+    // It lets such a file in, which has no figure. Off because a stray quote then swallows rows. Turn it
+    // on for a file that a program has written. See journal/bugs/csv_values_of_several_lines_are_refused.md.
+    #[arg(long, env = "TIDEMARK_MULTILINE", requires = "table")]
+    multiline: bool,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -69,7 +75,7 @@ impl FileFlags {
         Ok(match (self.format, self.table.clone().map(layout).transpose()?) {
             (FormatName::Jsonl, None) => Format::Rows,
             (FormatName::Jsonl, Some(layout)) => Format::Objects(layout),
-            (FormatName::Csv, Some(layout)) => Format::Csv(layout),
+            (FormatName::Csv, Some(layout)) => Format::Csv(layout.trusting_quotes(self.multiline)),
             (FormatName::Dynamodb, Some(layout)) => Format::DynamoDb(layout),
             (_, None) => bail!("this format needs --table, and --key with the key's column"),
         })

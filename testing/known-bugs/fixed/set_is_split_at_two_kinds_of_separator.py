@@ -1,8 +1,4 @@
-"""A set's cell with two kinds of separator is split at both, without a word.
-
-Promise F5. `Smith, John; Doe, Jane` is how mail programs and spreadsheets list two names. It
-becomes four members (`members`, formats/src/sets.rs), although other cells that can be read in two
-ways are refused.
+"""The set `Smith, John; Doe, Jane` does not become four members (F5).
 
 CONTROL=1 imports the cell as a JSON array.
 """
