@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Error as BucketError;
-use tidemark_bucket::format::{Manifest, PlaceList};
-use tidemark_places::Places;
+use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
+use tidemark_places::{ANSWER_TIMEOUT, Places};
 use tokio::time::{Instant, sleep};
 
 use super::copy::{copy_files, copy_seals, reach};
@@ -23,12 +23,7 @@ pub(super) async fn end_move(places: &Places, progress: &dyn Progress) -> Result
     let old = list.leaving.as_deref().unwrap_or(list);
     copy_files(places, &covering, old, &list.quorum, progress).await?;
 
-    // Only a compactor has published a snapshot of the new term so far.
-    let reached = reach(places, &list.quorum).await;
-    let is_new = |it: &Arc<Manifest>| it.header.placement.version == list.version;
-    let is_used =
-        |place| reached.iter().any(|it| it.place == place && it.manifest.iter().any(is_new));
-    let unused = list.quorum.iter().find(|&it| !is_used(it));
+    let unused = find_unused(places, list).await;
 
     if let Some(quorum) = places.leaving().as_ref().and_then(Places::quorum) {
         if quorum.version() >= list.version {
@@ -43,6 +38,22 @@ pub(super) async fn end_move(places: &Places, progress: &dyn Progress) -> Result
     match unused {
         Some(place) => Err(Error::PlaceUnused { place: place.clone() }),
         None => Ok(ended.places.clone()),
+    }
+}
+
+/// A place of `list` without a snapshot of the new term, which only a compactor has published so far.
+/// That counts once two places have it, so it may still be on its way to the third.
+async fn find_unused<'a>(places: &Places, list: &'a PlaceList) -> Option<&'a PlaceInfo> {
+    let deadline = Instant::now() + ANSWER_TIMEOUT;
+    loop {
+        let reached = reach(places, &list.quorum).await;
+        let is_new = |it: &Arc<Manifest>| it.header.placement.version == list.version;
+        let is_used =
+            |place| reached.iter().any(|it| it.place == place && it.manifest.iter().any(is_new));
+        match list.quorum.iter().find(|&it| !is_used(it)) {
+            Some(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            unused => return unused,
+        }
     }
 }
 
