@@ -2,7 +2,8 @@
 //!
 //! A gatherer shows that it is working by overwriting a *heartbeat* object:
 //!
-//! - while the bytes of a tide are moving, for as long as the upload should need;
+//! - while the bytes of a tide are moving. Once the upload has had the time that it should need,
+//!   they are marked *slow*, and a standby that finds its own uploads fast ignores them;
 //! - from another thread while it is stalled in its own computation, after a false takeover.
 //!
 //! In a quorum both go to every place, and a standby reads them in the nearest.
@@ -13,26 +14,35 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{Shared, join_all};
 use tidemark_bucket::format::{Signal, TideId};
 use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, UploadWatch};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, Task, UploadWatch};
 use tidemark_crdt::TideNo;
 use tidemark_places::Places;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::detector::{FalseTakeovers, Liveness, Silence};
+use crate::standby::can_upload;
 
 /// The time between two heartbeats, and between a compactor's reads of them.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The bytes a second that a gatherer is expected to store, at the least.
 const MIN_UPLOAD_RATE: f64 = 500_000.0;
+/// Set in a heartbeat if the upload is slower than that.
+const SLOW_MARK: u32 = 1 << 31;
+/// A standby finds out with this many bytes whether it would be as slow.
+const REHEARSED_UPLOAD: usize = 1 << 20;
+const SLOW_START_ROUND_TRIPS: u32 = 6;
 /// A standby may claim this long for a takeover, besides its uploads. With 1,000 logs one took 5 s.
 const TAKEOVER_TIME: Duration = Duration::from_secs(3);
 
 /// An upload may show no progress for twice as long as the last large one did, within these limits.
 const QUIET_TIME: RangeInclusive<Duration> = Duration::from_millis(600)..=Duration::from_secs(2);
+/// A slow link may need this long for the bytes that the system has buffered.
+const SLOW_QUIET_TIME: Duration = Duration::from_secs(10);
 /// The store gets further time to take in an upload, at this many bytes a second.
 const STORE_RATE: f64 = 20_000_000.0;
 
@@ -78,7 +88,23 @@ pub(crate) async fn send_upload_heartbeats(
             return;
         }
         next = Instant::now() + HEARTBEAT_INTERVAL;
-        send_heartbeat(&places, tide, silent_since).await;
+        send_heartbeat(&places, tide, silent_since, 0).await;
+    }
+}
+
+/// As [`send_upload_heartbeats`], after the allowance: stores slow heartbeats while bytes move.
+pub(crate) async fn send_slow_heartbeats(
+    places: Places,
+    tide: TideId,
+    silent_since: Instant,
+    upload: UploadWatch,
+) {
+    loop {
+        let next = Instant::now() + HEARTBEAT_INTERVAL;
+        if upload.moved_at().is_some_and(|at| at.elapsed() < SLOW_QUIET_TIME) {
+            send_heartbeat(&places, tide, silent_since, SLOW_MARK).await;
+        }
+        sleep_until(next).await;
     }
 }
 
@@ -108,17 +134,17 @@ pub(crate) async fn send_stall_heartbeats(
         sleep(HEARTBEAT_INTERVAL).await;
         let LoopStatus { due, last_stored, slots } = status.borrow().clone();
         if due.elapsed() > HEARTBEAT_INTERVAL && last_stored.elapsed() < allowance {
-            let send = |tide| send_heartbeat(&places, TideId { term, tide }, last_stored);
+            let send = |tide| send_heartbeat(&places, TideId { term, tide }, last_stored, 0);
             join_all(slots.map(send)).await;
         }
     }
 }
 
-/// A heartbeat holds the time since `silent_since`, when the previous tide was stored.
-async fn send_heartbeat(places: &Places, tide: TideId, silent_since: Instant) {
+/// A heartbeat holds the time since `silent_since`, when the previous tide was stored, and a `mark`.
+async fn send_heartbeat(places: &Places, tide: TideId, silent_since: Instant, mark: u32) {
     let key = ObjectKey::Heartbeat(tide.tide, tide.term);
-    let silent_ms = silent_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
-    places.put_signal(key, Signal(silent_ms).encode(key)).await.ok();
+    let silent_ms = silent_since.elapsed().as_millis().min((!SLOW_MARK).into()) as u32;
+    places.put_signal(key, Signal(silent_ms | mark).encode(key)).await.ok();
 }
 
 /// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
@@ -146,6 +172,8 @@ pub(crate) struct SignalReader<'a> {
     keys: [ObjectKey; 2],
     poll_interval: Duration,
     pub liveness: Liveness<'a>,
+    /// Whether this process uploads fast. It begins to find out at the first slow heartbeat.
+    is_fast: Option<Shared<Task<bool>>>,
 }
 
 impl<'a> SignalReader<'a> {
@@ -154,7 +182,7 @@ impl<'a> SignalReader<'a> {
             ObjectKey::Heartbeat(silence.at.header.tide + 1, silence.at.term),
             ObjectKey::FalseTakeovers(silence.at.header.caught_up),
         ];
-        Self { bucket, keys, poll_interval, liveness: Liveness::new(silence) }
+        Self { bucket, keys, poll_interval, liveness: Liveness::new(silence), is_fast: None }
     }
 
     /// When to take over, according to the signals that have been read so far.
@@ -207,8 +235,21 @@ impl<'a> SignalReader<'a> {
         if let Ok(Some(count)) = count {
             self.liveness.false_takeovers = FalseTakeovers::decode(count);
         }
-        if let Ok(Some(silent_ms)) = heartbeat {
-            self.liveness.on_heartbeat(silent_ms, Instant::now());
+        if let Ok(Some(heartbeat)) = heartbeat
+            && (heartbeat & SLOW_MARK == 0 || !self.is_known_to_be_fast())
+        {
+            self.liveness.on_heartbeat(heartbeat & !SLOW_MARK, Instant::now());
         }
+    }
+
+    fn is_known_to_be_fast(&mut self) -> bool {
+        // A tide is uploaded at least twice.
+        let limit = Duration::from_secs_f64(REHEARSED_UPLOAD as f64 / (2.0 * MIN_UPLOAD_RATE))
+            + SLOW_START_ROUND_TRIPS * self.bucket.min_rtt();
+        let start = || {
+            let rehearsal = can_upload(self.bucket.clone(), REHEARSED_UPLOAD, limit);
+            self.bucket.env().spawn(rehearsal).shared()
+        };
+        self.is_fast.get_or_insert_with(start).clone().now_or_never() == Some(true)
     }
 }

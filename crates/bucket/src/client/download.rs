@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Revision;
 use super::class::RequestClass;
+use super::shared_body::SharedBodies;
 use crate::timing::SLOW_READ;
 use crate::{Bucket, Result, Versioned};
 
@@ -55,6 +56,7 @@ impl DownloadWatch {
 pub(super) struct Downloads {
     received: AtomicU64,
     running: AtomicUsize,
+    pub shared: SharedBodies,
 }
 
 /// The progress of one body, which counts as running while this exists.

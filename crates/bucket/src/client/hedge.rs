@@ -7,7 +7,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -35,6 +35,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A larger request is limited by bandwidth, so it is hedged only if it [stalls](super::upload).
 const MAX_HEDGED_SIZE: usize = 1 << 20;
+/// Even a slow link carries all attempts of a request of this size in time.
+const MAX_TINY_SIZE: usize = 64 << 10;
 /// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.
 const HEDGED_BYTES_PER_MS: usize = 10_000;
 /// The time allowed for each megabyte doubles this many times at most, while uploads time out.
@@ -45,6 +47,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 struct SmallWrites {
     answered: Option<Instant>,
     timed_out: Option<Instant>,
+    /// When the last answered write of up to [`MAX_TINY_SIZE`] was sent.
+    tiny_sent: Option<Instant>,
 }
 
 impl SmallWrites {
@@ -61,8 +65,6 @@ pub(super) struct Sender {
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
     small_writes: Mutex<SmallWrites>,
-    /// The sizes of the large uploads in progress, together.
-    pub uploading: AtomicUsize,
     pub downloads: Downloads,
     pub credentials: Arc<CredentialFlags>,
     retries_while_throttled: AtomicBool,
@@ -78,7 +80,6 @@ impl Sender {
             monitor: Mutex::new(Monitor::new()),
             timeout_doublings: 0.into(),
             small_writes: Mutex::default(),
-            uploading: 0.into(),
             downloads: Downloads::default(),
             credentials: Arc::default(),
             retries_while_throttled: false.into(),
@@ -162,10 +163,23 @@ impl Sender {
         if self.is_local() {
             return attempt().await;
         }
-        if size > MAX_HEDGED_SIZE {
-            let timed = || self.upload(size, Box::pin(attempt()));
-            return self.retry(class, || Box::pin(self.race_upload(class, size, timed))).await;
+        if size <= MAX_HEDGED_SIZE
+            && let Some(result) = self.send_small(class, size, &attempt).await
+        {
+            return result;
         }
+        let timed = || self.upload(size, Box::pin(attempt()));
+        self.retry(class, || Box::pin(self.race_upload(class, size, timed))).await
+    }
+
+    /// Hedges by time. Returns `None` if the request turns out to be large for this link, so that its
+    /// attempts only slow each other.
+    async fn send_small<T, F: Future<Output = Result<T>>>(
+        &self,
+        class: RequestClass,
+        size: usize,
+        attempt: impl Fn() -> F,
+    ) -> Option<Result<T>> {
         let began = Instant::now();
         let timed = || async {
             let sent = Instant::now();
@@ -201,6 +215,9 @@ impl Sender {
                 result = newer => result,
                 result = older => result,
                 () = sleep_until(next) => {
+                    if slow_rounds >= 2 && failures == 0 && self.is_held_up_by_size(size, began) {
+                        return None;
+                    }
                     if original.is_terminated() {
                         original.set(timed().fuse());
                     } else if self.take_hedge(class, began) {
@@ -213,12 +230,12 @@ impl Sender {
                     continue;
                 }
             };
-            let Err(error @ Error::Unreachable(_)) = &result else { return result };
+            let Err(error @ Error::Unreachable(_)) = &result else { return Some(result) };
             failures += 1;
             let pause = self.backoff(class, error, failures);
             let has_time = began.elapsed() < REQUEST_TIMEOUT || self.keeps_retrying(error);
             let Some(pause) = pause.filter(|_| has_time) else {
-                return result;
+                return Some(result);
             };
             if original.is_terminated() && hedges.iter().all(FusedFuture::is_terminated) {
                 sleep(pause).await;
@@ -226,6 +243,12 @@ impl Sender {
                 next = Instant::now() + delay;
             }
         }
+    }
+
+    /// Whether a tiny write has overtaken an upload of `size` bytes that `began` long before it.
+    fn is_held_up_by_size(&self, size: usize, began: Instant) -> bool {
+        size > MAX_TINY_SIZE
+            && self.small_writes.lock().tiny_sent > Some(began + SILENCE_TIMEOUT / 2)
     }
 
     /// Whether a request that was first sent at `began` may be hedged now. If so, that is counted.
@@ -284,10 +307,11 @@ impl Sender {
         let doublings = self.timeout_doublings.load(Ordering::Relaxed);
         let (began, allowed) = (Instant::now(), size << doublings);
         let mut result = self.with_timeout(allowed, &mut request).await;
-        // An upload that is still moving also gets the time of those that share its link.
-        let others = self.uploading.load(Ordering::Relaxed).saturating_sub(size);
-        if result.is_err() && others > 0 && size > MAX_HEDGED_SIZE && is_moving() {
-            result = self.with_timeout(others << doublings, request).await;
+        // Another attempt would have to send again what this one has moved.
+        let limit = timeout_for(size << MAX_TIMEOUT_DOUBLINGS);
+        while result.is_err() && is_moving() && (REQUEST_TIMEOUT..limit).contains(&began.elapsed())
+        {
+            result = self.with_timeout(0, &mut request).await;
         }
         if size > MAX_HEDGED_SIZE / 4 {
             let doublings = match result {
@@ -298,8 +322,9 @@ impl Sender {
             };
             self.timeout_doublings.store(doublings, Ordering::Relaxed);
         } else if size > 0 {
-            let SmallWrites { answered, timed_out } = &mut *self.small_writes.lock();
+            let SmallWrites { answered, timed_out, tiny_sent } = &mut *self.small_writes.lock();
             *(if result.is_ok() { answered } else { timed_out }) = Some(Instant::now());
+            *tiny_sent = (result.is_ok() && size <= MAX_TINY_SIZE).then_some(began).max(*tiny_sent);
         }
         result?
     }

@@ -54,6 +54,7 @@ mod race;
 mod read;
 mod repeated_date;
 mod scratch;
+mod shared_body;
 mod signer;
 mod throttling;
 mod twins;

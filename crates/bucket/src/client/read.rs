@@ -140,7 +140,11 @@ impl Bucket {
             self.require_date()?;
             match answer {
                 Ok(answer) if !accepts(answer.meta.size) => Ok(Ok(Fetched::Rejected)),
-                Ok(answer) => Ok(self.download(class, answer, ask).await),
+                Ok(answer) => {
+                    let id = (answer.meta.clone(), answer.range.clone());
+                    let bodies = &self.shared.sender.downloads.shared;
+                    Ok(bodies.receive(id, self.download(class, answer, ask)).await)
+                }
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),
             }
         };

@@ -5,7 +5,6 @@
 //! its timeout, since its bytes may still be moving in a buffer that this process cannot see.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -62,24 +61,8 @@ pub fn note_upload_progress() {
 /// Whether bytes of the attempt that is being polled have moved recently.
 pub(super) fn is_moving() -> bool {
     MOVED
-        .try_with(|moved| moved.lock().is_some_and(|at| at.elapsed() < STALL_TIME))
+        .try_with(|moved| moved.lock().is_some_and(|at| at.elapsed() < MAX_STALL_TIME))
         .unwrap_or(false)
-}
-
-/// Adds an upload's size to a total, for as long as this exists.
-struct Counted<'a>(&'a AtomicUsize, usize);
-
-impl<'a> Counted<'a> {
-    fn new(total: &'a AtomicUsize, size: usize) -> Self {
-        total.fetch_add(size, Ordering::Relaxed);
-        Self(total, size)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Ordering::Relaxed);
-    }
 }
 
 struct Progress {
@@ -113,7 +96,6 @@ impl Sender {
         size: usize,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        let _counted = Counted::new(&self.uploading, size);
         let start = || {
             let progress = Progress { began: Instant::now(), moved: Arc::default() };
             (Box::pin(MOVED.scope(progress.moved.clone(), attempt())).fuse(), progress)
@@ -159,7 +141,7 @@ impl Sender {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::{AtomicU32, Ordering};
 
     use tokio::time::sleep;
 

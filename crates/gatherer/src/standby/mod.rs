@@ -32,6 +32,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
 
+pub(crate) use self::rehearsal::can_upload;
 use self::wait::Watch;
 use crate::Config;
 use crate::clock::{OwnClocks, SteadyTime};

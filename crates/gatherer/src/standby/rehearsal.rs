@@ -1,5 +1,7 @@
 //! A standby's checks of its own requests, before it takes the place of a gatherer that is alive.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Seal, TideHeader};
@@ -87,6 +89,15 @@ pub(super) async fn can_store_tides(bucket: &Bucket) -> bool {
 
 /// One of the PUTs of [`can_store_tides`].
 pub(super) async fn rehearse_tide(bucket: &Bucket) -> Result<()> {
+    rehearse_tide_of(bucket, &GARBAGE).await
+}
+
+/// Whether this process would store a tide of `size` bytes within `limit`.
+pub(crate) async fn can_upload(bucket: Bucket, size: usize, limit: Duration) -> bool {
+    matches!(timeout(limit, rehearse_tide_of(&bucket, &vec![0; size].into())).await, Ok(Ok(())))
+}
+
+async fn rehearse_tide_of(bucket: &Bucket, body: &Bytes) -> Result<()> {
     let folded = bucket.known_manifest().map_or(0, |(manifest, _)| manifest.header.tide);
-    bucket.rehearse_put(ObjectKey::Tide(Nonce(bucket.env().random()), folded), &GARBAGE).await
+    bucket.rehearse_put(ObjectKey::Tide(Nonce(bucket.env().random()), folded), body).await
 }

@@ -71,11 +71,7 @@ fn gatherers_on_slow_links_do_not_keep_replacing_each_other() {
     });
 }
 
-/// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
-/// Still open. The link carries each large segment several times, so that other reads time out.
-/// And a gatherer may claim time for an upload only as if it stored 500 kB a second.
 #[test]
-#[should_panic(expected = "needless takeovers")]
 fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
     run_large(3, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(200_000)));
@@ -88,6 +84,40 @@ fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
     });
 }
 
+/// The write crosses a link five times in turn: in its segment and the next, in a tide and its copy,
+/// and on the way to a reader. Compaction shares the gatherer's link.
+fn write_shows_on_slow_links(size: usize, rate: u64) {
+    run_large_with_seeds(0..6, 3, async |world| {
+        world.nodes().for_each(|node| node.set_bandwidth(Some(rate)));
+        world.replicas[0].set_bandwidth(None);
+        save(world, &world.replicas[0], size).await;
+        sleep(secs(1)).await;
+        world.replicas[0].set_bandwidth(Some(rate));
+        world.catches_up_within(secs(5 + 7 * size as u64 / rate)).await
+    });
+}
+
+#[test]
+fn slow_links_of_400_kb_carry_a_write_of_4_mb() {
+    write_shows_on_slow_links(4_000_000, 400_000);
+}
+
+#[test]
+fn slow_links_of_100_kb_carry_a_write_of_4_mb() {
+    write_shows_on_slow_links(4_000_000, 100_000);
+}
+
+#[test]
+fn slow_links_of_100_kb_carry_a_write_of_1_mb() {
+    write_shows_on_slow_links(1_000_000, 100_000);
+}
+
+#[test]
+fn slow_links_of_100_kb_carry_a_write_of_340_kb() {
+    write_shows_on_slow_links(340_000, 100_000);
+}
+
+/// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
 #[test]
 fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones() {
     run_large(5, async |world| {
@@ -147,16 +177,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 /// The downloads take so long that no other read may be answered for seconds.
 #[test]
 fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
-    gatherers_die_during_a_long_upload(0..REPLICA_FIRST_SEED, 1_500);
-    gatherers_die_during_a_long_upload(REPLICA_FIRST_SEED + 1..48, 1_500);
-}
-
-const REPLICA_FIRST_SEED: u64 = 30;
-
-/// It is still downloading a large tide when the gatherer dies.
-#[test]
-fn a_compactor_with_a_slow_download_takes_over_before_any_replica() {
-    gatherers_die_during_a_long_upload(REPLICA_FIRST_SEED..REPLICA_FIRST_SEED + 1, 1_500);
+    gatherers_die_during_a_long_upload(0..48, 1_500);
 }
 
 /// The compactors `download` so many bytes in a millisecond.
