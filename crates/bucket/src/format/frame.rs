@@ -142,12 +142,13 @@ pub(super) fn serialize(required: Features, value: &impl Serialize) -> Vec<u8> {
 pub(super) fn serialize_with(
     required: Features,
     value: &impl Serialize,
-    extension: Option<(u16, impl Serialize)>,
+    extensions: impl IntoIterator<Item = (u16, impl Serialize)>,
 ) -> Vec<u8> {
     fn to_bytes(value: &impl Serialize) -> Vec<u8> {
         postcard::to_stdvec(value).expect("a vector takes any bytes")
     }
-    let by_tag = BTreeMap::from_iter(extension.map(|(tag, value)| (tag, to_bytes(&value))));
+    let by_tag =
+        BTreeMap::from_iter(extensions.into_iter().map(|(tag, value)| (tag, to_bytes(&value))));
     to_bytes(&(required, value, by_tag))
 }
 

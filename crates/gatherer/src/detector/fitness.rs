@@ -232,7 +232,7 @@ impl Fitness {
         {
             Ending::going_on("another place is a better home")
         } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
-            Ending::voluntary("a compactor asked for a handover", false)
+            Ending::voluntary("a standby asked for a handover", false)
         } else if self.read_silence(seen) > READ_TIMEOUT {
             Ending::voluntary("the bucket cannot be read", false)
         } else if is_refused && (self.is_held_up(seen) || was_held_up) && !self.may_be_shared() {

@@ -9,12 +9,14 @@
 //! - [`Standing`] and [`Liveness`] tell a standby how long a silence may last. A gatherer gets more
 //!   time only while it shows by [heartbeats](crate::signals) that it is working.
 //! - [`Offers`] tells a standby when to accept an offer.
+//! - [`Distance`] lets a standby see that it is much nearer to the home.
 //! - [`StayOut`] lets all others go first after a process has failed as a gatherer.
 //!
 //! A gatherer that finds itself replaced counts a [false takeover](FalseTakeovers). Each doubles the
 //! time that later gatherers may claim, as in Chandra and Toueg's eventually perfect failure
 //! detector. So someone finishes in the end.
 
+mod distance;
 mod fitness;
 mod offers;
 mod stay_out;
@@ -24,6 +26,7 @@ use std::time::Duration;
 
 use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
 
+pub(crate) use self::distance::{Distance, announced_ms};
 pub(crate) use self::fitness::{Ending, Fitness, MAX_OFFERED_LOGS, Measurements, Put, Verdict};
 pub(crate) use self::offers::{Offers, Response};
 pub(crate) use self::stay_out::StayOut;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Role, SendTiming};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_DOUBLED_TIMEOUT,
@@ -14,6 +15,7 @@ use tidemark_log::Progress;
 use tokio::time::Instant;
 
 use super::FalseTakeovers;
+use super::distance::is_much_nearer;
 
 /// A standby prepares this long before it would take over, so that a compactor's first tide can
 /// follow its seal at once. Reading the logs all the time would cost 5% more.
@@ -30,6 +32,8 @@ const THROTTLED_STAGGER_PER_LOG: Duration = Duration::from_millis(250);
 const MAX_THROTTLED_STAGGER: Duration = Duration::from_secs(6);
 /// The most that a replica's distance adds to its [stagger](Standing::stagger).
 const MAX_DISTANCE: Duration = Duration::from_millis(500);
+/// From these round trips on, a replica is across an ocean from the only home, or across the world.
+const DISTANCES_OF_THIRDS: [Duration; 2] = [Duration::from_millis(90), Duration::from_millis(180)];
 /// A process that stays out waits this much longer than the last replica.
 const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
 /// A compactor lets one that is better placed go first for this long.
@@ -51,6 +55,8 @@ const PROMISE_TIME: Duration = Duration::from_millis(400);
 pub(crate) struct Standing {
     pub role: Role,
     pub stays_out: bool,
+    /// The last term that this process has ended because it was asked to.
+    pub handed_over: Option<Nonce>,
     /// Random, from 0 to 1.
     pub jitter: f64,
     /// Whether the tides have stopped for longer than a compactor waits, and no term has caught up since.
@@ -62,6 +68,9 @@ pub(crate) struct Standing {
     /// The round trips to that home, and to a second place if a tide needs one.
     pub round_trip: Duration,
     pub majority_round_trip: Duration,
+    /// Its [`Distance`](super::Distance), and the shortest of its recent round trips.
+    pub distance: Duration,
+    pub recent_distance: Duration,
     /// How long the store may delay a PUT, because its key has just been written.
     pub key_wait: Duration,
     pub are_checks_limited: bool,
@@ -109,6 +118,16 @@ impl Standing {
         self.rank() == Role::Compactor && !self.wants_handover(at) && is_settled(at) && is_preferred
     }
 
+    /// Whether this process has the gatherer's rank, and is much nearer to the only home. The gatherer
+    /// first finishes its backlog.
+    pub fn is_much_nearer(self, at: &Progress) -> bool {
+        !self.stays_out
+            && !self.is_in_quorum
+            && self.role == at.header.gatherer.role
+            && is_settled(at)
+            && is_much_nearer(self.recent_distance, at.distance)
+    }
+
     /// Whether the first probes of all logs would delay the requests of a takeover by seconds.
     pub fn is_in_very_large_quorum(self, at: &Progress) -> bool {
         self.is_in_quorum && at.header.vector.logs.len() > MAX_USUAL_LOGS
@@ -147,14 +166,22 @@ impl Standing {
             false => (STAGGER_PER_LOG, MAX_TAKEOVER_STAGGER),
         };
         let range = (per_log * at.header.vector.logs.len() as u32).clamp(MIN_TAKEOVER_STAGGER, max);
-        let share = match self.is_in_quorum {
-            true => (self.home as f64 + self.jitter) / 3.0,
-            false => self.jitter,
-        };
+        let share = self.third(at).map_or(self.jitter, |third| (third as f64 + self.jitter) / 3.0);
         match self.stays_out {
             true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
             false => self.round_trip.min(MAX_DISTANCE) + range.mul_f64(share),
         }
+    }
+
+    /// The third of the stagger's range that this replica draws from, if some replicas should go first.
+    fn third(self, at: &Progress) -> Option<usize> {
+        if self.is_in_quorum {
+            return Some(self.home);
+        }
+        let mut regions = at.header.owners.values().map(|owner| &owner.join.region);
+        let is_spread = regions.next().is_some_and(|first| regions.any(|it| it != first));
+        let third = DISTANCES_OF_THIRDS.partition_point(|&it| it <= self.distance);
+        (is_spread && !self.are_checks_limited).then_some(third)
     }
 
     /// When the wait for a tide began, if the slot after `at` was `first` found free then.
@@ -220,7 +247,8 @@ impl<'a> Liveness<'a> {
         // Each heartbeat overwrites the last. A takeover's swap may also wait behind others.
         let key_waits = (MAX_QUEUED_SWAPS * is_new_term).max(self.last_heartbeat.is_some().into());
         let timeout = timeout + key_waits * standing.key_wait;
-        let head_start = PLACE_HEAD_START * u32::from(standing.is_displaced);
+        let head_start = PLACE_HEAD_START
+            * u32::from(standing.is_displaced || standing.handed_over == Some(at.term));
         let waits_anew = at.silence.is_some_and(|(first, _)| first - since < MIN_REPLICA_SILENCE);
         let is_retry = standing.is_overdue
             && at.term != at.header.term
@@ -230,6 +258,8 @@ impl<'a> Liveness<'a> {
         match standing.rank() {
             Role::Compactor if never_gathered => PLACE_HEAD_START * standing.home as u32,
             Role::Compactor => timeout + idle_time + head_start,
+            // No compactor has asked for that replica's place.
+            Role::Replica if has_asked && standing.is_much_nearer(at) => timeout,
             // The compactors have had their turn. A successor that was replaced too soon says so.
             Role::Replica if is_retry && self.false_takeovers == FalseTakeovers::default() => {
                 timeout + SUCCESSOR_ROUND_TRIPS * standing.round_trip + standing.stagger(at)
@@ -254,7 +284,6 @@ pub(crate) fn stops_at_once(at: &Progress, is_asked: bool) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_bucket::Nonce;
     use tidemark_bucket::format::TideHeader;
     use tidemark_crdt::LogId;
 
@@ -267,6 +296,7 @@ mod tests {
         let standing = Standing {
             role,
             stays_out,
+            handed_over: None,
             jitter: 0.0,
             is_overdue: false,
             home: 0,
@@ -274,6 +304,8 @@ mod tests {
             is_in_quorum: true,
             round_trip: Duration::ZERO,
             majority_round_trip: Duration::ZERO,
+            distance: Duration::ZERO,
+            recent_distance: Duration::ZERO,
             key_wait: Duration::ZERO,
             are_checks_limited: false,
             has_read_trouble: false,

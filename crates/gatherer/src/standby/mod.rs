@@ -36,7 +36,7 @@ pub(crate) use self::rehearsal::can_upload;
 use self::wait::Watch;
 use crate::Config;
 use crate::clock::{OwnClocks, SteadyTime};
-use crate::detector::{Ending, FalseTakeovers, Fitness, Standing, StayOut};
+use crate::detector::{Distance, Ending, FalseTakeovers, Fitness, Standing, StayOut};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::reader::Readers;
 use crate::signals::count_false_takeover;
@@ -59,10 +59,13 @@ pub(crate) struct Standby {
     /// Whether this process is running a term.
     active: Arc<AtomicBool>,
     stay_out: StayOut,
+    distance: Distance,
     /// Once this is filled, the running term should end, and the next begin in the new places.
     pub promise_after_move: Arc<Mutex<Option<Promise>>>,
     /// The free slot at which this process has last tried to end a quorum's term.
     last_attempt: Arc<Mutex<Option<TideId>>>,
+    /// See [`Standing::handed_over`].
+    handed_over: Option<Nonce>,
     /// See [`Standing::jitter`]. It is drawn again for each attempt.
     jitter: f64,
     /// See [`Standing::is_overdue`].
@@ -111,8 +114,10 @@ impl Standby {
             config,
             active,
             stay_out,
+            distance: Distance::default(),
             promise_after_move: Arc::default(),
             last_attempt: Arc::default(),
+            handed_over: None,
             jitter: 0.0,
             is_overdue: false,
         }
@@ -138,7 +143,9 @@ impl Standby {
                 watch.not_begun = Some(term);
                 continue;
             };
+            let requests = joins.latest.clone();
             let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
+            self.handed_over = requests.borrow().handover.then_some(term);
             watch = Watch::default();
             let promise = self.promise_after_move.lock().take();
             if ending.goes_on {
@@ -232,6 +239,14 @@ impl Standby {
         self.places.own_index() != self.in_region.own_index()
     }
 
+    /// This process's [`Distance`]. In a quorum each has a place near it, and this is zero.
+    pub fn distance(&self) -> Duration {
+        match self.places.quorum() {
+            Some(_) => Duration::ZERO,
+            None => self.distance.note(self.bucket.min_rtt()),
+        }
+    }
+
     /// See [`Standing::rank`].
     pub fn rank(&self) -> Role {
         self.standing().rank()
@@ -241,6 +256,7 @@ impl Standby {
         Standing {
             role: self.config.gatherer.role,
             stays_out: self.stay_out.is_in_force(),
+            handed_over: self.handed_over,
             jitter: self.jitter,
             is_overdue: self.is_overdue,
             home: self.places.own_index(),
@@ -251,6 +267,8 @@ impl Standby {
             }),
             key_wait: self.places.deciding_places().map(Bucket::key_wait).max().unwrap_or_default(),
             round_trip: self.bucket.round_trip(),
+            distance: self.distance(),
+            recent_distance: self.bucket.min_rtt(),
             are_checks_limited: self.bucket.limits(Priority::Check),
             has_read_trouble: self.bucket.has_read_trouble(),
         }

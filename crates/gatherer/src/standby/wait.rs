@@ -101,26 +101,34 @@ impl Standby {
                 // A replica that does its work does not give way to a compactor that could not.
                 let reads_well = watch.offers.are_open() || self.can_read_some_logs(&at).await;
                 if reads_well && can_write(&self.bucket).await {
-                    // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
-                    watch.asked = Some(at.term);
-                    self.places
-                        .put_signal(ObjectKey::Handover(at.term), "step down".into())
-                        .await
-                        .ok();
+                    self.ask_for_handover(at.term, watch).await;
                 }
             }
-            // A quorum's seals always win in the end, so the gatherer need not stop first.
             let is_following = at.current_at.is_some_and(|it| it.elapsed() < MAX_AGE_FOR_WRITES);
-            let is_nearer = is_following && self.standing().has_preferred_home(&at);
+            let is_nearer =
+                is_following && (standing.has_preferred_home(&at) || standing.is_much_nearer(&at));
             nearer_since = is_nearer.then(|| nearer_since.unwrap_or_else(Instant::now));
-            let is_due = nearer_since.is_some_and(|since| since.elapsed() >= RETURN_DELAY);
+            // Hundreds of replicas may be nearer, and one is enough.
+            let delay =
+                RETURN_DELAY.mul_f64(if self.is_compactor() { 1.0 } else { 1.0 + self.jitter });
+            let is_due = nearer_since.is_some_and(|since| since.elapsed() >= delay);
             if is_due && is_current && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 if self.can_read_some_logs(&at).await && can_write(&self.bucket).await {
-                    return Some(Takeover::without_waiting(self.moving_end()));
+                    // A quorum's seals always win in the end, so the gatherer need not stop first.
+                    if standing.is_in_quorum {
+                        return Some(Takeover::without_waiting(self.moving_end()));
+                    }
+                    self.ask_for_handover(at.term, watch).await;
                 }
             }
         }
+    }
+
+    /// A seal rarely wins a slot in a busy log, so the gatherer of `term` is asked to stop.
+    async fn ask_for_handover(&self, term: Nonce, watch: &mut Watch) {
+        watch.asked = Some(term);
+        self.places.put_signal(ObjectKey::Handover(term), "step down".into()).await.ok();
     }
 
     async fn can_read_some_logs(&self, at: &Progress) -> bool {

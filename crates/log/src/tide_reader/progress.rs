@@ -1,6 +1,7 @@
 //! What a [`TideReader`](super::TideReader) tells its process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader};
@@ -35,6 +36,8 @@ pub struct Progress {
     pub silence: Option<(Instant, Instant)>,
     /// The last tide's [offer](tidemark_bucket::format::Announcements::offer), until its term is sealed.
     pub offer: Option<Vec<LogId>>,
+    /// The [distance](tidemark_bucket::format::Announcements::distance_ms) of the last tide's gatherer.
+    pub distance: Duration,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
     /// About when that seal was found in its copy, if its slot was still free then.
@@ -51,6 +54,7 @@ impl Progress {
             current_at: None,
             silence: None,
             offer: None,
+            distance: Duration::ZERO,
             sealed_term: None,
             seal_begun_at: None,
         }

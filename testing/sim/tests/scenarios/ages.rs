@@ -159,6 +159,25 @@ fn nearly_all_answers_of_a_healthy_far_replica_are_fresh_whatever_the_gap_and_th
 /// A far gatherer stores each copy a long round trip before its slot.
 #[test]
 fn nearly_all_answers_are_fresh_while_a_far_gatherer_is_busy() {
+    answers_are_fresh_with_a_far_gatherer(200..=400);
+}
+
+#[test]
+fn nearly_all_answers_are_fresh_while_a_far_gatherer_gets_a_write_a_second() {
+    answers_are_fresh_with_a_far_gatherer(600..=2_000);
+}
+
+#[test]
+fn nearly_all_answers_are_fresh_while_a_far_gatherer_gets_few_writes() {
+    answers_are_fresh_with_a_far_gatherer(3_000..=5_000);
+}
+
+#[test]
+fn nearly_all_answers_are_fresh_while_a_far_gatherer_is_idle() {
+    answers_are_fresh_with_a_far_gatherer(60_000..=60_000);
+}
+
+fn answers_are_fresh_with_a_far_gatherer(ms_between_writes: std::ops::RangeInclusive<u64>) {
     let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 3];
     let (answers, stale) = (AtomicU32::new(0), AtomicU32::new(0));
     run_scenario(Plan { replicas, compactors: 0, ..Plan::default() }, async |world| {
@@ -171,7 +190,7 @@ fn nearly_all_answers_are_fresh_while_a_far_gatherer_is_busy() {
                 let mut client = world.client();
                 let _ = tokio::join!(
                     client.write(others[0], crate::set("row", "value")),
-                    sleep(world.rng().millis(200..=400))
+                    sleep(world.rng().millis(ms_between_writes.clone()))
                 );
             }
         };
@@ -186,6 +205,7 @@ fn nearly_all_answers_are_fresh_while_a_far_gatherer_is_busy() {
         tokio::select! { biased; () = count => Ok(()), never = write => never }
     });
     let (answers, stale) = (answers.into_inner(), stale.into_inner());
+    println!("STALE {ms_between_writes:?} {stale} of {answers}");
     assert!(stale <= answers * 3 / 100, "{stale} of {answers} answers are stale");
 }
 

@@ -15,6 +15,7 @@ mod damage;
 mod disk;
 mod early_tides;
 mod expiry;
+mod far_gatherers;
 mod gathering;
 mod half_working;
 mod heavy_traffic;
