@@ -1,14 +1,14 @@
-//! Downloading a slow body only once.
+//! Downloading a large entry of a log only once.
 //!
 //! A reader polls a slot with several GETs in flight, and all of them may hit. On a slow link each
-//! would then take that many times as long. So GETs whose bodies take long share one download. Each
-//! has had its own answer from the store, which names the same revision.
+//! would then take that many times as long. So they share one download. Each still gets its own
+//! answer from the store, which must name the same revision.
 
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use object_store::ObjectMeta;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -17,50 +17,55 @@ use super::download::Fetched;
 use crate::timing::SLOW_READ;
 use crate::{Error, Result, Versioned};
 
-/// An object at one revision, and the part of it that was asked for.
-type BodyId = (ObjectMeta, Range<u64>);
-type Outcome = watch::Sender<Option<Versioned<Bytes>>>;
+/// A smaller body has mostly been sent before its download could be stopped.
+const MIN_SHARED_SIZE: u64 = 32 << 10;
 
-/// The slow downloads of one client.
+type Body = Versioned<Bytes>;
+type Outcome = watch::Sender<Option<Body>>;
+
+/// The large entries that one client is downloading.
 #[derive(Default)]
-pub(super) struct SharedBodies(Mutex<Vec<(BodyId, Weak<Outcome>)>>);
+pub(super) struct SharedBodies(Mutex<Vec<(ObjectMeta, Weak<Outcome>)>>);
 
 impl SharedBodies {
-    /// Runs the `download` of the body `id`. If it is slow and another of that body is too, it is
-    /// dropped, and this waits for the other. Fails if that one fails or is cancelled.
-    pub async fn receive(
-        &self,
-        id: BodyId,
-        download: impl Future<Output = Result<Fetched>>,
-    ) -> Result<Fetched> {
-        let mut download = Box::pin(download);
-        if let Ok(result) = timeout(SLOW_READ, &mut download).await {
-            return result;
-        }
-        match self.lead(id) {
-            Ok(outcome) => download.await.inspect(|fetched| {
-                if let Fetched::Found(body) = fetched {
-                    outcome.send_replace(Some(body.clone()));
-                }
-            }),
-            Err(mut other) => {
-                drop(download);
-                let body = other.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-                let failure = || Error::Unreachable("a shared download has ended early".into());
-                body.map(Fetched::Found).ok_or_else(failure)
-            }
-        }
+    /// Waits for the body at `path`, if that is being downloaded. It may be out of date.
+    pub async fn wait_for(&self, path: &Path) -> Option<Body> {
+        wait(self.find(|it| it.location == *path)?).await
     }
 
-    /// Registers a download of `id`, or else returns the outcome of the one that is running.
-    fn lead(&self, id: BodyId) -> Result<Arc<Outcome>, watch::Receiver<Option<Versioned<Bytes>>>> {
-        let mut running = self.0.lock();
-        running.retain(|(_, outcome)| outcome.strong_count() > 0);
-        if let Some(other) = running.iter().find(|it| it.0 == id).and_then(|it| it.1.upgrade()) {
-            return Err(other.subscribe());
+    /// Runs the `download` of a whole `object`. If an earlier one is running and this one is slow, it
+    /// waits for the earlier instead, and fails if that fails or is cancelled.
+    pub async fn receive(
+        &self,
+        object: ObjectMeta,
+        download: impl Future<Output = Result<Fetched>> + Unpin,
+    ) -> Result<Fetched> {
+        if object.size < MIN_SHARED_SIZE || object.e_tag.is_none() {
+            return download.await;
+        }
+        if let Some(earlier) = self.find(|it| *it == object) {
+            if let Ok(result) = timeout(SLOW_READ, download).await {
+                return result;
+            }
+            let failure = || Error::Unreachable("a shared download has ended early".into());
+            return wait(earlier).await.map(Fetched::Found).ok_or_else(failure);
         }
         let outcome = Arc::new(Outcome::new(None));
-        running.push((id, Arc::downgrade(&outcome)));
-        Ok(outcome)
+        self.0.lock().push((object, Arc::downgrade(&outcome)));
+        download.await.inspect(|fetched| {
+            if let Fetched::Found(body) = fetched {
+                outcome.send_replace(Some(body.clone()));
+            }
+        })
     }
+
+    fn find(&self, matches: impl Fn(&ObjectMeta) -> bool) -> Option<watch::Receiver<Option<Body>>> {
+        let mut running = self.0.lock();
+        running.retain(|(_, outcome)| outcome.strong_count() > 0);
+        Some(running.iter().find(|(object, _)| matches(object))?.1.upgrade()?.subscribe())
+    }
+}
+
+async fn wait(mut outcome: watch::Receiver<Option<Body>>) -> Option<Body> {
+    outcome.wait_for(Option::is_some).await.ok()?.clone()
 }
