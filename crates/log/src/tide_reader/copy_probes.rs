@@ -2,6 +2,9 @@
 //!
 //! An age is [confirmed](super::confirmed) by the 404s of two objects. While tides come often, those
 //! are usually two slots. Otherwise the reader finds too few slots free, and a copy is the other.
+//!
+//! A far gatherer stores a copy a long round trip before its slot, so the 404 of a copy soon is too
+//! old. These probes then ask for later slots instead, or as well.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -27,10 +30,29 @@ const FILL_TIME: Duration = Duration::from_millis(140);
 const LONG_GAP: Duration = Duration::from_millis(250);
 const MAX_IN_FLIGHT: usize = 6;
 
+/// A HEAD of a slot, or of its copy.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    slot: TideId,
+    is_of_copy: bool,
+    sent_at: Instant,
+}
+
+impl Probe {
+    /// Counts this probe's 404. The reader's next slot is `head`.
+    pub fn count_miss(self, confirmed: &mut Confirmed, head: TideId) {
+        match self.is_of_copy {
+            true => confirmed.on_no_copy(self.slot, self.sent_at, head),
+            false => confirmed.on_free_slot(self.slot, self.sent_at, head),
+        }
+    }
+}
+
 pub(super) struct CopyProbes {
     bucket: Bucket,
-    /// Each gives its slot, its send time, and whether there was a copy, unless it has failed.
-    in_flight: FuturesUnordered<BoxFuture<'static, (TideId, Instant, Option<bool>)>>,
+    /// Each gives whether the object was there, unless it has failed.
+    in_flight: FuturesUnordered<BoxFuture<'static, (Probe, Option<bool>)>>,
+    is_gatherer_far: bool,
     /// The probes that the last tide has caused, by their distance from the next slot. They are sent
     /// once no further tide is ready.
     planned: Range<u64>,
@@ -49,6 +71,7 @@ impl CopyProbes {
         Self {
             bucket,
             in_flight: FuturesUnordered::new(),
+            is_gatherer_far: false,
             planned: 0..0,
             copied: None,
             hits_ahead: 0,
@@ -61,6 +84,8 @@ impl CopyProbes {
     pub fn on_tide(&mut self, tide: &Tide, confirmed: &Confirmed) {
         let timing = tide.announcements.send_timing;
         let gap = Duration::from_millis(timing.gap_ms.max(1).into());
+        self.is_gatherer_far =
+            Duration::from_millis(tide.announcements.distance_ms.into()) > FILL_TIME;
         let is_needed = |wait| {
             confirmed.is_near_end()
                 && confirmed.needs_copy(MAX_FRESH_AGE.saturating_sub(wait + MARGIN))
@@ -71,11 +96,7 @@ impl CopyProbes {
             return;
         }
         self.needless_at = Instant::now();
-        // A tide is in flight for two of its gatherer's round trips, and has only a copy for one.
-        let in_flight = tide.header.tide.saturating_sub(tide.header.acknowledged + 1);
-        let round_trip = gap.mul_f64(in_flight as f64 / 2.0);
-        let fill_time = if round_trip > FILL_TIME { FILL_TIME + round_trip } else { FILL_TIME };
-        let ahead = (self.bucket.min_rtt() + fill_time).div_duration_f64(gap) as u64;
+        let ahead = (self.bucket.min_rtt() + FILL_TIME).div_duration_f64(gap) as u64;
         let ahead = ahead + self.hits_ahead;
         // After a long gap it would be too late to try a later slot.
         let count = if gap >= LONG_GAP { 2 } else { 1 };
@@ -83,29 +104,28 @@ impl CopyProbes {
         self.planned = if is_due { ahead..ahead + count } else { 0..0 };
     }
 
-    /// Waits until a probe finds no copy, and returns its slot and its send time. While no tide
+    /// Waits until a probe finds nothing, and returns it. While no tide
     /// comes, it probes the reader's next slot `head`, if that `is_wanted`. Safe to cancel.
-    pub async fn next_miss(
-        &mut self,
-        head: TideId,
-        is_wanted: impl Fn() -> bool,
-    ) -> (TideId, Instant) {
+    pub async fn next_miss(&mut self, head: TideId, is_wanted: impl Fn() -> bool) -> Probe {
         for ahead in std::mem::take(&mut self.planned) {
             if !self.bucket.limits(Priority::ColdRead) {
-                self.send(TideId { tide: head.tide + ahead, ..head });
+                self.send(
+                    TideId { tide: head.tide + ahead, ..head },
+                    ahead == 0 || !self.is_gatherer_far,
+                );
             }
         }
         loop {
             let interval = INTERVAL.saturating_sub(self.bucket.min_rtt()).max(MIN_INTERVAL);
             let is_due = tokio::select! {
                 biased;
-                Some((slot, sent_at, has_copy)) = self.in_flight.next() => match has_copy {
+                Some((probe, is_there)) = self.in_flight.next() => match is_there {
                     Some(false) => {
                         self.hits_ahead = 0;
-                        return (slot, sent_at);
+                        return probe;
                     }
                     // That tide is about to come. A miss of the slot after it counts from then on.
-                    Some(true) if slot == head => self.copied.replace(slot) != Some(slot),
+                    Some(true) if probe.slot == head => self.copied.replace(head) != Some(head),
                     Some(true) => {
                         self.hits_ahead += 1;
                         false
@@ -115,22 +135,27 @@ impl CopyProbes {
                 () = sleep_until(self.sent_at.max(self.needless_at) + interval) => true,
             };
             if is_due && is_wanted() {
-                self.send(TideId {
-                    tide: head.tide + u64::from(self.copied == Some(head)),
-                    ..head
-                });
+                let next = TideId { tide: head.tide + 1, ..head };
+                self.send(if self.copied == Some(head) { next } else { head }, true);
+                if self.is_gatherer_far {
+                    self.send(next, false);
+                }
             } else if is_due {
                 self.needless_at = Instant::now();
             }
         }
     }
 
-    fn send(&mut self, slot: TideId) {
+    fn send(&mut self, slot: TideId, is_of_copy: bool) {
         let (bucket, sent_at) = (self.bucket.clone(), Instant::now());
         self.sent_at = sent_at;
         if self.in_flight.len() < MAX_IN_FLIGHT {
             let probe = async move {
-                (slot, sent_at, bucket.head(slot.copy_key()).await.ok().map(|it| it.is_some()))
+                let key = if is_of_copy { slot.copy_key() } else { slot.key() };
+                (
+                    Probe { slot, is_of_copy, sent_at },
+                    bucket.head(key).await.ok().map(|it| it.is_some()),
+                )
             };
             self.in_flight.push(probe.boxed());
         }

@@ -180,8 +180,8 @@ impl TideReader {
                     Some(Step::Current)
                 }
                 reached = self.cursor.next(), if may_read => self.on_reached(reached),
-                Some((slot, free_at)) = OptionFuture::from(no_copy) => {
-                    self.freshness.confirmed.on_no_copy(slot, free_at, head);
+                Some(probe) = OptionFuture::from(no_copy) => {
+                    probe.count_miss(&mut self.freshness.confirmed, head);
                     Some(Step::Current)
                 }
                 Some(()) = OptionFuture::from(manifest_due) => {
