@@ -17,6 +17,9 @@ const DEFAULT_LATENCY: Duration = Duration::from_millis(300);
 /// A request is hedged once it is slower than this share of its class, by `HEDGE_MARGIN`.
 const HEDGE_QUANTILE: f64 = 0.96;
 const HEDGE_MARGIN: Duration = Duration::from_millis(10);
+/// If many answers are very slow, that share includes them. The whole fleet waits for a gatherer's
+/// requests, so those are hedged after twice their median and this, at the latest.
+const MAX_GATHERING_TAIL: Duration = Duration::from_millis(200);
 
 /// Each answer adds this many tokens to the hedge budget. A hedge costs one token.
 const HEDGE_TOKENS_PER_ANSWER: f64 = 0.05;
@@ -158,7 +161,10 @@ impl Monitor {
 
     /// How long a request of `class` may take before it is hedged.
     pub fn hedge_delay(&self, class: RequestClass) -> Duration {
-        let usual = self.latencies(class).quantile(HEDGE_QUANTILE);
+        let mut usual = self.latencies(class).quantile(HEDGE_QUANTILE);
+        if matches!(class, RequestClass::TideWrite | RequestClass::SegmentRead) {
+            usual = usual.min(Some(2 * self.median(class) + MAX_GATHERING_TAIL));
+        }
         usual.or(self.min_rtt.map(|rtt| 2 * rtt)).unwrap_or(DEFAULT_LATENCY) + HEDGE_MARGIN
     }
 
@@ -218,7 +224,11 @@ impl Monitor {
         }
         let reserved = if class.delays_writes() { 0.0 } else { RESERVED_HEDGE_TOKENS };
         let is_free = self.last_hedge.is_none_or(|last| last.elapsed() >= FREE_HEDGE_INTERVAL);
-        let has_token = self.hedge_tokens >= reserved + 1.0 && !self.is_busy(class.direction());
+        // Only one process stores tides, and one that is held up holds up all later ones.
+        let holds_up_tides = class == RequestClass::TideWrite
+            && began.elapsed() >= 2 * self.median(class) + MAX_GATHERING_TAIL;
+        let has_token = (holds_up_tides || self.hedge_tokens >= reserved + 1.0)
+            && !self.is_busy(class.direction());
         if is_free || has_token {
             self.hedge_tokens = (self.hedge_tokens - 1.0).max(0.0);
             self.last_hedge = Some(Instant::now());

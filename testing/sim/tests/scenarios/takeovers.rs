@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    CpuCost, Damage, Level, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
-    large_write, simulate,
+    CpuCost, Damage, FaultRates, Level, Node, Plan, Region, ReplicaPlan, Request, Violation,
+    Workload, World, large_write, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -401,4 +401,18 @@ fn a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_cu
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_share_of_slow_answers_causes_no_takeover() {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let (_clients, terms) = (Workload::default().start(world), world.tally().terms);
+        sleep(secs(3)).await;
+        world.set_fault_rates(FaultRates { slow_answer: 0.1, ..FaultRates::default() });
+        sleep(secs(15)).await;
+        assert_eq!(world.tally().terms, terms);
+        Ok(())
+    };
+    check_each(0..20, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
