@@ -60,7 +60,7 @@ pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{raise_saved_mark, read_saved_mark, store_saved_mark};
-pub use self::seal::{is_exactly_seal, seal_term};
+pub use self::seal::{is_exactly_seal, seal_term, seal_watched_term};
 pub use self::seal_log::seal_log_at;
 pub use self::segment_reader::SegmentReader;
 pub use self::segment_writer::SegmentWriter;

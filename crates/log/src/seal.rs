@@ -16,6 +16,10 @@
 //! The seal of a term survives a loss through its copy (see `copies`). A rollback can undo a seal,
 //! or let one in where a tide was. [`check_seal_unchanged`] and [`check_not_fenced`] detect that.
 
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::{Either, select};
 use tidemark_bucket::format::{Seal, Slot, Tide, TideHeader, TideId, invariants, may_be_seal};
 use tidemark_bucket::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 use tidemark_crdt::{LogId, Position, Seq};
@@ -94,6 +98,16 @@ fn check_end(last_saved: Position, end: Option<Seq>, seals: &[ObjectKey]) {
 ///
 /// The caller must have [examined](examine_free_slot) the slot, and found the end of the log there.
 pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
+    seal_watched_term(bucket, at, term, std::future::ready(false)).await
+}
+
+/// As [`seal_term`], but the manifest's swap is given up if `rules_out_rollback` says so (rule X6d).
+pub async fn seal_watched_term(
+    bucket: &Bucket,
+    at: &Progress,
+    term: Nonce,
+    rules_out_rollback: impl Future<Output = bool>,
+) -> bool {
     // Tide readers do not check `header.owners`, and the new term copies it into its own headers.
     if let Err(error) = invariants::check_header(&at.header) {
         error.raise_alarm();
@@ -137,7 +151,14 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
         prepared.await;
         mark_takeover(bucket, first).await
     };
-    futures::join!(is_true, is_marked) == (true, true)
+    let is_safe = async {
+        match select(pin!(is_marked), pin!(rules_out_rollback)).await {
+            Either::Left((is_marked, rules_out_rollback)) => is_marked || rules_out_rollback.await,
+            Either::Right((is_ruled_out, is_marked)) => is_ruled_out || is_marked.await,
+        }
+    };
+    let require = |holds: bool| holds.then_some(()).ok_or(());
+    futures::try_join!(is_true.map(require), is_safe.map(require)).is_ok()
 }
 
 /// Changes the manifest's revision, unless it covers the `first` tide of the new term (rule X6).

@@ -186,7 +186,7 @@ impl Standby {
     /// must go on during that term.
     async fn begin(&self, takeover: &mut Takeover, term: Nonce) -> Option<Option<Task<()>>> {
         let Some(quorum) = self.places.quorum() else {
-            return self.begin_in_bucket(takeover, term).await.then_some(None);
+            return self.begin_in_bucket(takeover, term).await;
         };
         let old = self.places.of_term(takeover.end.after.term, &takeover.end.after.header)?;
         if old.quorum().is_none() {

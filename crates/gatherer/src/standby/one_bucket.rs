@@ -6,6 +6,7 @@
 //!    new, random term.
 //! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
 //!    Swap that manifest for itself, so that no swap from before a rollback can still succeed.
+//!    A standby that would have noticed the rollback does not wait long for that.
 //!
 //! ```text
 //! slot        6      7      8      9
@@ -30,33 +31,70 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, Seal, Slot, Tide, TideId, invariants};
-use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MIN_REPLICA_SILENCE, MIN_TIDE_GAP};
-use tidemark_bucket::{Nonce, ObjectKey, Priority};
-use tidemark_log::{
-    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
+use tidemark_bucket::format::{Manifest, Role, Seal, Slot, Tide, TideId, invariants};
+use tidemark_bucket::timing::{
+    HEARTBEAT_TIDE_INTERVAL, MAX_PROBE_INTERVAL, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, SLOW_READ,
 };
-use tokio::time::timeout;
+use tidemark_bucket::{Nonce, ObjectKey, Priority, Task};
+use tidemark_log::{
+    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_watched_term, store_from_copies,
+};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::wait::REPLICA_POLL_INTERVAL;
 use super::{Standby, Takeover};
 use crate::detector::stops_at_once;
 
+/// A term that has begun without the manifest's swap tries it again this often.
+const MARK_INTERVAL: Duration = Duration::from_secs(5);
+
 impl Standby {
-    /// Steps 3 and 4. Returns whether `term` may begin.
-    pub(super) async fn begin_in_bucket(&self, takeover: &mut Takeover, term: Nonce) -> bool {
-        if seal_term(&self.bucket, &takeover.end.after, term).await {
-            return true;
+    /// Steps 3 and 4. Returns what [`Self::begin`] does.
+    pub(super) async fn begin_in_bucket(
+        &self,
+        takeover: &mut Takeover,
+        term: Nonce,
+    ) -> Option<Option<Task<()>>> {
+        let begun = self.seal(&takeover.end.after, term).await;
+        if begun.is_some() || !takeover.follows_long_silence {
+            return begun;
         }
         // A slow gatherer's copies may have come since step 2. They would otherwise beat every
         // seal, and restart the silence each time.
-        if takeover.follows_long_silence
-            && let Some(end) = self.find_end_beyond(takeover.end.after.clone()).await
-        {
-            (takeover.end.after, takeover.readers) = (end, None);
-            return seal_term(&self.bucket, &takeover.end.after, term).await;
-        }
-        false
+        let end = self.find_end_beyond(takeover.end.after.clone()).await?;
+        (takeover.end.after, takeover.readers) = (end, None);
+        self.seal(&takeover.end.after, term).await
+    }
+
+    /// One attempt at those steps. If `term` begins without the manifest's swap, a task keeps trying.
+    async fn seal(&self, at: &Progress, term: Nonce) -> Option<Option<Task<()>>> {
+        let (first, mut is_unmarked) = (TideId { term, tide: at.header.tide + 1 }, false);
+        let rules_out_rollback = async {
+            sleep(SLOW_READ).await;
+            is_unmarked = self.has_watched_until(first).await;
+            is_unmarked
+        };
+        let may_begin = seal_watched_term(&self.bucket, at, term, rules_out_rollback).await;
+        let bucket = self.bucket.clone();
+        let mark = async move {
+            while let Err(error) = bucket.mark_takeover(first).await {
+                tracing::warn!(%error, "gathering, but cannot store the manifest");
+                sleep(MARK_INTERVAL).await;
+            }
+        };
+        may_begin.then(|| is_unmarked.then(|| self.bucket.env().spawn(mark)))
+    }
+
+    /// Whether this process has followed the tides without a break, up to the seal that leads to the
+    /// slot `first`. No tide in that slot can then have been rolled back (rule X6d).
+    async fn has_watched_until(&self, first: TideId) -> bool {
+        let mut progress = self.progress.clone();
+        let sealed = timeout(SLOW_READ, progress.wait_for(|now| now.term == first.term));
+        let is_recent = |at: Instant| at.elapsed() <= MAX_PROBE_INTERVAL;
+        let is_open = |it: &Manifest| it.header.tide < first.tide && !it.places.is_quorum();
+        matches!(sealed.await, Ok(Ok(now)) if now.watched_until.is_some_and(is_recent))
+            && self.bucket.known_manifest().is_some_and(|(manifest, _)| is_open(&manifest))
+            && self.bucket.check_not_halted().is_ok()
     }
 
     /// A standby that died between its seal's two PUTs has left the seal in the copy. The term that

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{SendTiming, TideHeader, TideId};
-use tidemark_bucket::timing::{TRUST_404_FOR, VERIFY_404_AFTER};
+use tidemark_bucket::timing::{MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
@@ -33,6 +33,8 @@ pub(super) struct Freshness {
     current_at: Option<Instant>,
     /// The latest time at which the reader looked for the next tide, and found none to apply.
     pulled_at: Option<Instant>,
+    /// The first and the latest of the pulls that have followed each other without a break.
+    unbroken: Option<(Instant, Instant)>,
     cut_time: CutTimeBound,
     pub confirmed: Confirmed,
     /// In a quorum, this takes the place of `confirmed`.
@@ -55,6 +57,15 @@ impl Freshness {
     /// A time after which the last tide was cut.
     pub fn cut_after(&self) -> Option<Instant> {
         self.cut_time.cut_after()
+    }
+
+    /// Notes the latest pull, and returns [`Progress::watched_until`](super::Progress::watched_until).
+    pub fn extend_watch(&mut self) -> Option<Instant> {
+        let latest = self.pulled_at()?;
+        let unbroken = self.unbroken.filter(|&(_, last)| latest - last <= MAX_PROBE_INTERVAL);
+        let first = unbroken.map_or(latest, |(first, _)| first);
+        self.unbroken = Some((first, latest));
+        (self.cut_after() >= Some(first)).then_some(latest)
     }
 
     pub fn is_verified(&self) -> bool {
@@ -166,6 +177,7 @@ impl Freshness {
         self.in_quorum.move_back(missed);
         (self.verified_at, self.current_at) = (earlier(self.verified_at), earlier(self.current_at));
         (self.cleared_at, self.pulled_at, self.free_ahead) = (None, None, None);
+        self.unbroken = None;
     }
 
     /// Leaves the reader as an estimate that was far too late does, if its last 404 is `age` old.

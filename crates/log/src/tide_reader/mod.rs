@@ -201,7 +201,11 @@ impl TideReader {
         if let Some(current_at) = now {
             self.freshness.in_quorum.confirm(current_at, self.cursor.head(), Instant::now());
         }
-        self.progress.send_if_modified(|at| std::mem::replace(&mut at.current_at, now) != now);
+        let watched_until = self.freshness.extend_watch();
+        self.progress.send_if_modified(|at| {
+            at.watched_until = watched_until;
+            std::mem::replace(&mut at.current_at, now) != now
+        });
     }
 
     fn cancel_search(&mut self) {

@@ -31,6 +31,9 @@ pub struct Progress {
     pub send_timing: SendTiming,
     /// The latest time at which the last tide is known to have been the newest.
     pub current_at: Option<Instant>,
+    /// Present if the reader has pulled without a break since before the last tide was cut, so that
+    /// it would have read a later tide that a rollback has undone. This is its latest pull.
+    pub watched_until: Option<Instant>,
     /// The send times of the first and the latest in an unbroken series of probes that found the
     /// next slot free. A standby's failure detector measures this.
     pub silence: Option<(Instant, Instant)>,
@@ -52,6 +55,7 @@ impl Progress {
             header,
             send_timing,
             current_at: None,
+            watched_until: None,
             silence: None,
             offer: None,
             distance: Duration::ZERO,

@@ -591,9 +591,34 @@ async fn lose_gatherer_while_no_swap_is_allowed(world: &World) -> Result<(), Vio
     Ok(())
 }
 
-/// Still open. A term that began without that swap could be replaced after a rollback (rule X6).
 #[test]
-#[should_panic(expected = "lacks write")]
+fn replicas_whose_swaps_of_the_manifest_fail_in_any_way_take_over() {
+    for effect in [Effect::Denied, Effect::Unavailable, Effect::Lost] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            let fault =
+                PartialFault { effect, ..PartialFault::denying(RequestKind::Put, "manifest") };
+            world.nodes().for_each(|it| it.impair(fault));
+            sleep(secs(5)).await;
+            world.compactors.iter().for_each(Node::kill);
+            world.flows_within(secs(10)).await
+        });
+    }
+}
+
+/// Still open. Nobody has seen that no tide was rolled back, so only the swap makes a term safe.
+#[test]
+#[should_panic(expected = "all are ready")]
+fn a_whole_fleet_restarts_while_nobody_can_swap_the_manifest() {
+    run_scenario(Plan::default(), async |world| {
+        lose_gatherer_while_no_swap_is_allowed(world).await?;
+        world.nodes().for_each(Node::restart);
+        all_ready(world).await
+    });
+}
+
+#[test]
 fn a_fleet_that_cannot_swap_the_manifest_takes_over() {
     run_scenario(Plan::default(), async |world| {
         lose_gatherer_while_no_swap_is_allowed(world).await?;
