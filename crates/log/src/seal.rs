@@ -157,8 +157,8 @@ pub async fn seal_watched_term(
             Either::Right((is_ruled_out, is_marked)) => is_ruled_out || is_marked.await,
         }
     };
-    let require = |holds: bool| holds.then_some(()).ok_or(());
-    futures::try_join!(is_true.map(require), is_safe.map(require)).is_ok()
+    let is_true = is_true.map(|holds| holds.then_some(()).ok_or(()));
+    futures::try_join!(is_true, is_safe.map(Ok)) == Ok(((), true))
 }
 
 /// Changes the manifest's revision, unless it covers the `first` tide of the new term (rule X6).

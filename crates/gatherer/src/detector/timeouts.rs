@@ -169,6 +169,8 @@ impl Standing {
         let share = self.third(at).map_or(self.jitter, |third| (third as f64 + self.jitter) / 3.0);
         match self.stays_out {
             true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
+            // There is no nearer replica to wait for.
+            false if !self.is_in_quorum && !is_spread(at) => range.mul_f64(share),
             false => self.round_trip.min(MAX_DISTANCE) + range.mul_f64(share),
         }
     }
@@ -178,10 +180,8 @@ impl Standing {
         if self.is_in_quorum {
             return Some(self.home);
         }
-        let mut regions = at.header.owners.values().map(|owner| &owner.join.region);
-        let is_spread = regions.next().is_some_and(|first| regions.any(|it| it != first));
         let third = DISTANCES_OF_THIRDS.partition_point(|&it| it <= self.distance);
-        (is_spread && !self.are_checks_limited).then_some(third)
+        (is_spread(at) && !self.are_checks_limited).then_some(third)
     }
 
     /// When the wait for a tide began, if the slot after `at` was `first` found free then.
@@ -270,6 +270,12 @@ impl<'a> Liveness<'a> {
             }
         }
     }
+}
+
+/// Whether the live logs belong to more than one region.
+fn is_spread(at: &Progress) -> bool {
+    let mut regions = at.header.owners.values().map(|owner| &owner.join.region);
+    regions.next().is_some_and(|first| regions.any(|it| it != first))
 }
 
 /// Whether the term of `at` has read the backlog that it took over, and is not sealed.

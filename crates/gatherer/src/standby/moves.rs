@@ -37,7 +37,7 @@ impl Standby {
 
     /// Ends the tides in the `home` that the quorum has been, by that home's own rules.
     pub(super) async fn leave_home(&self, home: Places, takeover: &mut Takeover) -> Option<()> {
-        self.at_home(home).begin_in_bucket(takeover, Terms::AFTER_HOME).await.then_some(())?;
+        self.at_home(home).begin_in_bucket(takeover, Terms::AFTER_HOME).await?;
         takeover.end.after.term = Terms::AFTER_HOME;
         Some(())
     }

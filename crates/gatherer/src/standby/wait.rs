@@ -57,7 +57,7 @@ impl Standby {
         self.jitter = (self.bucket.env().random() % 1000) as f64 / 1000.0;
         let (mut next_request, mut nearer_since) = (Instant::now(), None::<Instant>);
         loop {
-            let is_alert = self.is_compactor() || watch.offers.are_open();
+            let is_alert = self.is_compactor() || watch.offers.are_open() || self.is_overdue;
             sleep(Duration::from_millis(if is_alert { 25 } else { 250 })).await;
             self.choose_home();
             let at = self.progress.borrow().clone();

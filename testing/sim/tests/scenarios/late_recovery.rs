@@ -185,3 +185,21 @@ fn a_compactor_that_alone_gets_503s_for_most_reads_of_files_gives_way() {
     };
     check_each(0..6, |seed| simulate(seed, short_timers(), Level::INFO, scenario));
 }
+
+#[test]
+fn writes_flow_in_time_after_half_of_all_requests_have_failed() {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let fault =
+            PartialFault { kind: None, share: 0.5, ..PartialFault::denying(RequestKind::Get, "") };
+        world.nodes().for_each(|it| it.impair(fault));
+        sleep(secs(20)).await;
+        world.nodes().for_each(Node::reconnect);
+        let (last, began) = (world.newest_tide().tide, Instant::now());
+        expect(world, secs(9), "tides come", || world.newest_tide().tide > last + 1).await?;
+        all_ready(world).await?;
+        assert!(began.elapsed() < secs(10));
+        Ok(())
+    };
+    check_each(0..40, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
+}
