@@ -53,6 +53,8 @@ pub(super) struct CopyProbes {
     /// Each gives whether the object was there, unless it has failed.
     in_flight: FuturesUnordered<BoxFuture<'static, (Probe, Option<bool>)>>,
     is_gatherer_far: bool,
+    /// The gap of the last tide, if that was not steady.
+    quiet_gap: Option<Duration>,
     /// The probes that the last tide has caused, by their distance from the next slot. They are sent
     /// once no further tide is ready.
     planned: Range<u64>,
@@ -72,6 +74,7 @@ impl CopyProbes {
             bucket,
             in_flight: FuturesUnordered::new(),
             is_gatherer_far: false,
+            quiet_gap: None,
             planned: 0..0,
             copied: None,
             hits_ahead: 0,
@@ -92,15 +95,20 @@ impl CopyProbes {
         };
         // Backpressure causes a tide at every tick too.
         if !timing.steady && timing.pressure == 0 {
+            self.quiet_gap = Some(gap);
             self.planned = 0..u64::from(is_needed(INTERVAL));
             return;
         }
         self.needless_at = Instant::now();
-        let ahead = (self.bucket.min_rtt() + FILL_TIME).div_duration_f64(gap) as u64;
+        // The first tide after a quiet spell is found up to a gap late, and the last 404s are old.
+        let late_by = self.quiet_gap.take().filter(|_| self.is_gatherer_far);
+        let lag = self.bucket.min_rtt() + FILL_TIME + late_by.unwrap_or_default();
+        let ahead = lag.div_duration_f64(gap) as u64;
         let ahead = ahead + self.hits_ahead;
         // After a long gap it would be too late to try a later slot.
         let count = if gap >= LONG_GAP { 2 } else { 1 };
-        let is_due = (count > 1 || self.sent_at.elapsed() >= MARGIN) && is_needed(gap);
+        let is_due =
+            (count > 1 || late_by.is_some() || self.sent_at.elapsed() >= MARGIN) && is_needed(gap);
         self.planned = if is_due { ahead..ahead + count } else { 0..0 };
     }
 
