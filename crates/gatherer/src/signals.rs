@@ -31,6 +31,8 @@ use crate::standby::can_upload;
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The bytes a second that a gatherer is expected to store, at the least.
 const MIN_UPLOAD_RATE: f64 = 500_000.0;
+/// On a slow link, a heartbeat or a small tide may wait this long behind pieces of large uploads.
+pub(crate) const SLOW_LINK_DELAY_MS: u32 = 2000;
 /// Set in a heartbeat if the upload is slower than that.
 const SLOW_MARK: u32 = 1 << 31;
 /// A standby finds out with this many bytes whether it would be as slow.
@@ -84,7 +86,8 @@ pub(crate) async fn send_upload_heartbeats(
     let mut next = Instant::now() + HEARTBEAT_INTERVAL;
     while next < deadline {
         sleep_until(next).await;
-        if upload.moved_at().is_some_and(|at| at.elapsed() > allowance.quiet) {
+        if upload.is_overdue() || upload.moved_at().is_some_and(|at| at.elapsed() > allowance.quiet)
+        {
             return;
         }
         next = Instant::now() + HEARTBEAT_INTERVAL;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use object_store::{GetResult, GetResultPayload, UpdateVersion};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Revision;
@@ -28,6 +29,11 @@ const RACE_PERIODS: u32 = 2;
 const RACE_PAUSE: Duration = Duration::from_secs(3);
 /// A link that carries this many bytes in a period may be full.
 const BUSY_LINK: u64 = 500_000;
+/// One that carries fewer is *slow*. That is judged from this many bytes of a body on, after the round
+/// trips of TCP's slow start, and is remembered until compaction has stored what was downloaded.
+const MIN_MEASURED_BYTES: usize = 128 << 10;
+const SLOW_START_ROUND_TRIPS: u32 = 4;
+const SLOW_LINK_TTL: Duration = Duration::from_secs(120);
 /// On a busy link, a body is slow if it gets this many times less than the average.
 const SLOWER_THAN_AVERAGE: u64 = 4;
 
@@ -57,6 +63,32 @@ pub(super) struct Downloads {
     received: AtomicU64,
     running: AtomicUsize,
     pub shared: SharedBodies,
+    /// When a long download last showed that the link is slow, unless a quick one has followed.
+    slow_at: Mutex<Option<Instant>>,
+}
+
+impl Downloads {
+    pub fn is_link_slow(&self) -> bool {
+        self.slow_at.lock().is_some_and(|at| at.elapsed() < SLOW_LINK_TTL)
+    }
+
+    /// Notes that a body has `own` bytes after this `time`, in which all bodies have got a `total`.
+    fn note_speed(
+        &self,
+        own: usize,
+        total: u64,
+        time: Duration,
+        slow_start: impl Fn() -> Duration,
+    ) {
+        if own < MIN_MEASURED_BYTES {
+            return;
+        }
+        if total as f64 >= BUSY_LINK as f64 * time.div_duration_f64(PERIOD) {
+            *self.slow_at.lock() = None;
+        } else if time > PERIOD + slow_start() {
+            *self.slow_at.lock() = Some(Instant::now());
+        }
+    }
 }
 
 /// The progress of one body, which counts as running while this exists.
@@ -111,6 +143,11 @@ impl Fetched {
 }
 
 impl Bucket {
+    /// Whether downloads have lately shown that the link carries under 500 kB a second.
+    pub fn is_link_slow(&self) -> bool {
+        self.shared.sender.downloads.is_link_slow()
+    }
+
     /// Receives the body of `answer`, or of the answer that `ask_again` gets if that is quicker.
     pub(super) async fn download<F: Future<Output = Result<Result<GetResult, Fetched>>>>(
         &self,
@@ -179,9 +216,13 @@ impl Bucket {
         let value = if let GetResultPayload::Stream(mut chunks) = answer.payload {
             // Copied, since a slice of the connection's buffer would keep all of that buffer alive.
             let (mut body, began) = (BytesMut::with_capacity(expected), Instant::now());
+            let before = progress.all.received.load(Relaxed);
+            let slow_start = || SLOW_START_ROUND_TRIPS * self.min_rtt();
             while let Some(chunk) = self.shared.sender.with_timeout(0, chunks.try_next()).await?? {
                 progress.add(chunk.len());
                 body.extend_from_slice(&chunk);
+                let total = progress.all.received.load(Relaxed) - before;
+                progress.all.note_speed(body.len(), total, began.elapsed(), slow_start);
                 if began.elapsed() > SLOW_READ / 4 {
                     self.shared.sender.monitor().long_download_at = Some(Instant::now());
                 }

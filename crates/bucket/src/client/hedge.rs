@@ -22,7 +22,7 @@ use super::counters::{Counters, KindCounters};
 use super::credentials::CredentialFlags;
 use super::download::Downloads;
 use super::monitor::{Monitor, SILENCE_TIMEOUT};
-use super::upload::is_moving;
+use super::upload::{is_moving, note_overdue};
 use crate::{Env, Error, Result};
 
 /// A request fails after this many failed attempts.
@@ -164,6 +164,7 @@ impl Sender {
             return attempt().await;
         }
         if size <= MAX_HEDGED_SIZE
+            && (size <= MAX_TINY_SIZE || !self.downloads.is_link_slow())
             && let Some(result) = self.send_small(class, size, &attempt).await
         {
             return result;
@@ -311,6 +312,7 @@ impl Sender {
         let limit = timeout_for(size << MAX_TIMEOUT_DOUBLINGS);
         while result.is_err() && is_moving() && (REQUEST_TIMEOUT..limit).contains(&began.elapsed())
         {
+            note_overdue();
             result = self.with_timeout(0, &mut request).await;
         }
         if size > MAX_HEDGED_SIZE / 4 {

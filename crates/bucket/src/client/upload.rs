@@ -5,6 +5,7 @@
 //! its timeout, since its bytes may still be moving in a buffer that this process cannot see.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -37,7 +38,10 @@ tokio::task_local! {
 
 /// Shows when bytes of some uploads last moved. Clones share it.
 #[derive(Clone, Default)]
-pub struct UploadWatch(Arc<Mutex<Option<Instant>>>);
+pub struct UploadWatch {
+    moved_at: Arc<Mutex<Option<Instant>>>,
+    is_overdue: Arc<AtomicBool>,
+}
 
 impl UploadWatch {
     /// Runs `uploads`, and records their progress.
@@ -47,7 +51,12 @@ impl UploadWatch {
 
     /// When bytes last moved. `None` before the first, and if the HTTP client reports no progress.
     pub fn moved_at(&self) -> Option<Instant> {
-        *self.0.lock()
+        *self.moved_at.lock()
+    }
+
+    /// Whether an upload has outlasted its timeout, and goes on only because it moves.
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue.load(Ordering::Relaxed)
     }
 }
 
@@ -55,7 +64,12 @@ impl UploadWatch {
 /// calls this, so that a slow upload is not taken for a lost one.
 pub fn note_upload_progress() {
     MOVED.try_with(|moved| *moved.lock() = Some(Instant::now())).ok();
-    WATCHED.try_with(|watch| *watch.0.lock() = Some(Instant::now())).ok();
+    WATCHED.try_with(|watch| *watch.moved_at.lock() = Some(Instant::now())).ok();
+}
+
+/// See [`UploadWatch::is_overdue`].
+pub(super) fn note_overdue() {
+    WATCHED.try_with(|watch| watch.is_overdue.store(true, Ordering::Relaxed)).ok();
 }
 
 /// Whether bytes of the attempt that is being polled have moved recently.
@@ -141,7 +155,7 @@ impl Sender {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering};
+    use std::sync::atomic::AtomicU32;
 
     use tokio::time::sleep;
 

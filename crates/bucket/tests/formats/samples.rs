@@ -137,6 +137,7 @@ fn announcements() -> Announcements {
         write_times: WriteTimes::of([("sydney", [1_800_000_000_037, 1_799_999_999_900])]),
         unread_ms: 0,
         distance_ms: 0,
+        link_delay_ms: 0,
     }
 }
 

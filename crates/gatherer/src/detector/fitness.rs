@@ -57,7 +57,7 @@ pub(crate) struct Measurements {
     pub last_stored: Instant,
     /// The oldest tide in flight.
     pub oldest_put: Option<Put>,
-    /// Whether the tides in flight are large enough to fill the link.
+    /// Whether the tides in flight, or the downloads, are large enough to fill the link.
     pub is_link_full: bool,
     /// When any part of an answer to a read last came, and when a write was last answered.
     pub last_read: Option<Instant>,

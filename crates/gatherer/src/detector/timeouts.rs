@@ -239,6 +239,7 @@ impl<'a> Liveness<'a> {
         let usual = COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap;
         let timeout =
             if standing.wants_handover(at) { usual } else { self.false_takeovers.lengthen(usual) };
+        let timeout = timeout.max(MAX_DOUBLED_TIMEOUT.min(usual + at.link_delay));
         // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
         let may_be_idle = !steady && self.last_heartbeat.is_none() && !stops_at_once(at, has_asked);
         let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };

@@ -250,7 +250,13 @@ impl TideReader {
         self.seek_verification(send_timing, newest_until);
         let offer = tide.announcements.offer.clone();
         let distance = Duration::from_millis(tide.announcements.distance_ms.into());
-        self.move_to(Progress { offer, distance, ..Progress::after(header.clone(), send_timing) });
+        let link_delay = Duration::from_millis(tide.announcements.link_delay_ms.into());
+        self.move_to(Progress {
+            offer,
+            distance,
+            link_delay,
+            ..Progress::after(header.clone(), send_timing)
+        });
         self.cursor.tail.set_max_window(self.max_window(&tide));
         if self.is_resync_quicker(&tide) {
             self.checks.resync_if_beyond(header.tide);

@@ -41,6 +41,8 @@ pub struct Progress {
     pub offer: Option<Vec<LogId>>,
     /// The [distance](tidemark_bucket::format::Announcements::distance_ms) of the last tide's gatherer.
     pub distance: Duration,
+    /// Its [link's delay](tidemark_bucket::format::Announcements::link_delay_ms).
+    pub link_delay: Duration,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
     /// About when that seal was found in its copy, if its slot was still free then.
@@ -59,6 +61,7 @@ impl Progress {
             silence: None,
             offer: None,
             distance: Duration::ZERO,
+            link_delay: Duration::ZERO,
             sealed_term: None,
             seal_begun_at: None,
         }
