@@ -107,8 +107,10 @@ impl CopyProbes {
         let ahead = ahead + self.hits_ahead;
         // After a long gap it would be too late to try a later slot.
         let count = if gap >= LONG_GAP { 2 } else { 1 };
+        // The send times of a far gatherer's tides do not carry an age forward in time.
+        let pause = if self.is_gatherer_far { MARGIN / 3 } else { MARGIN };
         let is_due =
-            (count > 1 || late_by.is_some() || self.sent_at.elapsed() >= MARGIN) && is_needed(gap);
+            (count > 1 || late_by.is_some() || self.sent_at.elapsed() >= pause) && is_needed(gap);
         self.planned = if is_due { ahead..ahead + count } else { 0..0 };
     }
 
