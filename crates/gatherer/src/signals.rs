@@ -104,7 +104,8 @@ pub(crate) async fn send_slow_heartbeats(
 ) {
     loop {
         let next = Instant::now() + HEARTBEAT_INTERVAL;
-        if upload.moved_at().is_some_and(|at| at.elapsed() < SLOW_QUIET_TIME) {
+        let is_slow = upload.has_trickled() || places.home().is_link_slow();
+        if is_slow && upload.moved_at().is_some_and(|at| at.elapsed() < SLOW_QUIET_TIME) {
             send_heartbeat(&places, tide, silent_since, SLOW_MARK).await;
         }
         sleep_until(next).await;

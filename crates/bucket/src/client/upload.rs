@@ -40,6 +40,8 @@ tokio::task_local! {
 #[derive(Clone, Default)]
 pub struct UploadWatch {
     moved_at: Arc<Mutex<Option<Instant>>>,
+    /// For how long the attempts have moved bytes after their first, together.
+    moving_time: Arc<Mutex<Duration>>,
     is_overdue: Arc<AtomicBool>,
 }
 
@@ -54,6 +56,11 @@ impl UploadWatch {
         *self.moved_at.lock()
     }
 
+    /// Whether bytes have moved bit by bit. A lost request takes them at once, or not at all.
+    pub fn has_trickled(&self) -> bool {
+        *self.moving_time.lock() >= STALL_TIME / 4
+    }
+
     /// Whether an upload has outlasted its timeout, and goes on only because it moves.
     pub fn is_overdue(&self) -> bool {
         self.is_overdue.load(Ordering::Relaxed)
@@ -63,8 +70,13 @@ impl UploadWatch {
 /// Says that bytes of the request which is being polled have just been sent. A store's transport
 /// calls this, so that a slow upload is not taken for a lost one.
 pub fn note_upload_progress() {
-    MOVED.try_with(|moved| *moved.lock() = Some(Instant::now())).ok();
-    WATCHED.try_with(|watch| *watch.moved_at.lock() = Some(Instant::now())).ok();
+    let now = Instant::now();
+    let before = MOVED.try_with(|moved| moved.lock().replace(now)).ok().flatten();
+    let note = |watch: &UploadWatch| {
+        *watch.moved_at.lock() = Some(now);
+        *watch.moving_time.lock() += now - before.unwrap_or(now);
+    };
+    WATCHED.try_with(note).ok();
 }
 
 /// See [`UploadWatch::is_overdue`].

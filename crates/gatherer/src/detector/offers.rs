@@ -69,7 +69,7 @@ impl Offers {
             self.series = Some(Series { term: at.term, logs, first, last: now, check });
         }
         let Some(series) = &self.series else { return Response::Wait };
-        let skipped = if at.header.owners.len() >= LARGE_FLEET { 2 } else { 0 };
+        let skipped = if at.header.vector.logs.len() >= LARGE_FLEET { 2 } else { 0 };
         let head_start = OFFER_HEAD_START + skipped * HEARTBEAT_TIDE_INTERVAL;
         let is_early = standing.rank() != Role::Compactor
             && now - series.first < head_start + standing.stagger(at);
@@ -91,5 +91,29 @@ impl Offers {
     /// Notes the result of [`Response::Check`].
     pub fn on_check(&mut self, is_able: bool, now: Instant) {
         self.series.iter_mut().for_each(|series| series.check = Some((is_able, now)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::timeouts::tests::in_quorum;
+    use super::*;
+
+    /// How many offers, a second apart, a process leaves to others before it checks itself.
+    fn offers_left(role: Role, logs: LogId) -> usize {
+        let (standing, at) = in_quorum(role, false, logs);
+        let (at, mut offers) = (Progress { offer: Some(vec![1]), ..at }, Offers::default());
+        let first = Instant::now();
+        offers.respond(&at, standing, first);
+        let times = (0..9).map(|number| first + HEARTBEAT_TIDE_INTERVAL * (2 * number + 1) / 2);
+        times
+            .take_while(|&now| matches!(offers.respond(&at, standing, now), Response::Wait))
+            .count()
+    }
+
+    #[test]
+    fn the_replicas_of_a_large_fleet_leave_two_offers_to_the_compactors() {
+        assert_eq!([90, 110].map(|logs| offers_left(Role::Replica, logs)), [0, 2]);
+        assert_eq!(offers_left(Role::Compactor, 110), 0);
     }
 }

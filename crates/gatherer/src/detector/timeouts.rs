@@ -290,14 +290,14 @@ pub(crate) fn stops_at_once(at: &Progress, is_asked: bool) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use tidemark_bucket::format::TideHeader;
     use tidemark_crdt::LogId;
 
     use super::*;
 
-    /// How many whole seconds of silence a process in a quorum with this many `logs` allows.
-    fn timeout(role: Role, stays_out: bool, logs: LogId) -> u64 {
+    /// A process in a quorum with this many `logs`, and its last tide.
+    pub fn in_quorum(role: Role, stays_out: bool, logs: LogId) -> (Standing, Progress) {
         let mut header = TideHeader { tide: 2, ..TideHeader::first(Nonce(1)) };
         header.vector.logs.extend((1..=logs).map(|log| (log, 0)));
         let standing = Standing {
@@ -318,6 +318,12 @@ mod tests {
             has_read_trouble: false,
         };
         let at = Progress::after(header.into(), SendTiming::default());
+        (standing, at)
+    }
+
+    /// How many whole seconds of silence a process in a quorum with this many `logs` allows.
+    fn timeout(role: Role, stays_out: bool, logs: LogId) -> u64 {
+        let (standing, at) = in_quorum(role, stays_out, logs);
         let silence = Silence { at, since: Instant::now(), standing, has_asked: false };
         Liveness::new(&silence).timeout().as_secs()
     }
