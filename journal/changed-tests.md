@@ -1362,3 +1362,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_quorum_that_queues_gets_no_write_refused` | It passed when it was written, and is an expected failure since [the fixes of a quorum's proofs](bugs/queueing_store_gets_writes_refused.md). Its workload and limit are the same. | Weaker: the test that must pass allows a quarter of the writes to fail. The rest is a known issue. |
 | The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | Slightly weaker, and as the sweeper's rule is. |
 | The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved. | About as strict. It hardly tests resuming within a first round. |
+| `a_compactor_with_a_slow_download_takes_over_before_any_replica` | Its one seed is back among the 48 of `…_after_a_slow_download_…`. | As strict. |
+| `gatherers_die_during_a_long_upload` | It killed 3.5 s after the write. With one download of each segment, the copy is stored by then, and no round tested a death during the upload. It now kills just after the first heartbeat, and each round has its own write. | Stricter: all three allowances are gone, and every round is held to 2 s, on both links. It no longer kills after a large copy is stored, or twice during one write. |

@@ -170,7 +170,7 @@ Overlapping the seal's check with the first tide would save 80 ms near the bucke
 
 ## What still stops a takeover, or causes a needless one
 
-Each has a scenario that is expected to fail.
+Both have since been fixed: [the first](bugs/no_takeover_without_the_manifest.md) nearly, and [the second](bugs/gatherers_on_slow_links_replace_each_other.md).
 
 - **Nobody may PUT the manifest** (`a_fleet_that_cannot_swap_the_manifest_takes_over`). Writes are saved, and spread once the swap is allowed again. The promises cover a store without LIST or DELETE,
   but not one that refuses PUTs. A term that began without the swap could lose its writes after a rollback (rule X6), so it waits.

@@ -10,7 +10,10 @@
 
 **Cost.** One more HEAD beside 18 reads, only if both the listing and the first HEAD are slow.
 
-**What is left.** Seed 5 still fails. Slow answers for one log lead to an offer, which a replica accepts. It hands over just before the answers are quick again,
-and the compactor's GET of the last slot is one of the slow ones. So no tide comes for 2.9 s. No promise is broken.
+**A second cause.** With a tenth of the answers slow, 38 of 100 seeds still had an offer, mostly for one held-up tide. The hedge delay is a 96th percentile, so it had become the slow time itself, and the budget was empty.
+A gatherer's PUTs and GETs are now hedged after twice their median and 0.2 s at the latest, and such a tide needs no token (`bucket/src/client/monitor.rs`).
+The test is `a_share_of_slow_answers_causes_no_takeover`. A healthy store has no such tail, and one that throttles or queues gets no more hedges.
+
+**What is left.** GETs still need tokens, so about one seed in 40 of that test has a takeover.
 
 **Found by** a test.

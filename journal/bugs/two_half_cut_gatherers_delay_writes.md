@@ -1,6 +1,6 @@
 # Two gatherers that are half cut off in a row delay writes by 11 to 15 s
 
-This bug is **still open**. No fix has been tried.
+This bug is **still open**. [A shorter stagger and a wider first window](far_gatherer_keeps_the_work.md) left 11.5 s, in one run on a busy machine.
 
 **How it shows.** In `testing/promises/run.py --mix flapping --seed 4523`, and in the script `deadlines/two_half_cut_gatherers_delay_writes`, which is expected to fail. No answer is wrong.
 

@@ -146,6 +146,7 @@ impl Sender {
                 () = sleep_until(Instant::now() + CHECK_INTERVAL) => {}
             }
             let least = if stalls < STALLS_UNTIL_LOST { STALL_TIME } else { 2 * STALL_TIME };
+            let least = if self.downloads.is_link_slow() { MAX_STALL_TIME } else { least };
             let limit = (2 * self.monitor().upload_quiet_time).clamp(least, MAX_STALL_TIME);
             let is_hedge_stalled = latest.as_ref().is_none_or(|it| it.has_stalled(size, limit));
             if let Some(error) = failure.take_if(|_| is_hedge_stalled || hedge.is_terminated()) {

@@ -93,6 +93,48 @@ fn a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeo
     );
 }
 
+/// Rule X6d: a replica that was away during the rollback must not gather without the swap.
+#[test]
+fn a_swap_from_before_a_rollback_fails_although_the_standbys_could_not_store_the_manifest() {
+    use tidemark_sim::PartialFault;
+    let absences: [[fn(&Node); 2]; 2] = [[Node::kill, Node::start], [Node::pause, Node::resume]];
+    let settings = Settings { snapshot_every: secs(20), ..short_timers().settings };
+    for [leave, come_back] in absences {
+        run_scenario(Plan { compactors: 1, settings, ..short_timers() }, async |world| {
+            let ([us_east, london, sydney], compactor) = (regions(world), &world.compactors[0]);
+            all_ready(world).await?;
+            sleep(secs(2)).await;
+            [london, sydney].into_iter().for_each(leave);
+            sleep(secs(1)).await;
+            let backup = world.back_up();
+            world.client().write(us_east, set("undone", "booked")).await.unwrap();
+            compactor
+                .pause_at(false, |it| matches!(it, Request::Put { key: ObjectKey::Manifest, .. }))
+                .await;
+            us_east.kill();
+            sleep(secs(1)).await;
+            world.restore_carelessly(&backup);
+
+            for node in [london, sydney] {
+                node.impair(PartialFault::denying(RequestKind::Put, "manifest"));
+                come_back(node);
+            }
+            sleep(secs(20)).await;
+            assert_eq!(crate::gatherer(world).name(), compactor.name());
+            world.replicas.iter().for_each(Node::reconnect);
+            us_east.start();
+            expect(world, secs(20), "all are ready", || world.replicas.iter().all(Node::is_ready))
+                .await?;
+            world.client().write(us_east, set("after", "booked")).await.unwrap();
+            compactor.resume();
+            outdated_processes_stop(world).await?;
+            sleep(secs(15)).await;
+            assert!(shows(world, london, "after").await && !shows(world, london, "undone").await);
+            Ok(())
+        });
+    }
+}
+
 fn compactor_resumes_after_a_rollback(hinder: fn(&Node)) {
     compactor_resumes_at(
         true,

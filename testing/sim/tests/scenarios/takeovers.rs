@@ -186,53 +186,26 @@ fn gatherers_die_during_a_long_upload(seeds: Range<u64>, download: u64) {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
         world.compactors.iter().for_each(|node| node.set_download_bandwidth(1_000 * download));
         let _clients = Workload::default().start(world);
-        save(world, &world.replicas[0], 4_000_000).await;
-        world.catches_up_within(secs(60)).await?;
-
-        save(world, &world.replicas[1], 4_000_000).await;
-        let mut rounds_without_copy = 0;
         for _ in 0..5 {
-            // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
-            sleep(millis(3_500)).await;
-            let is_gathering =
-                |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
-            let terms = world.tally().terms;
-            let victim = world.compactors.iter().find(is_gathering).expect("a compactor gathers");
-            let standby = world.compactors.iter().find(|it| it.name() != victim.name()).unwrap();
-            let read_at_kill = standby.compactor_status().expect("the standby runs").tide;
+            let before = world.newest_tide().tide;
+            save(world, &world.replicas[1], 4_000_000).await;
+            let is_new =
+                |key: &ObjectKey| matches!(key, ObjectKey::Heartbeat(tide, _) if *tide > before);
+            expect(world, secs(10), "the upload begins", || world.objects().iter().any(is_new))
+                .await?;
+            // The upload of the copy takes 1.4 s.
+            sleep(world.rng().millis(0..=800)).await;
+            let (victim, terms) = (gatherer(world), world.tally().terms);
+            assert!(victim.compactor_status().is_some(), "{} gathers", victim.name());
             victim.restart();
-            let is_sealed = || world.tally().terms > terms;
-            // No seal may take a slot that has a copy. So if a large copy is stored already, a standby
-            // must first download it and store it in its slot.
-            let limit = millis(1_700);
-            sleep(secs(2) - limit).await;
-            let last = world.newest_tide();
-            let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
-            let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
-            // If the upload had just ended, the standby must download that tide to find the end.
-            let read = standby.compactor_status().expect("the standby runs").tide;
-            let size = |tide| world.size_of(ObjectKey::Tide(last.term, tide));
-            // A download that has ended since the kill took at most the time since then.
-            let has_downloaded = (read_at_kill + 1..=read).filter_map(size).any(|it| it > 1 << 20);
-            let limit = if has_downloaded { secs(2) } else { limit };
-            let unread: u64 =
-                (read + 1..=last.tide).filter_map(size).filter(|&it| it > 1 << 20).sum();
-            let transfers = millis((large + unread) / download + large / 1_500);
-            expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
-            rounds_without_copy += u32::from(large + unread == 0);
-            if large > 0 {
-                // The next round needs another long upload, and standbys that are not replaying this one.
-                world.catches_up_within(secs(60)).await?;
-                let stored = world.newest_tide().tide;
-                let is_folded = || world.manifest().header.tide >= stored;
-                expect(world, secs(60), "the large tide is folded", is_folded).await?;
-                let has_compactor = || gatherer(world).compactor_status().is_some();
-                expect(world, secs(60), "a compactor gathers", has_compactor).await?;
-                save(world, &world.replicas[1], 4_000_000).await;
-            }
+            expect(world, secs(2), "the term is sealed", || world.tally().terms > terms).await?;
+            // The next round needs standbys that are not replaying this upload.
+            world.catches_up_within(secs(60)).await?;
+            let stored = world.newest_tide().tide;
+            let is_folded = || world.manifest().header.tide >= stored;
+            expect(world, secs(60), "the large tide is folded", is_folded).await?;
         }
-        assert!(rounds_without_copy > 0, "no round was held to 2 s");
-        world.catches_up_within(secs(60)).await
+        Ok(())
     });
 }
 
