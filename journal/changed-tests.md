@@ -1364,3 +1364,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved. | About as strict. It hardly tests resuming within a first round. |
 | `a_compactor_with_a_slow_download_takes_over_before_any_replica` | Its one seed is back among the 48 of `…_after_a_slow_download_…`. | As strict. |
 | `gatherers_die_during_a_long_upload` | It killed 3.5 s after the write. With one download of each segment, the copy is stored by then, and no round tested a death during the upload. It now kills just after the first heartbeat, and each round has its own write. | Stricter: all three allowances are gone, and every round is held to 2 s, on both links. It no longer kills after a large copy is stored, or twice during one write. |
+| `a_takeover_is_not_reported_as_contention` | It required that the takeover drops a proposal, which [a new gatherer now avoids](bugs/lost_last_tide_drops_a_keyed_write.md). | Yes. The same run must now drop none, and a second with slow reads of the last tides must drop some. Neither may report contention. |
+| The simulator's `has_dead_log_without_list` | Yes. It counted a reaper that had no log yet, and so overlooked a dead replica's (`keyed` 35). | The rule is the same: strong reads may wait for LIST only while a live log has no running owner. It now applies in that case too. |

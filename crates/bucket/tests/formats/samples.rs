@@ -138,6 +138,7 @@ fn announcements() -> Announcements {
         unread_ms: 0,
         distance_ms: 0,
         link_delay_ms: 0,
+        verdicts: None,
     }
 }
 
