@@ -5,7 +5,7 @@
 //! its timeout, since its bytes may still be moving in a buffer that this process cannot see.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -38,7 +38,12 @@ tokio::task_local! {
 
 /// Shows when bytes of some uploads last moved. Clones share it.
 #[derive(Clone, Default)]
-pub struct UploadWatch(Arc<Mutex<Option<Instant>>>);
+pub struct UploadWatch {
+    moved_at: Arc<Mutex<Option<Instant>>>,
+    /// For how long the attempts have moved bytes after their first, together.
+    moving_time: Arc<Mutex<Duration>>,
+    is_overdue: Arc<AtomicBool>,
+}
 
 impl UploadWatch {
     /// Runs `uploads`, and records their progress.
@@ -48,38 +53,42 @@ impl UploadWatch {
 
     /// When bytes last moved. `None` before the first, and if the HTTP client reports no progress.
     pub fn moved_at(&self) -> Option<Instant> {
-        *self.0.lock()
+        *self.moved_at.lock()
+    }
+
+    /// Whether bytes have moved bit by bit. A lost request takes them at once, or not at all.
+    pub fn has_trickled(&self) -> bool {
+        *self.moving_time.lock() >= STALL_TIME / 4
+    }
+
+    /// Whether an upload has outlasted its timeout, and goes on only because it moves.
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue.load(Ordering::Relaxed)
     }
 }
 
 /// Says that bytes of the request which is being polled have just been sent. A store's transport
 /// calls this, so that a slow upload is not taken for a lost one.
 pub fn note_upload_progress() {
-    MOVED.try_with(|moved| *moved.lock() = Some(Instant::now())).ok();
-    WATCHED.try_with(|watch| *watch.0.lock() = Some(Instant::now())).ok();
+    let now = Instant::now();
+    let before = MOVED.try_with(|moved| moved.lock().replace(now)).ok().flatten();
+    let note = |watch: &UploadWatch| {
+        *watch.moved_at.lock() = Some(now);
+        *watch.moving_time.lock() += now - before.unwrap_or(now);
+    };
+    WATCHED.try_with(note).ok();
+}
+
+/// See [`UploadWatch::is_overdue`].
+pub(super) fn note_overdue() {
+    WATCHED.try_with(|watch| watch.is_overdue.store(true, Ordering::Relaxed)).ok();
 }
 
 /// Whether bytes of the attempt that is being polled have moved recently.
 pub(super) fn is_moving() -> bool {
     MOVED
-        .try_with(|moved| moved.lock().is_some_and(|at| at.elapsed() < STALL_TIME))
+        .try_with(|moved| moved.lock().is_some_and(|at| at.elapsed() < MAX_STALL_TIME))
         .unwrap_or(false)
-}
-
-/// Adds an upload's size to a total, for as long as this exists.
-struct Counted<'a>(&'a AtomicUsize, usize);
-
-impl<'a> Counted<'a> {
-    fn new(total: &'a AtomicUsize, size: usize) -> Self {
-        total.fetch_add(size, Ordering::Relaxed);
-        Self(total, size)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Ordering::Relaxed);
-    }
 }
 
 struct Progress {
@@ -113,7 +122,6 @@ impl Sender {
         size: usize,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        let _counted = Counted::new(&self.uploading, size);
         let start = || {
             let progress = Progress { began: Instant::now(), moved: Arc::default() };
             (Box::pin(MOVED.scope(progress.moved.clone(), attempt())).fuse(), progress)
@@ -138,6 +146,7 @@ impl Sender {
                 () = sleep_until(Instant::now() + CHECK_INTERVAL) => {}
             }
             let least = if stalls < STALLS_UNTIL_LOST { STALL_TIME } else { 2 * STALL_TIME };
+            let least = if self.downloads.is_link_slow() { MAX_STALL_TIME } else { least };
             let limit = (2 * self.monitor().upload_quiet_time).clamp(least, MAX_STALL_TIME);
             let is_hedge_stalled = latest.as_ref().is_none_or(|it| it.has_stalled(size, limit));
             if let Some(error) = failure.take_if(|_| is_hedge_stalled || hedge.is_terminated()) {
