@@ -269,7 +269,7 @@ impl Standby {
             round_trip: self.bucket.round_trip(),
             distance: self.distance(),
             recent_distance: self.bucket.min_rtt(),
-            are_checks_limited: self.bucket.limits(Priority::Check),
+            are_checks_limited: self.bucket.limits(Priority::Background),
             has_read_trouble: self.bucket.has_read_trouble(),
         }
     }
