@@ -38,6 +38,8 @@ The second readings here are by someone who wrote neither form.
 | `one_token_keeps_the_turn…`, and its two siblings | Any status but 429 passed. | **Restored:** they demand 200. |
 | The manual on `expire` | "To within a few seconds" | **Restored.** It is exact while the replica's clock or the store's is right, as released. The 3 s concern only a case that the release did not cover. |
 | The manual on an interrupted `import` | "All rows or none", for "nothing" | Second reading: the released sentence was [never true](bugs/interrupted_import_has_imported.md). A process can be killed just after any last step. |
+| The trial of `check`: its median | At least 380 ms, for 560 | Second reading: the first bound was wrong. The distances need only 380 ms, and the trial measures 508. |
+| The trial of `check`: its stall | Only reads stalled. | **Restored** for a stall that ends. A lasting one must give no verdict or report failed writes. The first form demanded the former, and fails 60 of 60 runs: every saved write has been shown, so the trial rightly reports the others as failed. |
 | Torture | No faults of the store | **Restored** as the lab's scenario `failing_store`, with the same load and checker |
 | The lab's `paused-replica` | Any number of seals, and a live log's mark | **Restored:** one seal and one copy for each term. Second reading of the mark: right, since its owner keeps storing it. |
 | The lab's watcher | It never resumed within a first round. | **Restored** for two streams in five |

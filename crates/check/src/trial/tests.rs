@@ -67,10 +67,15 @@ async fn a_small_trial_predicts_the_requests_of_a_larger_one() {
     }
 }
 
-/// A trial in which writes are saved, but no replica gets them for this many `seconds`.
-async fn with_stall(seconds: u64) -> Result<Prediction> {
+/// A trial in which nothing is read for this many `seconds`, and perhaps nothing is stored either.
+async fn with_stall(seconds: u64, stalls_puts: bool) -> Result<Prediction> {
     let (trial, store) = prepare(Layout::OneBucket, 2, &[("us-east", 0)]);
-    let set_wait = |wait| store.config_mut(|it| it.wait_get_per_call = wait);
+    let set_wait = |wait| {
+        store.config_mut(|it| it.wait_get_per_call = wait);
+        if stalls_puts {
+            store.config_mut(|it| it.wait_put_per_call = wait);
+        }
+    };
     let stall = async {
         let (usual, stall) = (store.config().wait_get_per_call, Duration::from_secs(seconds));
         tokio::time::sleep(WARM_UP_TIME + Duration::from_secs(4)).await;
@@ -83,8 +88,15 @@ async fn with_stall(seconds: u64) -> Result<Prediction> {
 
 #[tokio::test(start_paused = true)]
 async fn a_stall_is_measured_if_it_ends_and_is_otherwise_no_verdict() {
-    let timings = with_stall(12).await.unwrap().timings;
+    let timings = with_stall(12, false).await.unwrap().timings;
     assert!(timings.visible_ms.unwrap().p99 > 5000.0, "{timings:?}");
-    let error = with_stall(120).await.unwrap_err();
+    let timings = with_stall(12, true).await.unwrap().timings;
+    assert!(timings.timed_writes > 0 && timings.failed_writes > 0, "{timings:?}");
+    let error = with_stall(120, false).await.unwrap_err();
     assert!(error.is::<Inconclusive>(), "{error}");
+    // If every saved write was shown before this stall, the trial ends, and reports the others.
+    match with_stall(120, true).await {
+        Ok(Prediction { timings, .. }) => assert!(timings.failed_writes > 0, "{timings:?}"),
+        Err(error) => assert!(error.is::<Inconclusive>(), "{error}"),
+    }
 }
