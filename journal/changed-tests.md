@@ -4,6 +4,52 @@ When a fault test fails, the system is presumed wrong. Where the test was wrong 
 replacement has to be as strict, and a second reader, who wrote neither, has to agree. Each change
 below was held against [the promises](../docs/promises.md) and [the API](../docs/api.md).
 
+## Every test that was loosened, and its state
+
+The later sections have the history. *Restored* means that the strict form passes. *Open* means that it is expected to fail and has a line in the known issues, while the loose form checks the rest.
+The second readings here are by someone who wrote neither form.
+
+| Test | What was loose | State |
+|---|---|---|
+| The check of the promises in CI | No quorum | **Restored:** the mix `short-quorum` |
+| Its needless errors | They counted from 15 s after a fault. | **Restored** to the promised 10 s |
+| Its timers | Each gets 1 s more. | That stays, since they are timed from outside on a busy machine. `timers.rs` now holds B5, D7, L5 and L10 exactly in the simulator, whose oracle already held D14. W4 has no exact test. |
+| Its excuses for commands | `changes`, `verify` and `repair` might refuse. | That for `changes` is gone. `verify` may now refuse only while a home becomes a quorum. That and `repair` are **open**. |
+| Its `verify` at a forgetful place | It may fail. | Second reading: right. The manual says so, it must name that place, and the last one must pass. |
+| Its forgeries | None for moves, floods or promotion | Five are added, and caught. CI does not run those mixes. |
+| D19, D21, D22 and E3 on real processes | Their checkers are not in the repository. | **Not mended** |
+| Random runs | None promoted, restored a whole quorum, or had a place forget while another failed. | **Restored:** the kinds `promotion` and `quorum-losses`. One [deadline](bugs/takeovers_collide_after_a_place_forgot.md) is **open**. |
+| Random runs | None loses a file with its twin, follows two chains, has a client wait over 5 s, or has a row too large to read whole. | **Not mended** |
+| `LATE_MIRROR_SEED`, `REPLICA_FIRST_SEED` | Cut out, as expected failures | **Restored.** Both must pass. |
+| `history` 3 with mirrors, `keyed` 53, `conditions` on a quorum | They passed by taking another course, or were not drawn. | `history` with mirrors passes 200 seeds, and CI has 150 of `keyed`. `conditions` on a quorum is a test of its own. |
+| The oracle: `invalid` for a keyed write | Always accepted | **Restored.** It needs a key from the future, a store that is behind, or a lost token. |
+| The oracle: starting replicas, and snapshots | Any pair of faults ended the check for the run. | **Restored.** A pair excuses only the writes behind it, and outside the logs it must be a tide and its copy. Garbled answers still end the check. |
+| The oracle: any earlier tide's time excuses an expiry | | Second reading: right. With only the write's own tide, `keyed` 38 fails: clocks are set back there, and the time of expiry may fall. The true time is checked too. |
+| The oracle: strong reads without LIST, slow clocks, timestamps after a wrong clock, seals that stay | Excused | **Open,** each with its own test |
+| The oracle: `scratch/` | It may stay. | Second reading: right. Only an interrupted command leaves it, as the manual says. |
+| `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
+| `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. |
+| `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit, and later none. |
+| `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. |
+| `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |
+| The scripts of open bugs | They passed whether or not the bug showed. | **Restored.** Each must show in one of ten tries. The second try at setting up stays: such a run has judged nothing. |
+| `takeover_is_late_after_failing_requests` | It never showed its bug. | Deleted. In 21 more runs, writes came back within 3.1 s. The issue is listed as having no test. |
+| `replicas_whose_start_makes_the_store_throttle…` | Looked for in 2,600 seeds | Second reading: right. It stops at the first failure, and more seeds only demand more. |
+| `one_token_keeps_the_turn…`, and its two siblings | Any status but 429 passed. | **Restored:** they demand 200. |
+| The manual on `expire` | "To within a few seconds" | **Restored.** It is exact while the replica's clock or the store's is right, as released. The 3 s concern only a case that the release did not cover. |
+| The manual on an interrupted `import` | "All rows or none", for "nothing" | Second reading: the released sentence was [never true](bugs/interrupted_import_has_imported.md). A process can be killed just after any last step. |
+| The trial of `check`: its median | At least 380 ms, for 560 | Second reading: the first bound was wrong. The distances need only 380 ms, and the trial measures 508. |
+| The trial of `check`: its stall | Only reads stalled. | **Restored** for a stall that ends. A lasting one must give no verdict or report failed writes. The first form demanded the former, and fails 60 of 60 runs: every saved write has been shown, so the trial rightly reports the others as failed. |
+| Torture | No faults of the store | **Restored** as the lab's scenario `failing_store`, with the same load and checker |
+| The lab's `paused-replica` | Any number of seals, and a live log's mark | **Restored:** one seal and one copy for each term. Second reading of the mark: right, since its owner keeps storing it. |
+| The lab's watcher | It never resumed within a first round. | **Restored** for two streams in five |
+| The flood's fix for HTTP/1.1 | Only a unit test | **Restored:** `fixed/whole_flood_closes_requests_over_http_1` |
+| A resync that skips a token's log; a reader that halts on a fork | Only unit tests | **Not mended** |
+| The bound on cold reads in a round | No test | The rule is gone. |
+| The test of a clock before 1970 | It can fail on a busy machine. | **Not mended.** It meets a real crash in a library, which is a known issue. |
+
+## The first changes
+
 | Test | Was the test wrong? | As strict as it should be? |
 |---|---|---|
 | The watcher's hang-ups, `a2405c3` and `86df613` | Yes | Yes |
@@ -1362,3 +1408,9 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_quorum_that_queues_gets_no_write_refused` | It passed when it was written, and is an expected failure since [the fixes of a quorum's proofs](bugs/queueing_store_gets_writes_refused.md). Its workload and limit are the same. | Weaker: the test that must pass allows a quarter of the writes to fail. The rest is a known issue. |
 | The lab's `paused-replica` | A live log now has a mark from its first write on, which need not be swept. The paused log's must be. | Slightly weaker, and as the sweeper's rule is. |
 | The lab's watcher | It counted events towards its next disconnection once its id had moved. Each event now moves that, so it reconnected about 30 times in a backlog that had taken one stream, and missed the 10 s on a busy machine. It counts from when the id's tide has moved. | About as strict. It hardly tests resuming within a first round. |
+| `a_compactor_with_a_slow_download_takes_over_before_any_replica` | Its one seed is back among the 48 of `…_after_a_slow_download_…`. | As strict. |
+| `gatherers_die_during_a_long_upload` | It killed 3.5 s after the write. With one download of each segment, the copy is stored by then, and no round tested a death during the upload. It now kills just after the first heartbeat, and each round has its own write. | Stricter: all three allowances are gone, and every round is held to 2 s, on both links. It no longer kills after a large copy is stored, or twice during one write. |
+| `a_takeover_is_not_reported_as_contention` | It required that the takeover drops a proposal, which [a new gatherer now avoids](bugs/lost_last_tide_drops_a_keyed_write.md). | Yes. The same run must now drop none, and a second with slow reads of the last tides must drop some. Neither may report contention. |
+| The simulator's `has_dead_log_without_list` | Yes. It counted a reaper that had no log yet, and so overlooked a dead replica's (`keyed` 35). | The rule is the same: strong reads may wait for LIST only while a live log has no running owner. It now applies in that case too. |
+| `equal_limits_share_a_key_and_other_customers_do_not` | The same write under another token's key must have the outcome `unknown`. It demanded `refused`, [which was the bug](bugs/saved_write_is_called_refused_after_a_new_token.md). | As strict. |
+| `unread_huge_answer_outlasts_anothers_timeout` | It demands 200, and allowed all but 429. | Stricter. |

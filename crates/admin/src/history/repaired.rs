@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::format::{REPAIR_GATHERER, TideHeader};
 use tidemark_crdt::{Span, TideNo};
 use tidemark_places::Places;
 
 use super::At;
 use super::tides::Tides;
-use crate::repair::REPAIR_GATHERER;
 use crate::{Error, Result};
 
 /// Fails if `repair` may have moved writes from one side to the other of the end of `tide`, which is
@@ -19,7 +18,12 @@ pub(super) async fn check_is_exact(
     at: &At,
     tide: TideNo,
 ) -> Result<()> {
-    match joined_span(places, head, at, tide).await {
+    let mut joined = joined_span(places, head, at, tide).await;
+    // A tide by `repair` may have a later time than the one that it stands for.
+    if matches!((at, &joined), (At::Time(_), Ok(None))) && tide < head.tide {
+        joined = joined_span(places, head, at, tide + 1).await;
+    }
+    match joined {
         // Whoever needs a tide that is not kept fails at it.
         Ok(None) | Err(Error::NotKept(_)) => Ok(()),
         Ok(Some(Span { after, upto })) => Err(Error::Refused(format!(
@@ -54,7 +58,7 @@ async fn joined_span(
         if found.rows.is_some() {
             let upto = found.header.tide;
             let is_past_it = match at {
-                // It has the time of the tide before the loss, so only a later one shows that.
+                // An earlier release gave it the time of the tide before the loss.
                 At::Time(_) => tides.next().await?.is_some_and(|it| it.header.tide <= tide),
                 _ => upto <= tide,
             };
@@ -62,4 +66,14 @@ async fn joined_span(
         }
     }
     Ok(None)
+}
+
+/// Whether `repair` has made `tide` of lost or later ones, of which `original` was one.
+pub(super) fn stands_for(tide: &tidemark_bucket::format::Tide, original: &TideHeader) -> bool {
+    let header = &tide.header;
+    &*header.gatherer.name == REPAIR_GATHERER
+        && tide.rows.is_some()
+        && header.tide >= original.tide
+        && header.vector.descends_from(&original.vector)
+        && header.lineage.last().is_some_and(|&before| original.descends_from(before))
 }

@@ -52,7 +52,7 @@ use self::moves::TermPlaces;
 pub use self::progress::{Progress, Step};
 pub use self::recheck::Rechecks;
 use crate::holes::check_same_chain;
-use crate::tide_source::TideSources;
+use crate::tide_source::{Absence, TideSources};
 
 /// The manifest is read at least this often, to notice a bucket that was replaced or rolled back,
 /// or a snapshot that is far ahead.
@@ -180,8 +180,8 @@ impl TideReader {
                     Some(Step::Current)
                 }
                 reached = self.cursor.next(), if may_read => self.on_reached(reached),
-                Some((slot, free_at)) = OptionFuture::from(no_copy) => {
-                    self.freshness.confirmed.on_no_copy(slot, free_at, head);
+                Some(probe) = OptionFuture::from(no_copy) => {
+                    probe.count_miss(&mut self.freshness.confirmed, head);
                     Some(Step::Current)
                 }
                 Some(()) = OptionFuture::from(manifest_due) => {
@@ -201,7 +201,11 @@ impl TideReader {
         if let Some(current_at) = now {
             self.freshness.in_quorum.confirm(current_at, self.cursor.head(), Instant::now());
         }
-        self.progress.send_if_modified(|at| std::mem::replace(&mut at.current_at, now) != now);
+        let watched_until = self.freshness.extend_watch();
+        self.progress.send_if_modified(|at| {
+            at.watched_until = watched_until;
+            std::mem::replace(&mut at.current_at, now) != now
+        });
     }
 
     fn cancel_search(&mut self) {
@@ -220,8 +224,11 @@ impl TideReader {
         match reached {
             Reached::Tide(tide, newest_until) => return self.on_tide(tide, newest_until),
             Reached::Miss(miss) => return self.on_miss(miss),
-            Reached::Absence(absence) => {
+            Reached::Absence(absence @ Absence { slot, at, is_extra }) => {
                 self.freshness.in_quorum.on_absence(absence);
+                if is_extra {
+                    self.on_miss(Miss { slot, sent_at: at, is_absent: true });
+                }
                 return Some(Step::Current);
             }
             Reached::Successor(term) => self.on_end_of_term(term),
@@ -245,7 +252,14 @@ impl TideReader {
         self.keep_fresh(send_timing);
         self.seek_verification(send_timing, newest_until);
         let offer = tide.announcements.offer.clone();
-        self.move_to(Progress { offer, ..Progress::after(header.clone(), send_timing) });
+        let distance = Duration::from_millis(tide.announcements.distance_ms.into());
+        let link_delay = Duration::from_millis(tide.announcements.link_delay_ms.into());
+        self.move_to(Progress {
+            offer,
+            distance,
+            link_delay,
+            ..Progress::after(header.clone(), send_timing)
+        });
         self.cursor.tail.set_max_window(self.max_window(&tide));
         if self.is_resync_quicker(&tide) {
             self.checks.resync_if_beyond(header.tide);
