@@ -30,6 +30,8 @@ const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
 /// grows by this for each live log, up to [`MAX_THROTTLED_STAGGER`].
 const THROTTLED_STAGGER_PER_LOG: Duration = Duration::from_millis(250);
 const MAX_THROTTLED_STAGGER: Duration = Duration::from_secs(6);
+/// Among more than this many, the first comes early even in that range.
+const FEW_STANDBYS: usize = 16;
 /// The most that a replica's distance adds to its [stagger](Standing::stagger).
 const MAX_DISTANCE: Duration = Duration::from_millis(500);
 /// From these round trips on, a replica is across an ocean from the only home, or across the world.
@@ -155,13 +157,20 @@ impl Standing {
         let since = self.start_of_wait(at, first);
         let silence = Silence { at: at.clone(), since, standing: self, has_asked };
         let timeout = Liveness::new(&silence).timeout();
-        (last - since >= self.silence_before_preparing(timeout)).then_some(silence)
+        (last - since >= self.silence_before_preparing(at, timeout)).then_some(silence)
+    }
+
+    /// Whether the store could not serve all standbys at once. Its 503s may have ended only because
+    /// the tides have.
+    fn lacks_reads(self, at: &Progress) -> bool {
+        let was_throttled = at.send_timing.pressure & SendTiming::THROTTLED != 0;
+        self.are_checks_limited || was_throttled && at.header.vector.logs.len() > FEW_STANDBYS
     }
 
     /// How long a replica lets other replicas go first. A replica near the bucket is the better
     /// gatherer, so it waits less. In a quorum each has a bucket near it, and the list's order counts.
     pub(super) fn stagger(self, at: &Progress) -> Duration {
-        let (per_log, max) = match self.are_checks_limited {
+        let (per_log, max) = match self.lacks_reads(at) {
             true => (THROTTLED_STAGGER_PER_LOG, MAX_THROTTLED_STAGGER),
             false => (STAGGER_PER_LOG, MAX_TAKEOVER_STAGGER),
         };
@@ -196,9 +205,9 @@ impl Standing {
     }
 
     /// How long a silence must last before this process prepares to take over at `timeout`.
-    fn silence_before_preparing(self, timeout: Duration) -> Duration {
+    fn silence_before_preparing(self, at: &Progress, timeout: Duration) -> Duration {
         // On a throttled store, preparing early would undo the stagger.
-        if self.rank() == Role::Compactor || self.are_checks_limited {
+        if self.rank() == Role::Compactor || self.lacks_reads(at) {
             return timeout.saturating_sub(PREPARATION_TIME);
         }
         let needed = PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.round_trip);
