@@ -65,6 +65,8 @@ pub struct Plan {
     pub long_backlog: u64,
     /// How long the store takes to serve a request.
     pub latency: Latency,
+    /// Whether requests wait for handshakes and for slow start.
+    pub has_tcp: bool,
     /// The share of a workload's writes that have an idempotency key.
     pub keyed_writes: f64,
     /// The share of those keys that are plain.
@@ -97,6 +99,7 @@ impl Default for Plan {
             compaction: CompactionOptions { file_size: 400, ..CompactionOptions::COMPACTOR },
             long_backlog: tidemark_replica::Config::default().long_backlog,
             latency: Latency::Standard,
+            has_tcp: false,
             keyed_writes: 0.0,
             plain_keys: 0.0,
             conditional_writes: false,

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::adapter::Backend;
 use super::bandwidth::CHUNK;
 use super::objects::Response;
-use super::{Link, Network, Request, Traffic};
+use super::{Link, Network, Request, Sockets, Traffic};
 use crate::Region;
 use crate::machine::Process;
 
@@ -80,6 +80,7 @@ pub(crate) struct Connection {
     pub link: Arc<NodeLink>,
     /// The links from the node to the bucket, in order.
     pub route: [Arc<Link>; 4],
+    pub sockets: Option<Sockets>,
     pub process: Arc<Process>,
     pub clock: StoreClock,
 }
@@ -97,9 +98,14 @@ impl Backend for Connection {
     }
 
     async fn send(&self, database: Option<Nonce>, request: Request) -> Response {
-        let Self { network, link, route, process, clock } = self;
+        let Self { network, link, route, sockets, process, clock } = self;
         let (sent, sent_ms) = (process.timer(), network.clock.now_ms());
         process.compute(request.body_size()).await;
+        let mut socket = None;
+        if let Some(sockets) = sockets {
+            let lease = socket.insert(sockets.lease(&request, &network.carrier).await);
+            lease.upload(request.body_size()).await;
+        }
         for hop in route {
             hop.upload.transfer(request.body_size()).await;
         }
@@ -143,6 +149,9 @@ impl Backend for Connection {
             let (connection, size) = (self.clone(), body.len());
             let chunk = body.slice(offset..size.min(offset + CHUNK));
             async move {
+                if let Some(sockets) = &connection.sockets {
+                    sockets.download(offset..offset + chunk.len()).await;
+                }
                 for hop in connection.route.iter().rev() {
                     hop.download.transfer(chunk.len()).await;
                 }

@@ -9,7 +9,7 @@
 //! - `outage` takes one kind of request out of service, and `partial_fault` does that to one
 //!   node, or to one prefix.
 //! - `damage` is what can go wrong with the stored objects themselves.
-//! - `service` and `bandwidth` are the limits of a store and a link that have no fault.
+//! - `service`, `bandwidth` and `sockets` are the limits of a store and a link that have no fault.
 //! - `disk` is a node's own store, with its own faults.
 //! - `adapter` makes a link or a disk look like the `ObjectStore` that Tidemark's code expects.
 
@@ -25,6 +25,7 @@ mod objects;
 mod outage;
 mod partial_fault;
 mod service;
+mod sockets;
 mod traffic;
 
 pub(crate) use adapter::Adapter;
@@ -39,4 +40,5 @@ pub use outage::{Failure, RequestKind};
 pub use partial_fault::{Effect, PartialFault};
 pub use service::{Latency, Partition};
 pub(crate) use service::{Queue, Throttle};
+pub(crate) use sockets::Sockets;
 pub use traffic::Traffic;
