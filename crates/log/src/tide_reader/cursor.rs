@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Tide, TideId};
 use tidemark_crdt::TideNo;
@@ -21,6 +23,7 @@ pub(super) const WINDOW_LIMITS: RangeInclusive<u64> = 24..=96;
 /// A new reader is nearly always behind. A far one begins with this window, since each doubling costs
 /// it a long round trip.
 const FAR_FIRST_WINDOW: u64 = 8;
+const MAX_PROOFS_AT_ONCE: usize = 8;
 
 /// What a [`Cursor`] has come to.
 pub(super) enum Reached {
@@ -57,6 +60,9 @@ pub(super) struct Cursor {
     unproven: VecDeque<(Tide, Option<Instant>)>,
     /// The search for a proof of the first of those.
     proof: Option<BoxFuture<'static, ()>>,
+    /// The searches for the next few, and the last tide that has had one. A new term's backlog reaches
+    /// its second place all at once, and a round trip for each tide would then add seconds.
+    later_proofs: (FuturesUnordered<BoxFuture<'static, ()>>, TideNo),
 }
 
 impl Cursor {
@@ -66,8 +72,18 @@ impl Cursor {
             (sources.of_term(head.term), PrefetchBudget::new(memory));
         let window = if source.pacing_place().is_far() { FAR_FIRST_WINDOW } else { 1 };
         let tail = tail(&source, head, &budget).with_window(window);
-        let (unproven, proof) = Default::default();
-        Self { sources, term: head.term, source, absences, tail, budget, unproven, proof }
+        let (unproven, proof, later_proofs) = Default::default();
+        Self {
+            sources,
+            term: head.term,
+            source,
+            absences,
+            tail,
+            budget,
+            unproven,
+            proof,
+            later_proofs,
+        }
     }
 
     /// The slot of the next tide.
@@ -89,19 +105,29 @@ impl Cursor {
     ) {
         (self.term, (self.source, self.absences)) = (head.term, self.sources.of_term(head.term));
         self.tail = widen(tail(&self.source, head, &self.budget), &self.tail);
-        (self.unproven, self.proof) = Default::default();
+        (self.unproven, self.proof, self.later_proofs) = Default::default();
     }
 
     /// Goes on at a later `tide` of the same term, with the same timing.
     pub fn skip_to(&mut self, tide: TideNo) {
         self.tail.skip_to(tide);
-        (self.unproven, self.proof) = Default::default();
+        (self.unproven, self.proof, self.later_proofs) = Default::default();
     }
 
     /// Goes back to `tide`, which the caller found invalid, and reads it again after a pause.
     pub fn reject(&mut self, tide: TideNo) {
         self.tail.reject(tide);
-        (self.unproven, self.proof) = Default::default();
+        (self.unproven, self.proof, self.later_proofs) = Default::default();
+    }
+
+    fn seek_later_proofs(&mut self) {
+        let (searches, last) = &mut self.later_proofs;
+        for (tide, _) in self.unproven.iter().take(MAX_PROOFS_AT_ONCE).skip(1) {
+            if tide.header.tide > *last && !self.source.is_proven(tide.header.tide) {
+                *last = tide.header.tide;
+                searches.push(self.source.clone().find_proof(*last));
+            }
+        }
     }
 
     /// Waits for the next result. Safe to cancel.
@@ -120,6 +146,7 @@ impl Cursor {
             }
             if !self.unproven.is_empty() && self.proof.is_none() {
                 self.proof = Some(self.source.clone().find_proof(head.tide));
+                self.seek_later_proofs();
             }
             let absence = OptionFuture::from(self.absences.as_mut().map(|it| it.recv()));
             let found = tokio::select! {
@@ -128,6 +155,7 @@ impl Cursor {
                     self.proof = None;
                     continue;
                 }
+                Some(()) = self.later_proofs.0.next() => continue,
                 Some(Some(absence)) = absence => return Reached::Absence(absence),
                 found = self.tail.next() => found,
             };

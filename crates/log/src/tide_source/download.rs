@@ -6,11 +6,14 @@ use std::time::Duration;
 use tidemark_bucket::format::{Entry, Slot, Tide, TideId};
 use tidemark_bucket::{DownloadWatch, Error, Result, twice_if_corrupt};
 use tidemark_places::{Answers, Kind, Place, Quorum, Verdict, until_late};
+use tokio::time::sleep;
 
 use super::Held;
 
 /// A download is late if no byte comes for this long, besides the place's round trip.
 const LATE_MARGIN: Duration = Duration::from_millis(300);
+/// The time between two looks in the nearest place during a download from another.
+const ARRIVAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What `place` holds in the slot `id`, and the tide if that is intact.
 pub(super) async fn read_in(place: &Place, id: TideId) -> Result<(Held, Option<Tide>)> {
@@ -47,6 +50,29 @@ pub(crate) async fn probe_anywhere(quorum: &Quorum, id: TideId) -> Result<Option
     search(quorum, id, false).await
 }
 
+/// As [`probe_anywhere`], but goes on asking `near`, to which the tide may still be on its way. A far
+/// download begins with slow start, and so ends long after that upload. Also returns whether `near` won.
+pub(super) async fn probe_beyond(
+    quorum: &Quorum,
+    near: &Place,
+    id: TideId,
+) -> (Result<Option<Tide>>, bool) {
+    let arrival = async {
+        loop {
+            sleep(ARRIVAL_INTERVAL).await;
+            let is_idle = !near.is_throttling() && !near.bucket().is_downloading();
+            if is_idle && let Some(tide) = download_settled(near, id).await {
+                return tide;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        found = probe_anywhere(quorum, id) => (found, false),
+        tide = Box::pin(arrival), if !near.bucket().is_far() => (Ok(Some(tide)), true),
+    }
+}
+
 async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Tide>> {
     let verdict = match decides {
         true => quorum.read_slot(id.key()).await,
@@ -78,7 +104,7 @@ async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Tid
     damage.inspect(Error::raise_alarm).map_or(Ok(None), Err)
 }
 
-/// The tide `id`, which is known to count, if `place` has it in its slot or as an adopted copy.
+/// The tide `id`, if `place` has it in its slot or as an adopted copy.
 pub(super) async fn download_settled(place: &Place, id: TideId) -> Option<Tide> {
     let read = async {
         match read_in(place, id).await.ok()? {

@@ -25,7 +25,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::detour::Detour;
-use super::download::{download_settled, probe_anywhere, unless_late};
+use super::download::{download_settled, probe_beyond, unless_late};
 use super::requests::{Answer, Expected, Request};
 use super::sightings::{Held, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -245,7 +245,7 @@ impl QuorumTides {
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
             // An adopted tide may be left only as its copy.
-            return if counts { probe_anywhere(&self.quorum, id).await } else { Ok(None) };
+            return if counts { probe_beyond(&self.quorum, near, id).await.0 } else { Ok(None) };
         };
         let is_coming = !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
@@ -260,7 +260,7 @@ impl QuorumTides {
             (None, Some(Held::Tide(_) | Held::Nothing)) => {
                 self.wait_for(near, id, Duration::ZERO).await
             }
-            (None, _) => probe_anywhere(&self.quorum, id).await,
+            (None, _) => probe_beyond(&self.quorum, near, id).await.0,
         }
     }
 
@@ -274,9 +274,10 @@ impl QuorumTides {
                 return Ok(answer.tide);
             }
             if began.elapsed() >= patience {
-                self.detours[near.index()].record(false);
                 count_fallback(near);
-                return probe_anywhere(&self.quorum, id).await;
+                let (tide, has_arrived) = probe_beyond(&self.quorum, near, id).await;
+                self.detours[near.index()].record(has_arrived);
+                return tide;
             }
             sleep(RETRY_DELAY).await;
         }

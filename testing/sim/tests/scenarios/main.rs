@@ -45,6 +45,7 @@ mod quorum_drains;
 mod quorum_losses;
 mod quorum_move_safety;
 mod quorum_moves;
+mod quorum_peak;
 mod quorum_repairs;
 mod quorum_seals;
 mod quorum_segments;
