@@ -40,3 +40,13 @@ Until one is stored, a tide now stops at 160 KiB. [One pair of runs](full-size.m
 **`places quorum` could refuse to go on** if the swap of an interrupted run landed while the next run tested the places. It now finishes that move.
 
 **`dev` kept its own note of whether it had a quorum,** which `places quorum` and `places set` did not change. It now reads the manifests.
+
+## Two attempts for resent writes
+
+`a_resent_write_is_in_time…` failed with all of 12 seeds. A trace showed two needless waits:
+
+- The home reports that it has closed a key only when a tide asks it again, which is up to a second later.
+- A reader that shares one place with the gatherer has no proof of the answer until a later tide acknowledges it, and an idle gatherer cuts that up to a second later.
+
+With a home that pushes whenever it closes keys, 60 of 60 seeds failed. With an extra tide after each one that has news, 60 did too, and with both, 55. So both were taken out.
+The 3 s and two exchanges of about 1.2 s each are over the limit by themselves. Only a home that closes keys early would meet it. That was not built, since one resent write would then send the home's other late writes down the slow path, just when it is overloaded.

@@ -157,6 +157,11 @@ impl<'a> SignalReader<'a> {
         Self { bucket, keys, poll_interval, liveness: Liveness::new(silence) }
     }
 
+    /// Reads the signals in another `bucket` from now on.
+    pub fn read_in(&mut self, bucket: &'a Bucket) {
+        self.bucket = bucket;
+    }
+
     /// When to take over, according to the signals that have been read so far.
     pub fn deadline(&self) -> Instant {
         self.liveness.deadline()

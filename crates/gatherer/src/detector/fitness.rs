@@ -26,8 +26,7 @@ const READ_SILENCE: Duration = Duration::from_secs(2);
 /// After this long it stops, since it could not even learn that it has been replaced. That is
 /// longer than the timeout of a request, so that slow answers never end a term.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
-/// A gatherer moves once its home has been silent for this long. By then a dead home is down (rule
-/// Q2c), so the takeover need not wait for it while the tides have stopped.
+/// A gatherer moves once its home has been silent for this long.
 const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(2);
 /// A tide that is not stored after this long is overdue.
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
@@ -225,13 +224,7 @@ impl Fitness {
         let was_held_up = self.own_throttling.as_ref().is_some_and(|own| own.has_held_up_tide);
         let awaits_successor = self.is_offering
             && (seen.oldest_put.is_some() || self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL);
-        self.misplaced_since =
-            seen.has_better_home.then(|| self.misplaced_since.unwrap_or(self.now));
-        let misplaced_for = self.misplaced_since.map(|it| self.now - it.max(self.running_since));
-        if misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
-        {
-            Ending::going_on("another place is a better home")
-        } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
+        if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
             Ending::voluntary("a compactor asked for a handover", false)
         } else if self.read_silence(seen) > READ_TIMEOUT {
             Ending::voluntary("the bucket cannot be read", false)
@@ -244,6 +237,14 @@ impl Fitness {
         } else {
             self.offer(seen).map_or(Verdict::GoOn, Verdict::Offer)
         }
+    }
+
+    /// Whether the gatherer should begin a term in another place.
+    pub fn wants_other_home(&mut self, seen: &Measurements) -> bool {
+        self.misplaced_since =
+            seen.has_better_home.then(|| self.misplaced_since.unwrap_or(self.now));
+        let misplaced_for = self.misplaced_since.map(|it| self.now - it.max(self.running_since));
+        misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
     }
 
     /// The ending of a gatherer that was replaced although it is alive.

@@ -27,11 +27,12 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Role, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_log::Progress;
-use tidemark_places::{Kind, Places, Promise, Quorum};
+use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
 
+use self::moves::NextTerm;
 use self::wait::Watch;
 use crate::Config;
 use crate::clock::{OwnClocks, SteadyTime};
@@ -58,8 +59,7 @@ pub(crate) struct Standby {
     /// Whether this process is running a term.
     active: Arc<AtomicBool>,
     stay_out: StayOut,
-    /// Once this is filled, the running term should end, and the next begin in the new places.
-    pub promise_after_move: Arc<Mutex<Option<Promise>>>,
+    pub next_term: Arc<NextTerm>,
     /// The free slot at which this process has last tried to end a quorum's term.
     last_attempt: Arc<Mutex<Option<TideId>>>,
     /// See [`Standing::jitter`]. It is drawn again for each attempt.
@@ -110,7 +110,7 @@ impl Standby {
             config,
             active,
             stay_out,
-            promise_after_move: Arc::default(),
+            next_term: Arc::default(),
             last_attempt: Arc::default(),
             jitter: 0.0,
             is_overdue: false,
@@ -139,11 +139,11 @@ impl Standby {
             };
             let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
             watch = Watch::default();
-            let promise = self.promise_after_move.lock().take();
+            let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
-                let mut end = End::at(Progress { term, ..last });
-                end.prepared.promise = promise;
+                let prepared = quorum::Prepared::after_own_term(promise);
+                let end = End { after: Progress { term, ..last }, prepared };
                 next = Some(Takeover::without_waiting(end));
             }
             if ending.has_failed {

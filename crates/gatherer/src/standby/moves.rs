@@ -1,29 +1,61 @@
-//! Going on in a new list of places (rules Q16 and Q17 in `docs/protocol.md`).
+//! Going on in a new list of places (rules Q16 and Q17 in `docs/protocol.md`), or with another home.
 //!
-//! A term keeps its list, so a move takes a takeover. The gatherer makes that itself. It goes on
-//! gathering until the new places have promised it the swap, which is the slow part.
+//! A term keeps its list and its home, so either change takes a takeover. The gatherer makes that itself.
+//! It goes on gathering until the places have promised it the swap, which is the slow part.
 
+use parking_lot::Mutex;
 use tidemark_bucket::format::Terms;
 use tidemark_bucket::{Backoff, Nonce};
-use tidemark_places::Places;
+use tidemark_places::{Places, Promise};
+use tokio::sync::watch;
 
 use super::{Standby, Takeover};
 
 const PROMISE_BACKOFF: Backoff = Backoff::from_millis(200);
 
+/// What a running term shares with the preparation of the same process's next one.
+#[derive(Default)]
+pub(crate) struct NextTerm {
+    is_wanted: watch::Sender<bool>,
+    promise: Mutex<Option<Promise>>,
+}
+
+impl NextTerm {
+    /// Says whether another place would be a better home.
+    pub fn set_wanted(&self, is_wanted: bool) {
+        self.is_wanted.send_if_modified(|it| std::mem::replace(it, is_wanted) != is_wanted);
+    }
+
+    /// Whether the running term should end.
+    pub fn is_promised(&self) -> bool {
+        self.promise.lock().is_some()
+    }
+
+    /// Returns any promise, now that the term has ended.
+    pub(super) fn take(&self) -> Option<Promise> {
+        self.set_wanted(false);
+        self.promise.lock().take()
+    }
+}
+
 impl Standby {
-    /// Runs beside `term`, for ever. After a move it fills [`Self::promise_after_move`].
+    /// Runs beside `term`, for ever. It gets the promise of [`NextTerm`] when that is needed.
     pub(super) async fn run_move_preparation<T>(&self, term: Nonce) -> T {
         let version = self.places.version();
         let term = if self.places.quorum().is_some() { term } else { Terms::AFTER_HOME };
-        self.bucket.until_places(|list| list.is_quorum() && list.version > version).await;
-        while self.promise_after_move.lock().is_none() {
+        let mut is_wanted = self.next_term.is_wanted.subscribe();
+        while !self.next_term.is_promised() {
+            tokio::select! {
+                biased;
+                _ = self.bucket.until_places(|list| list.is_quorum() && list.version > version) => {}
+                _ = is_wanted.wait_for(|&it| it) => {}
+            }
             let places = self.in_region.for_new_term();
             let quorum = places.quorum().expect("the manifest has named one");
             let bid = self.bid(quorum, term);
             // Reading the manifests saves the publication a round trip.
             match futures::join!(bid.promise(None), places.home().manifest()).0 {
-                Ok(promise @ Some(_)) => *self.promise_after_move.lock() = promise,
+                Ok(promise @ Some(_)) => *self.next_term.promise.lock() = promise,
                 _ => PROMISE_BACKOFF.wait(places.env()).await,
             }
         }

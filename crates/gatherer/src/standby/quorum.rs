@@ -54,8 +54,22 @@ pub(super) struct Prepared {
     unproven: Vec<(TideId, Bytes)>,
     votes: Option<Votes>,
     pub promise: Option<Promise>,
+    /// Those of a replica that [has its turn](super::turn).
+    pub heartbeats: Option<Task<()>>,
     has_found_end: bool,
     is_gatherer_alive: bool,
+}
+
+impl Prepared {
+    /// For a term that this process has ended with no tide in flight.
+    pub fn after_own_term(promise: Option<Promise>) -> Self {
+        Self { promise, has_found_end: true, ..Self::default() }
+    }
+
+    /// The bytes that each place must get.
+    pub fn upload(&self) -> usize {
+        self.unproven.iter().map(|(_, bytes)| 2 * bytes.len()).sum()
+    }
 }
 
 impl Standby {
@@ -134,8 +148,8 @@ impl Standby {
         // A replica that is outbid waits for its turn again.
         let had_turn = takeover.follows_long_silence && promise.is_some();
         let attempts = if had_turn { 1 } else { MAX_SWAP_ATTEMPTS };
-        let upload = end.prepared.unproven.iter().map(|(_, bytes)| 2 * bytes.len()).sum();
-        let _heartbeats = self.start_heartbeats(old, upload);
+        let (heartbeats, upload) = (end.prepared.heartbeats.take(), end.prepared.upload());
+        let _heartbeats = heartbeats.unwrap_or_else(|| self.start_heartbeats(old, upload));
         let promising =
             async { if promise.is_some() { Ok(promise) } else { bid.promise(votes).await } };
         // A promise holds only while no other swap is chosen, so it need not follow the seals. But
@@ -250,8 +264,13 @@ impl Bid<'_> {
     }
 
     /// See [`Quorum::promise_now`].
-    pub async fn promise_now(&self, votes: Votes, put_delay: Duration) -> Result<Option<Promise>> {
-        self.quorum.promise_now(votes, self.priority, put_delay, self.can_follow()).await
+    pub async fn promise_now(
+        &self,
+        votes: Votes,
+        put_delay: Duration,
+        on_turn: impl FnOnce(),
+    ) -> Result<Option<Promise>> {
+        self.quorum.promise_now(votes, self.priority, put_delay, self.can_follow(), on_turn).await
     }
 
     fn can_follow(&self) -> impl Fn(&Manifest) -> bool {

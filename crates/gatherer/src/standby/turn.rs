@@ -75,14 +75,15 @@ async fn measure(places: &[Place]) -> (Instant, Duration) {
 }
 
 impl Standby {
-    /// Returns the promise for ending the `silent` term, or `None` if that term has gone on or ended,
-    /// or the votes cannot be reached.
-    pub(super) async fn win_promise(
-        &self,
+    /// Returns the promise for ending the `silent` term, and the task of [`Self::start_heartbeats`].
+    /// Returns `None` if that term has gone on or ended, or the votes cannot be reached.
+    pub(super) async fn win_promise<'a>(
+        &'a self,
         silent: &Progress,
-        signals: &mut SignalReader<'_>,
+        signals: &mut SignalReader<'a>,
         mut put_delay: PutDelay,
-    ) -> Option<Promise> {
+        upload: usize,
+    ) -> Option<(Promise, Task<()>)> {
         let bid = self.bid(self.places.quorum()?, silent.term);
         loop {
             let turn = self.wait_for_turn(bid.priority, signals, &mut put_delay);
@@ -91,26 +92,37 @@ impl Standby {
                 () = self.wait_until_filled(silent) => return None,
                 turn = turn => turn?,
             };
-            let promised = bid.promise_now(votes, delay).await;
+            // The wait for the last place's promise can alone outlast the rivals' patience.
+            let mut heartbeats = None;
+            let on_turn = || heartbeats = Some(self.start_heartbeats(silent.term, upload));
+            let promised = bid.promise_now(votes, delay, on_turn).await;
             let promise = promised.inspect_err(super::report_failure).ok()?;
             if promise.is_some() || !bid.is_still_open() {
-                return promise;
+                return promise.zip(heartbeats);
             }
         }
     }
 
     /// Returns the votes and the delay of PUTs, once the gatherer and any rival have had their time.
-    async fn wait_for_turn(
-        &self,
+    async fn wait_for_turn<'a>(
+        &'a self,
         priority: u8,
-        signals: &mut SignalReader<'_>,
+        signals: &mut SignalReader<'a>,
         put_delay: &mut PutDelay,
     ) -> Option<(Votes, Duration)> {
         let quorum = self.places.quorum()?;
+        let mut read_in = quorum.own();
+        signals.read_in(read_in.bucket());
         loop {
             let (votes, delay, ()) =
                 futures::join!(quorum.read_votes(), put_delay.get(), signals.poll());
             let votes = votes.inspect_err(super::report_failure).ok()?;
+            // A place that lacks the rival's promise may not get its heartbeats either.
+            let reached = quorum.reached_by_rival(&votes, read_in);
+            if std::mem::replace(&mut read_in, reached).index() != reached.index() {
+                signals.read_in(reached.bucket());
+                continue;
+            }
             let extra = delay.mul_f64(PUTS_UNTIL_TIDE * (1.0 + self.jitter));
             let for_rival = quorum.rival_deadline(&votes, priority).map(|it| it + 2 * extra);
             let for_gatherer = signals.deadline() + extra;
@@ -125,15 +137,19 @@ impl Standby {
     /// Shows the other standbys that this one is ending the term `old`, and has to `upload` so many
     /// bytes for that. A standby that keeps failing must not hold them up, so it does this only once
     /// for each slot.
-    pub(super) fn start_heartbeats(&self, old: Nonce, upload: usize) -> Option<Task<()>> {
+    pub(super) fn start_heartbeats(&self, old: Nonce, upload: usize) -> Task<()> {
         let free = TideId { term: old, tide: self.progress.borrow().header.tide + 1 };
         let (places, allowance) = (self.places.clone(), UploadAllowance::for_takeover(upload));
-        let send = async move {
+        // A replica's rivals may have time to read only one, and take that to count from this time.
+        let silence = self.progress.borrow().silence.filter(|_| !self.is_compactor());
+        let last_attempt = self.last_attempt.clone();
+        self.bucket.env().spawn(async move {
             sleep(FIRST_HEARTBEAT_AFTER).await;
-            send_upload_heartbeats(places, free, Instant::now(), UploadWatch::default(), allowance)
-                .await;
-        };
-        let is_first = self.last_attempt.lock().replace(free) != Some(free);
-        is_first.then(|| self.bucket.env().spawn(send))
+            if last_attempt.lock().replace(free) != Some(free) {
+                let since = silence.map_or_else(Instant::now, |(first, _)| first);
+                send_upload_heartbeats(places, free, since, UploadWatch::default(), allowance)
+                    .await;
+            }
+        })
     }
 }

@@ -173,7 +173,8 @@ impl Standby {
             Err(()) => self.wait_for_extended_timeout(silent, &mut signals).await?,
         };
         if let Some(put_delay) = put_delay {
-            end.prepared.promise = Some(self.win_promise(silent, &mut signals, put_delay).await?);
+            let turn = self.win_promise(silent, &mut signals, put_delay, end.prepared.upload());
+            (end.prepared.promise, end.prepared.heartbeats) = Some(turn.await?).unzip();
         }
         let false_takeovers = signals.liveness.false_takeovers;
         Some(Takeover { end, readers, false_takeovers, follows_long_silence })

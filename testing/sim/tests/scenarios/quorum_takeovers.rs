@@ -157,6 +157,21 @@ fn the_only_compactor_moves_its_home_while_its_own_bucket_is_down() {
     });
 }
 
+#[test]
+fn a_gatherer_that_goes_home_gathers_until_it_has_its_promise() {
+    run_scenario(Plan { compactors: 1, ..cloud() }, async |world| {
+        settle(world).await?;
+        world.bucket(UsEast).link().cut_off(Cut::BLACK_HOLE);
+        expect(world, secs(8), "it has moved", || home(world) == London).await?;
+        world.bucket(UsEast).heal();
+        let reads_votes = |it: &Request| matches!(it, Request::Get { key: ObjectKey::Vote(_), .. });
+        world.bucket(Sydney).link().delay_answers(secs(2), reads_votes);
+        keep_deadlines(world, secs(20), 1_000, 2_500).await;
+        assert_eq!(home(world), UsEast);
+        Ok(())
+    });
+}
+
 fn is_vote(request: &Request) -> bool {
     matches!(request, Request::Put { key: ObjectKey::Vote(_), .. })
 }
@@ -315,4 +330,20 @@ fn a_large_fleet_without_a_compactor_agrees_on_one_successor_in_time() {
         assert_eq!(world.tally().terms, terms + 1);
         Ok(())
     });
+}
+
+/// Each step of the winner then waits for that place, and together they outlast a rival's patience.
+#[test]
+fn replicas_do_not_outbid_each_other_while_a_place_takes_no_writes() {
+    let replicas = Region::ALL.repeat(2).into_iter().map(|it| ReplicaPlan::roomy(it, Hold::Hot));
+    let plan = Plan { replicas: replicas.collect(), compactors: 1, ..cloud() };
+    for region in Region::ALL {
+        run_scenario(plan.clone(), async |world| {
+            settle(world).await?;
+            let terms = world.tally().terms;
+            world.bucket(region).link().cut_off(Cut { reads: false, ..Cut::BLACK_HOLE });
+            world.compactors[0].kill();
+            expect(world, secs(10), "a replica gathers", || world.tally().terms > terms).await
+        });
+    }
 }

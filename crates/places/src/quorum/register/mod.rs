@@ -165,6 +165,17 @@ impl Quorum {
         Some(self.first_seen(rival) + RIVAL_TIMEOUT)
     }
 
+    /// The `usual` place, unless `votes` show that an unfinished swap has reached only others.
+    pub fn reached_by_rival<'a>(&'a self, votes: &Votes, usual: &'a Place) -> &'a Place {
+        let Some(rival) = rules::unfinished(votes.intact()) else { return usual };
+        let promised = |it: &Place| Some(votes.held.get(it.index())?.vote.as_ref()?.promised);
+        [usual]
+            .into_iter()
+            .chain(self.places())
+            .find(|it| promised(it) == Some(rival))
+            .unwrap_or(usual)
+    }
+
     async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
         self.own().bucket().learn_manifest(chosen)?;
         self.publish(chosen).await
@@ -188,17 +199,18 @@ impl Quorum {
         let is_ours = votes.key == ObjectKey::Vote(self.version);
         let votes = if is_ours { votes } else { self.read_votes().await? };
         let votes = self.wait_for_turn(votes, priority).await?;
-        self.promise_now(votes, priority, Duration::ZERO, can_follow).await
+        self.promise_now(votes, priority, Duration::ZERO, can_follow, || ()).await
     }
 
     /// As [`Self::promise`], for a caller that has itself waited for any rival. The store is expected
-    /// to hold each PUT up for `put_delay`.
+    /// to hold each PUT up for `put_delay`. Calls `on_turn` unless a rival has won the first place.
     pub async fn promise_now(
         &self,
         mut votes: Votes,
         priority: u8,
         put_delay: Duration,
         can_follow: impl Fn(&Manifest) -> bool,
+        on_turn: impl FnOnce(),
     ) -> Result<Option<Promise>> {
         if votes.intact().all(|vote| vote.accepted.is_none()) {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
@@ -212,6 +224,7 @@ impl Quorum {
         {
             return Ok(self.give_way().await);
         }
+        on_turn();
         let is_lost = |answers: &Answers<Held>| answers.count(|it| it.outbids(ballot)) > 0;
         let promised = self.send(&votes, Request::Promise(ballot), is_lost).await?;
         votes.earlier = promised.unheard().and_then(|index| votes.held.get(index)?.vote.clone());
@@ -293,22 +306,22 @@ impl Quorum {
         own.raise_to(place.bucket(), key, &theirs.vote.ok_or_else(damage)?).await.map(drop)
     }
 
-    /// Tries once to promise `ballot` in the first place that has answered. Of all who have read the
+    /// Tries once to promise `ballot` in the first place that answers that. Of all who have read the
     /// same vote there, one wins, and the others then disturb no other place.
     async fn promise_first(&self, votes: &mut Votes, ballot: Ballot, put_delay: Duration) -> bool {
-        let is_usable = |&(index, held): &(usize, &Held)| {
-            held.vote.is_some() && !self.places()[index].is_silent(Kind::Promise)
-        };
-        let Some((index, held)) = votes.held.iter().find(is_usable) else { return true };
-        let (place, request) = (&self.places()[index], Request::Promise(ballot));
-        let once = held.clone().race(place.bucket(), votes.key, &request);
-        let Ok(Ok((held, has_won))) =
-            timeout(FIRST_PROMISE_PATIENCE + place.distance() + 2 * put_delay, once).await
-        else {
-            return true;
-        };
-        votes.held.replace(index, held);
-        has_won
+        let request = Request::Promise(ballot);
+        for place in self.places().iter().filter(|it| !it.is_silent(Kind::Promise)) {
+            let Some(held) = votes.held.get(place.index()).filter(|it| it.vote.is_some()) else {
+                continue;
+            };
+            let once = held.clone().race(place.bucket(), votes.key, &request);
+            let patience = FIRST_PROMISE_PATIENCE + place.distance() + 2 * put_delay;
+            if let Ok(Ok((held, has_won))) = timeout(patience, once).await {
+                votes.held.replace(place.index(), held);
+                return has_won;
+            }
+        }
+        true
     }
 
     /// Returns later votes if another swap, of at least this `priority`, is between its steps.
