@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::bucket::{TideSlot, TrueTide, undecodable};
 use super::{Oracle, Violation, ensure};
 use crate::machine::Process;
-use crate::store::BucketId;
+use crate::store::{BucketId, Objects};
 
 /// What the places have ever been given.
 #[derive(Clone, Default)]
@@ -76,6 +76,14 @@ impl Oracle {
     /// Notes that a place has lost or damaged something, and so may get an older manifest.
     pub fn place_has_forgotten(&mut self) {
         self.copies.has_forgotten = true;
+    }
+
+    /// What a PUT of `key` counts as in `place`, which now has `objects`. An entry in the slot of a lost
+    /// seal, whose twin is still there, makes no holder. So it counts only as a twin does.
+    pub fn counts_as(&self, place: BucketId, key: ObjectKey, objects: &Objects) -> ObjectKey {
+        let was_sealed = self.copies.seals.get(&key).is_some_and(|it| it.contains(&place));
+        let replaces_seal = was_sealed && !objects.is_seal(key);
+        key.twin().filter(|&twin| replaces_seal && objects.is_seal(twin)).unwrap_or(key)
     }
 
     /// Records that `sender` has stored `bytes` in `place`.
