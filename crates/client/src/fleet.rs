@@ -13,7 +13,7 @@ use reqwest::{Method, Url};
 pub(crate) use tidemark_retry::{Access, ExpectedLatency};
 use tidemark_retry::{Condition, Limits, Retries, Rounds};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{self, Instant};
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
@@ -24,6 +24,8 @@ use crate::vectors::LastVector;
 use crate::{Code, Error, Options};
 
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a silent replica is asked again, while answers are stale.
+const RECOVERY_POLL: Duration = Duration::from_millis(250);
 /// Room for a token from each of 300 replicas, joined, and well below a replica's limit on headers.
 const MAX_TOKEN_LENGTH: usize = 16 * 1024;
 
@@ -52,9 +54,7 @@ impl Fleet {
         }
         let replicas: Vec<_> =
             replicas.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
-        let Options { timeout, retry_for, fail_fast, .. } = options;
-        let limits = Limits { timeout, retry_for, fail_fast, ..Limits::default() };
-        let retries = Arc::new(Retries::new(replicas.len(), limits));
+        let retries = Arc::new(Retries::new(replicas.len(), options.limits()));
         let keys = Keys::new(replicas.len());
         let connections = Connections::new(&replicas, &options)?;
         Ok(Self {
@@ -133,13 +133,15 @@ impl Fleet {
             self.check_nearer_replica();
             if makes_key() && !self.keys.has_clock() {
                 // Boxed, so that this rare step does not enlarge the future of every call.
-                Box::pin(self.find_clock()).await;
+                _ = Box::pin(time::timeout(rounds.spare_time() / 2, self.find_clock())).await;
                 if self.keys.has_clock() {
                     rounds.restart_round();
                 }
             }
             let (replica, timeout) = rounds.next_attempt();
-            let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
+            let sent = Instant::now();
+            let deadline = rounds.until_deadline().and_then(|left| sent.checked_add(left));
+            let this = Attempt { fleet: self, replica, timeout, deadline };
             let mut obstacle = None;
             let must_ask = || self.has_met_unready.load(Relaxed) || self.keys.has_lost_clock();
             if makes_key() && !self.keys.has_clock() && must_ask() {
@@ -163,7 +165,9 @@ impl Fleet {
             if failure.is_final {
                 return Err(failure.error);
             }
-            if let Some(condition) = this.condition_after(&failure.error).await {
+            let condition =
+                time::timeout(rounds.spare_time(), this.condition_after(&failure.error));
+            if let Ok(Some(condition)) = condition.await {
                 self.demote(replica, condition);
             }
             if !rounds.back_off(failure.setback()).await {
@@ -262,11 +266,32 @@ impl Fleet {
         });
     }
 
-    fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
-        let request = self.connections.exclusive.get(format!("{}/readyz", self.replicas[replica]));
-        let answer = request.timeout(READY_CHECK_TIMEOUT).send();
-        async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
+    /// Waits in the background for the silent replicas, which a stale read has left out.
+    pub fn await_silent_replicas(&self) {
+        for (replica, until) in self.retries.health.take_silent() {
+            let (http, url) = (self.connections.exclusive.clone(), self.replicas[replica].clone());
+            let retries = self.retries.clone();
+            tokio::spawn(time::timeout_at(until, async move {
+                while !ask_ready(&http, &url, until - Instant::now()).await {
+                    time::sleep(RECOVERY_POLL).await;
+                }
+                retries.health.set(replica, Condition::Healthy);
+            }));
+        }
     }
+
+    fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
+        ask_ready(&self.connections.exclusive, &self.replicas[replica], READY_CHECK_TIMEOUT)
+    }
+}
+
+fn ask_ready(
+    http: &reqwest::Client,
+    url: &str,
+    limit: Duration,
+) -> impl Future<Output = bool> + use<> {
+    let answer = http.get(format!("{url}/readyz")).timeout(limit).send();
+    async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
 }
 
 /// A header that is too long breaks the connection, which would look like a failed replica.

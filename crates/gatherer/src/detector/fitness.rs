@@ -57,7 +57,7 @@ pub(crate) struct Measurements {
     pub last_stored: Instant,
     /// The oldest tide in flight.
     pub oldest_put: Option<Put>,
-    /// Whether the tides in flight are large enough to fill the link.
+    /// Whether the tides in flight, or the downloads, are large enough to fill the link.
     pub is_link_full: bool,
     /// When any part of an answer to a read last came, and when a write was last answered.
     pub last_read: Option<Instant>,
@@ -232,7 +232,7 @@ impl Fitness {
         {
             Ending::going_on("another place is a better home")
         } else if seen.is_asked_to_stop && may_hand_over && !self.is_offering {
-            Ending::voluntary("a compactor asked for a handover", false)
+            Ending::voluntary("a standby asked for a handover", false)
         } else if self.read_silence(seen) > READ_TIMEOUT {
             Ending::voluntary("the bucket cannot be read", false)
         } else if is_refused && (self.is_held_up(seen) || was_held_up) && !self.may_be_shared() {

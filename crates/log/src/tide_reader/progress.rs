@@ -1,6 +1,7 @@
 //! What a [`TideReader`](super::TideReader) tells its process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader};
@@ -30,11 +31,18 @@ pub struct Progress {
     pub send_timing: SendTiming,
     /// The latest time at which the last tide is known to have been the newest.
     pub current_at: Option<Instant>,
+    /// Present if the reader has pulled without a break since before the last tide was cut, so that
+    /// it would have read a later tide that a rollback has undone. This is its latest pull.
+    pub watched_until: Option<Instant>,
     /// The send times of the first and the latest in an unbroken series of probes that found the
     /// next slot free. A standby's failure detector measures this.
     pub silence: Option<(Instant, Instant)>,
     /// The last tide's [offer](tidemark_bucket::format::Announcements::offer), until its term is sealed.
     pub offer: Option<Vec<LogId>>,
+    /// The [distance](tidemark_bucket::format::Announcements::distance_ms) of the last tide's gatherer.
+    pub distance: Duration,
+    /// Its [link's delay](tidemark_bucket::format::Announcements::link_delay_ms).
+    pub link_delay: Duration,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
     /// About when that seal was found in its copy, if its slot was still free then.
@@ -49,8 +57,11 @@ impl Progress {
             header,
             send_timing,
             current_at: None,
+            watched_until: None,
             silence: None,
             offer: None,
+            distance: Duration::ZERO,
+            link_delay: Duration::ZERO,
             sealed_term: None,
             seal_begun_at: None,
         }

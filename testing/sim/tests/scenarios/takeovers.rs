@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    CpuCost, Damage, Level, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
-    large_write, simulate,
+    CpuCost, Damage, FaultRates, Level, Node, Plan, Region, ReplicaPlan, Request, Violation,
+    Workload, World, large_write, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -71,11 +71,7 @@ fn gatherers_on_slow_links_do_not_keep_replacing_each_other() {
     });
 }
 
-/// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
-/// Still open. The link carries each large segment several times, so that other reads time out.
-/// And a gatherer may claim time for an upload only as if it stored 500 kB a second.
 #[test]
-#[should_panic(expected = "needless takeovers")]
 fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
     run_large(3, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(200_000)));
@@ -88,6 +84,40 @@ fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
     });
 }
 
+/// The write crosses a link five times in turn: in its segment and the next, in a tide and its copy,
+/// and on the way to a reader. Compaction shares the gatherer's link.
+fn write_shows_on_slow_links(size: usize, rate: u64) {
+    run_large_with_seeds(0..6, 3, async |world| {
+        world.nodes().for_each(|node| node.set_bandwidth(Some(rate)));
+        world.replicas[0].set_bandwidth(None);
+        save(world, &world.replicas[0], size).await;
+        sleep(secs(1)).await;
+        world.replicas[0].set_bandwidth(Some(rate));
+        world.catches_up_within(secs(5 + 7 * size as u64 / rate)).await
+    });
+}
+
+#[test]
+fn slow_links_of_400_kb_carry_a_write_of_4_mb() {
+    write_shows_on_slow_links(4_000_000, 400_000);
+}
+
+#[test]
+fn slow_links_of_100_kb_carry_a_write_of_4_mb() {
+    write_shows_on_slow_links(4_000_000, 100_000);
+}
+
+#[test]
+fn slow_links_of_100_kb_carry_a_write_of_1_mb() {
+    write_shows_on_slow_links(1_000_000, 100_000);
+}
+
+#[test]
+fn slow_links_of_100_kb_carry_a_write_of_340_kb() {
+    write_shows_on_slow_links(340_000, 100_000);
+}
+
+/// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
 #[test]
 fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones() {
     run_large(5, async |world| {
@@ -147,16 +177,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 /// The downloads take so long that no other read may be answered for seconds.
 #[test]
 fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
-    gatherers_die_during_a_long_upload(0..REPLICA_FIRST_SEED, 1_500);
-    gatherers_die_during_a_long_upload(REPLICA_FIRST_SEED + 1..48, 1_500);
-}
-
-const REPLICA_FIRST_SEED: u64 = 30;
-
-/// It is still downloading a large tide when the gatherer dies.
-#[test]
-fn a_compactor_with_a_slow_download_takes_over_before_any_replica() {
-    gatherers_die_during_a_long_upload(REPLICA_FIRST_SEED..REPLICA_FIRST_SEED + 1, 1_500);
+    gatherers_die_during_a_long_upload(0..48, 1_500);
 }
 
 /// The compactors `download` so many bytes in a millisecond.
@@ -165,53 +186,26 @@ fn gatherers_die_during_a_long_upload(seeds: Range<u64>, download: u64) {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
         world.compactors.iter().for_each(|node| node.set_download_bandwidth(1_000 * download));
         let _clients = Workload::default().start(world);
-        save(world, &world.replicas[0], 4_000_000).await;
-        world.catches_up_within(secs(60)).await?;
-
-        save(world, &world.replicas[1], 4_000_000).await;
-        let mut rounds_without_copy = 0;
         for _ in 0..5 {
-            // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
-            sleep(millis(3_500)).await;
-            let is_gathering =
-                |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
-            let terms = world.tally().terms;
-            let victim = world.compactors.iter().find(is_gathering).expect("a compactor gathers");
-            let standby = world.compactors.iter().find(|it| it.name() != victim.name()).unwrap();
-            let read_at_kill = standby.compactor_status().expect("the standby runs").tide;
+            let before = world.newest_tide().tide;
+            save(world, &world.replicas[1], 4_000_000).await;
+            let is_new =
+                |key: &ObjectKey| matches!(key, ObjectKey::Heartbeat(tide, _) if *tide > before);
+            expect(world, secs(10), "the upload begins", || world.objects().iter().any(is_new))
+                .await?;
+            // The upload of the copy takes 1.4 s.
+            sleep(world.rng().millis(0..=800)).await;
+            let (victim, terms) = (gatherer(world), world.tally().terms);
+            assert!(victim.compactor_status().is_some(), "{} gathers", victim.name());
             victim.restart();
-            let is_sealed = || world.tally().terms > terms;
-            // No seal may take a slot that has a copy. So if a large copy is stored already, a standby
-            // must first download it and store it in its slot.
-            let limit = millis(1_700);
-            sleep(secs(2) - limit).await;
-            let last = world.newest_tide();
-            let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
-            let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
-            // If the upload had just ended, the standby must download that tide to find the end.
-            let read = standby.compactor_status().expect("the standby runs").tide;
-            let size = |tide| world.size_of(ObjectKey::Tide(last.term, tide));
-            // A download that has ended since the kill took at most the time since then.
-            let has_downloaded = (read_at_kill + 1..=read).filter_map(size).any(|it| it > 1 << 20);
-            let limit = if has_downloaded { secs(2) } else { limit };
-            let unread: u64 =
-                (read + 1..=last.tide).filter_map(size).filter(|&it| it > 1 << 20).sum();
-            let transfers = millis((large + unread) / download + large / 1_500);
-            expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
-            rounds_without_copy += u32::from(large + unread == 0);
-            if large > 0 {
-                // The next round needs another long upload, and standbys that are not replaying this one.
-                world.catches_up_within(secs(60)).await?;
-                let stored = world.newest_tide().tide;
-                let is_folded = || world.manifest().header.tide >= stored;
-                expect(world, secs(60), "the large tide is folded", is_folded).await?;
-                let has_compactor = || gatherer(world).compactor_status().is_some();
-                expect(world, secs(60), "a compactor gathers", has_compactor).await?;
-                save(world, &world.replicas[1], 4_000_000).await;
-            }
+            expect(world, secs(2), "the term is sealed", || world.tally().terms > terms).await?;
+            // The next round needs standbys that are not replaying this upload.
+            world.catches_up_within(secs(60)).await?;
+            let stored = world.newest_tide().tide;
+            let is_folded = || world.manifest().header.tide >= stored;
+            expect(world, secs(60), "the large tide is folded", is_folded).await?;
         }
-        assert!(rounds_without_copy > 0, "no round was held to 2 s");
-        world.catches_up_within(secs(60)).await
+        Ok(())
     });
 }
 
@@ -380,4 +374,18 @@ fn a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_cu
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_share_of_slow_answers_causes_no_takeover() {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let (_clients, terms) = (Workload::default().start(world), world.tally().terms);
+        sleep(secs(3)).await;
+        world.set_fault_rates(FaultRates { slow_answer: 0.1, ..FaultRates::default() });
+        sleep(secs(15)).await;
+        assert_eq!(world.tally().terms, terms);
+        Ok(())
+    };
+    check_each(0..20, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
