@@ -119,11 +119,15 @@ fn watch_place(bucket: &Bucket, term: Nonce, progress: watch::Receiver<Progress>
             let (began, mut has_failed) = (Instant::now(), false);
             if !is_complete {
                 // One of so many reads is often slow, so the speed of a single one is judged.
-                let sample = report.watch(&bucket, sample_read(&bucket));
-                let (named, ()) = futures::join!(find_without_listing(&bucket, term), sample);
+                let sample = report
+                    .watch(&bucket, repeat_if_slow(true, || bucket.head(ObjectKey::Mailbox(0))));
+                let (named, _) = futures::join!(find_without_listing(&bucket, term), sample);
                 found.extend(successes(named, &mut has_failed));
             }
-            let requests = report.watch(&bucket, read(&bucket, &found, &known)).await;
+            let are_few =
+                found.len() as u64 <= ObjectKey::MAILBOXES && !bucket.limits(Priority::Background);
+            let requests = repeat_if_slow(are_few, || read(&bucket, &found, &known));
+            let requests = report.watch(&bucket, requests).await;
             let waiting: BTreeMap<_, _> = successes(requests, &mut has_failed).collect();
             let is_new = |nonce: &&Nonce| {
                 !known.contains_key(nonce) && !sender.borrow().waiting.contains_key(nonce)
@@ -151,17 +155,18 @@ fn watch_place(bucket: &Bucket, term: Nonce, progress: watch::Receiver<Progress>
     JoinWatcher { latest, trouble, _task: task }
 }
 
-/// Waits for a read of a mailbox. A slow one is sent once more, since one slow answer does not show
+/// Waits for `reads`. Slow ones are sent again if they `are_few`, since one slow answer does not show
 /// that this process reads worse than a standby.
-async fn sample_read(bucket: &Bucket) {
-    let again = async {
-        sleep(SLOW_READ / 2).await;
-        bucket.head(ObjectKey::Mailbox(0)).await
+async fn repeat_if_slow<F: Future>(are_few: bool, reads: impl Fn() -> F) -> F::Output {
+    let again = |after| {
+        let reads = reads();
+        sleep(after).then(|()| reads)
     };
     tokio::select! {
         biased;
-        _ = bucket.head(ObjectKey::Mailbox(0)) => {}
-        _ = again => {}
+        found = reads() => found,
+        found = again(SLOW_READ / 2), if are_few => found,
+        found = again(SLOW_READ), if are_few => found,
     }
 }
 

@@ -43,6 +43,11 @@ impl RequestClass {
         }
     }
 
+    /// Whether only a gatherer sends such requests, apart from a takeover or a command.
+    pub fn is_gatherers(self) -> bool {
+        matches!(self, Self::TideWrite | Self::SegmentRead)
+    }
+
     pub fn is_write(self) -> bool {
         matches!(self, Self::TideWrite | Self::SegmentWrite | Self::OtherWrite | Self::Delete)
     }

@@ -162,7 +162,7 @@ impl Monitor {
     /// How long a request of `class` may take before it is hedged.
     pub fn hedge_delay(&self, class: RequestClass) -> Duration {
         let mut usual = self.latencies(class).quantile(HEDGE_QUANTILE);
-        if matches!(class, RequestClass::TideWrite | RequestClass::SegmentRead) {
+        if class.is_gatherers() {
             usual = usual.min(Some(2 * self.median(class) + MAX_GATHERING_TAIL));
         }
         usual.or(self.min_rtt.map(|rtt| 2 * rtt)).unwrap_or(DEFAULT_LATENCY) + HEDGE_MARGIN
@@ -229,9 +229,9 @@ impl Monitor {
         }
         let reserved = if class.delays_writes() { 0.0 } else { RESERVED_HEDGE_TOKENS };
         let is_free = self.last_hedge.is_none_or(|last| last.elapsed() >= FREE_HEDGE_INTERVAL);
-        // Only one process stores tides, and one that is held up holds up all later ones.
-        let holds_up_tides = class == RequestClass::TideWrite
-            && began.elapsed() >= 2 * self.median(class) + MAX_GATHERING_TAIL;
+        // Only one process gathers, and most of its requests are quicker than this.
+        let holds_up_tides =
+            class.is_gatherers() && began.elapsed() >= 2 * self.median(class) + MAX_GATHERING_TAIL;
         let has_token = (holds_up_tides || self.hedge_tokens >= reserved + 1.0)
             && !self.is_busy(class.direction());
         if is_free || has_token {

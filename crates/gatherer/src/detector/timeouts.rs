@@ -155,7 +155,7 @@ impl Standing {
         let since = self.start_of_wait(at, first);
         let silence = Silence { at: at.clone(), since, standing: self, has_asked };
         let timeout = Liveness::new(&silence).timeout();
-        (last - since >= self.silence_before_preparing(timeout)).then_some(silence)
+        (last - since >= self.silence_before_preparing(at, timeout)).then_some(silence)
     }
 
     /// How long a replica lets other replicas go first. A replica near the bucket is the better
@@ -196,13 +196,17 @@ impl Standing {
     }
 
     /// How long a silence must last before this process prepares to take over at `timeout`.
-    fn silence_before_preparing(self, timeout: Duration) -> Duration {
+    fn silence_before_preparing(self, at: &Progress, timeout: Duration) -> Duration {
         // On a throttled store, preparing early would undo the stagger.
         if self.rank() == Role::Compactor || self.are_checks_limited {
             return timeout.saturating_sub(PREPARATION_TIME);
         }
         let needed = PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.round_trip);
-        timeout.saturating_sub(needed).max(MIN_REPLICA_SILENCE.min(timeout / 2))
+        // A far replica's preparation stores the last tides from their copies. That would begin the
+        // silence anew for a near one that is not preparing yet.
+        let goes_first = !self.is_in_quorum && !self.stays_out && self.third(at) == Some(0);
+        let latest = if goes_first { MAX_DOUBLED_TIMEOUT - PREPARATION_TIME } else { timeout };
+        timeout.saturating_sub(needed).min(latest).max(MIN_REPLICA_SILENCE.min(timeout / 2))
     }
 }
 

@@ -122,7 +122,7 @@ fn a_swap_from_before_a_rollback_fails_although_the_standbys_could_not_store_the
             sleep(secs(20)).await;
             assert_eq!(crate::gatherer(world).name(), compactor.name());
             world.replicas.iter().for_each(Node::reconnect);
-            us_east.start();
+            world.replicas.iter().for_each(Node::restart);
             expect(world, secs(20), "all are ready", || world.replicas.iter().all(Node::is_ready))
                 .await?;
             world.client().write(us_east, set("after", "booked")).await.unwrap();

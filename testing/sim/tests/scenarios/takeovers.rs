@@ -204,6 +204,8 @@ fn gatherers_die_during_a_long_upload(seeds: Range<u64>, download: u64) {
             let stored = world.newest_tide().tide;
             let is_folded = || world.manifest().header.tide >= stored;
             expect(world, secs(60), "the large tide is folded", is_folded).await?;
+            // The merge that follows would share the link.
+            sleep(secs(12)).await;
         }
         Ok(())
     });
