@@ -211,7 +211,11 @@ impl Standing {
             return timeout.saturating_sub(PREPARATION_TIME);
         }
         let needed = PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.round_trip);
-        timeout.saturating_sub(needed).max(MIN_REPLICA_SILENCE.min(timeout / 2))
+        // A far replica's preparation stores the last tides from their copies. That would begin the
+        // silence anew for a near one that is not preparing yet.
+        let goes_first = !self.is_in_quorum && !self.stays_out && self.third(at) == Some(0);
+        let latest = if goes_first { MAX_DOUBLED_TIMEOUT - PREPARATION_TIME } else { timeout };
+        timeout.saturating_sub(needed).min(latest).max(MIN_REPLICA_SILENCE.min(timeout / 2))
     }
 }
 
