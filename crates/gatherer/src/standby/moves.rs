@@ -3,6 +3,9 @@
 //! A term keeps its list and its home, so either change takes a takeover. The gatherer makes that itself.
 //! It goes on gathering until the places have promised it the swap, which is the slow part.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::Mutex;
 use tidemark_bucket::format::Terms;
 use tidemark_bucket::{Backoff, Nonce};
@@ -17,6 +20,7 @@ const PROMISE_BACKOFF: Backoff = Backoff::from_millis(200);
 #[derive(Default)]
 pub(crate) struct NextTerm {
     is_wanted: watch::Sender<bool>,
+    has_failed: AtomicBool,
     promise: Mutex<Option<Promise>>,
 }
 
@@ -24,6 +28,11 @@ impl NextTerm {
     /// Says whether another place would be a better home.
     pub fn set_wanted(&self, is_wanted: bool) {
         self.is_wanted.send_if_modified(|it| std::mem::replace(it, is_wanted) != is_wanted);
+    }
+
+    /// Whether the first attempt to get the promise for another home is under way.
+    pub fn is_expected(&self) -> bool {
+        *self.is_wanted.borrow() && !self.has_failed.load(Relaxed)
     }
 
     /// Whether the running term should end.
@@ -34,6 +43,7 @@ impl NextTerm {
     /// Returns any promise, now that the term has ended.
     pub(super) fn take(&self) -> Option<Promise> {
         self.set_wanted(false);
+        self.has_failed.store(false, Relaxed);
         self.promise.lock().take()
     }
 }
@@ -56,7 +66,10 @@ impl Standby {
             // Reading the manifests saves the publication a round trip.
             match futures::join!(bid.promise(None), places.home().manifest()).0 {
                 Ok(promise @ Some(_)) => *self.next_term.promise.lock() = promise,
-                _ => PROMISE_BACKOFF.wait(places.env()).await,
+                _ => {
+                    self.next_term.has_failed.store(true, Relaxed);
+                    PROMISE_BACKOFF.wait(places.env()).await;
+                }
             }
         }
         std::future::pending().await

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::rehearsal::{can_accept_offer, can_read, can_write, reads_reliably};
 use super::turn::PutDelay;
 use super::{End, Standby, Takeover};
-use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence};
+use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence, stops_at_once};
 use crate::reader::Readers;
 use crate::signals::{HEARTBEAT_INTERVAL, SignalReader};
 
@@ -100,7 +100,18 @@ impl Standby {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
                 let reads_well = watch.offers.are_open() || self.can_read_some_logs(&at).await;
-                if reads_well && can_write(&self.bucket).await {
+                let is_able = reads_well && can_write(&self.bucket).await;
+                // In a quorum the replica can go on until this process has the promise.
+                let old = self.places.of_term(at.term, &at.header);
+                if is_able
+                    && stops_at_once(&at, true)
+                    && old.is_some_and(|it| it.quorum().is_some())
+                {
+                    let end = self.moving_end();
+                    watch.asked = Some(at.term);
+                    return (end.after.term == at.term).then(|| Takeover::without_waiting(end));
+                }
+                if is_able {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
                     self.places

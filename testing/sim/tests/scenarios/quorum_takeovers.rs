@@ -164,12 +164,29 @@ fn a_gatherer_that_goes_home_gathers_until_it_has_its_promise() {
         world.bucket(UsEast).link().cut_off(Cut::BLACK_HOLE);
         expect(world, secs(8), "it has moved", || home(world) == London).await?;
         world.bucket(UsEast).heal();
-        let reads_votes = |it: &Request| matches!(it, Request::Get { key: ObjectKey::Vote(_), .. });
         world.bucket(Sydney).link().delay_answers(secs(2), reads_votes);
         keep_deadlines(world, secs(20), 1_000, 2_500).await;
         assert_eq!(home(world), UsEast);
         Ok(())
     });
+}
+
+#[test]
+fn a_replica_gathers_until_the_compactor_has_its_promise() {
+    run_scenario(Plan { compactors: 1, ..cloud() }, async |world| {
+        settle(world).await?;
+        world.compactors[0].kill();
+        world.flows_within(secs(10)).await?;
+        world.bucket(Sydney).link().delay_answers(secs(2), reads_votes);
+        world.compactors[0].start();
+        keep_deadlines(world, secs(20), 1_000, 2_500).await;
+        assert_eq!(gatherer(world).name(), world.compactors[0].name());
+        Ok(())
+    });
+}
+
+fn reads_votes(request: &Request) -> bool {
+    matches!(request, Request::Get { key: ObjectKey::Vote(_), .. })
 }
 
 fn is_vote(request: &Request) -> bool {
