@@ -292,6 +292,7 @@ impl Client {
         let mut asked = vec![replica];
         while answer.0.stale
             && pull == Pull::Recent
+            && !begin(None).spare_time().is_zero()
             && let Some(first) = self.fleet.take_alternative(&asked)
         {
             let retry = self.fleet.retry_with(begin(Some(first)), attempt, |_, _| {});
@@ -305,6 +306,9 @@ impl Client {
             if !other.0.stale || other.0.age_ms < answer.0.age_ms {
                 (answer, replica) = (other, from);
             }
+        }
+        if answer.0.stale && pull == Pull::Recent {
+            self.fleet.await_silent_replicas();
         }
         if let Some(index) = index {
             self.fleet.index_hosts.record(index, replica);

@@ -1,0 +1,71 @@
+//! Downloading a large entry of a log only once.
+//!
+//! A reader polls a slot with several GETs in flight, and all of them may hit. On a slow link each
+//! would then take that many times as long. So they share one download. Each still gets its own
+//! answer from the store, which must name the same revision.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::download::Fetched;
+use crate::timing::SLOW_READ;
+use crate::{Error, Result, Versioned};
+
+/// A smaller body has mostly been sent before its download could be stopped.
+const MIN_SHARED_SIZE: u64 = 32 << 10;
+
+type Body = Versioned<Bytes>;
+type Outcome = watch::Sender<Option<Body>>;
+
+/// The large entries that one client is downloading.
+#[derive(Default)]
+pub(super) struct SharedBodies(Mutex<Vec<(ObjectMeta, Weak<Outcome>)>>);
+
+impl SharedBodies {
+    /// Waits for the body at `path`, if that is being downloaded. It may be out of date.
+    pub async fn wait_for(&self, path: &Path) -> Option<Body> {
+        wait(self.find(|it| it.location == *path)?).await
+    }
+
+    /// Runs the `download` of a whole `object`. If an earlier one is running and this one is slow, it
+    /// waits for the earlier instead, and fails if that fails or is cancelled.
+    pub async fn receive(
+        &self,
+        object: ObjectMeta,
+        download: impl Future<Output = Result<Fetched>> + Unpin,
+    ) -> Result<Fetched> {
+        if object.size < MIN_SHARED_SIZE || object.e_tag.is_none() {
+            return download.await;
+        }
+        if let Some(earlier) = self.find(|it| *it == object) {
+            if let Ok(result) = timeout(SLOW_READ, download).await {
+                return result;
+            }
+            let failure = || Error::Unreachable("a shared download has ended early".into());
+            return wait(earlier).await.map(Fetched::Found).ok_or_else(failure);
+        }
+        let outcome = Arc::new(Outcome::new(None));
+        self.0.lock().push((object, Arc::downgrade(&outcome)));
+        download.await.inspect(|fetched| {
+            if let Fetched::Found(body) = fetched {
+                outcome.send_replace(Some(body.clone()));
+            }
+        })
+    }
+
+    fn find(&self, matches: impl Fn(&ObjectMeta) -> bool) -> Option<watch::Receiver<Option<Body>>> {
+        let mut running = self.0.lock();
+        running.retain(|(_, outcome)| outcome.strong_count() > 0);
+        Some(running.iter().find(|(object, _)| matches(object))?.1.upgrade()?.subscribe())
+    }
+}
+
+async fn wait(mut outcome: watch::Receiver<Option<Body>>) -> Option<Body> {
+    outcome.wait_for(Option::is_some).await.ok()?.clone()
+}
