@@ -8,6 +8,6 @@
 
 **Test.** [`add_counts_twice_if_rows_come_in_another_order.py`](../../testing/known-bugs/fixed/add_counts_twice_if_rows_come_in_another_order.py) and `rows_are_sorted_whatever_the_number_of_runs` in `crates/formats`.
 
-**Cost.** An unsorted file with counters is copied twice more, and once again for each factor of 32 beyond a gigabyte. That takes under 150 MiB of memory.
+**Cost.** An addition of an unsorted file counts again if a build from between that release and this fix made it, and this one repeats it. An independent test of the fix showed that. An unsorted file with counters is copied twice more, and once again for each factor of 32 beyond a gigabyte. That takes under 150 MiB of memory.
 
 **Found by** an independent test of the operator's tools.

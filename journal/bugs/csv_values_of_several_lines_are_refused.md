@@ -4,10 +4,10 @@
 
 **Cause.** [The last fix](stray_quote_and_foreign_sets_are_misread.md) refused any two lines with enough cells, if one delimiter anywhere had no space after it.
 
-**Fix.** A line counts as a row only if it has such a delimiter itself, and no filled cell too many. Refusal takes two such lines, or one and a last line with enough cells. `--multiline` turns the check off, since no rule can tell every such value from rows.
+**Fix.** A line counts as a row only if it has such a delimiter itself. Refusal takes two such lines, or one with no cell too many and a last line with enough cells. `--multiline` turns the check off, since no rule can tell every such value from rows.
 
 **Test.** `an_ordinary_value_of_several_lines…` in `crates/formats`. The tests of stray quotes are unchanged.
 
-**Cost.** Two stray quotes pass for a value if at most one line from the first to the second is a well-formed row, and the last is too short; or if none is.
+**Cost.** Two stray quotes pass for a value if at most one line from the first to the second has enough cells and a delimiter without a space, and that line or the last is malformed. An address looks the same.
 
 **Found by** a review of that fix.

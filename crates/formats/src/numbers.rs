@@ -61,7 +61,13 @@ pub(crate) fn may_have_thousands_point(cell: &str) -> bool {
 fn is_of_comma_notation(cell: &str) -> bool {
     let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
     let is_part = |it: char| it.is_ascii_digit() || it.is_whitespace() || ".,'".contains(it);
-    if cell.len() - number.len() > MAX_UNIT_BYTES || !number.chars().all(is_part) {
+    // Before a number, `EUR` is a unit and `Bay` is not.
+    let has_word = cell.chars().take_while(|it| !it.is_ascii_digit()).any(char::is_lowercase);
+    let is_grouped = number.contains('.') && number.contains(',');
+    if has_word && !is_grouped
+        || cell.len() - number.len() > MAX_UNIT_BYTES
+        || !number.chars().all(is_part)
+    {
         return false;
     }
     match number.split_once(',') {

@@ -210,7 +210,7 @@ impl Columns {
         let is_text =
             |rest: &str| !is_padded && (rest.starts_with(' ') || index > 0 && rest.is_empty());
         let lines = Vec::from_iter(record.cells[index].text.split(LINE_ENDS));
-        let (mut rows, mut full_lines, mut is_full) = (0, 0, false);
+        let (mut rows, mut full_lines, mut is_full, mut has_exact_row) = (0, 0, false, false);
         for (number, line) in lines.iter().enumerate() {
             let is_last = number + 1 == lines.len();
             let before = record.cells[..index].iter().filter(|_| number == 0).map(|it| it.text);
@@ -220,10 +220,12 @@ impl Columns {
             full_lines += usize::from(is_full);
             let is_prose = line.split(delimiter).skip(1).all(is_text)
                 && !(is_last && line.ends_with(delimiter));
-            rows += usize::from(is_full && !is_prose && cells.all(|it| it.trim().is_empty()));
+            let may_be_row = is_full && !is_prose;
+            rows += usize::from(may_be_row);
+            has_exact_row |= may_be_row && cells.all(|it| it.trim().is_empty() || is_text(it));
         }
         // The quote that closes a stray one is in a row.
-        columns == 1 || rows > 1 || rows == 1 && is_full && full_lines > 1
+        columns == 1 || rows > 1 || has_exact_row && is_full && full_lines > 1
     }
 }
 

@@ -1,8 +1,6 @@
-"""A stray quote must not silently swallow rows (F4, O20).
+"""A stray quote does not silently swallow rows that have too many cells (F4, O20).
 
-The file is from a program that quotes nothing, so a text with a comma has too many cells.
-`may_hold_rows` in formats/src/table.rs does not count such a line as a row. CONTROL=1 leaves the
-commas out.
+CONTROL=1 leaves the commas out.
 """
 
 from _files import CONTROL, CSV, imported
