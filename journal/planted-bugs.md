@@ -155,21 +155,42 @@ so it got a scenario. All 36 are caught. The other bugs were not tried again.
 
 On `adef7ef8`, all 346 were tried, and **335 were caught**: 237 by a directed test, 85 by a random run and 13 by a law. That includes every bug of the quorum, its moves and its commands.
 
-It was not `run` itself, but the same recipes in a debug build, with a limit of time for each bug, on four to six busy cores. So **these 11 were not caught, but did not meet every check.** A full `run` may report them as escapes.
+It was not `run` itself, but the same recipes in a debug build, with a limit of time for each bug, on four to six busy cores.
 
-| Bug | Random runs tried | Other checks tried | In the table before |
-|---|--:|--:|---|
-| `ignore_gatherer` | 0 | 13 | No row |
-| `closed_by_own_clock` | 28 | 7 | No row |
-| `if_exists_then_stamp` | 52 | 11 | faults seed 40, IfExists |
-| `index_repeats_tides` | 52 | 12 | No row |
-| `reverse_skips_blocks` | 56 | 13 | No row |
-| `waits_for_ever` | 32 | 7 | A scenario, which now passes |
-| `old_receipt_wins` | 24 | 14 | A scenario, which now passes |
-| `reap_then_stamp` | 36 | 14 | A scenario, which now passes |
-| `absent_process_believes_manifest` | 57 | 18 | A scenario, which now passes |
-| `mirror_damage_is_final` | 13 | 3 | A scenario, which now passes |
-| `term_is_counter` | 47 | 10 | faults seed 14, Tides |
+**The other 11 now each fail a scenario,** on `d8c8bd50`. Each scenario passes seeds 0 to 47 with no bug on. With its bug, it was tried on each of seeds 100 to 111.
+
+| Bug | Why it escaped | How it fails now | Seeds of 12 |
+|---|---|---|--:|
+| `ignore_gatherer` | The reaper's log reports the same clock. The new scenario has no reaper. | The time by which keys expire is ten years ahead. The oracle sees that before the retry is sent. | 12 |
+| `closed_by_own_clock` | The home's segment must land after the fast path has ended, and before a seal. | A write counts twice. | 12 |
+| `if_exists_then_stamp` | The delete must arrive within 20 ms. | An update is stored although its row is gone. | 12 |
+| `index_repeats_tides` | The index is ahead of the rows only if tides come while the local snapshot is stored. | A query fails, since the index does not add up. | 12 |
+| `reverse_skips_blocks` | The scan must need more than 32 keys of one block. | A page lacks rows. | 12 |
+| `reap_then_stamp` | The extension must arrive during a cold read of the reaper. | A row is deleted that is not due. | 12 |
+| `mirror_damage_is_final` | The reader falls back on another mirror. The new scenario damages both. | A read fails. | 12 |
+| `absent_process_believes_manifest` | A swap also reads the pointer to the newest copy, and an age also counts the gatherer's silence. The new scenario puts back the pointer too. | A second history begins. | 9 |
+| `term_is_counter` | Each of two standbys must win some of the term's slots. | A saved write is lost. | 11 |
+| `waits_for_ever` | A second defence: no write is stamped after `MAX_WRITE_WAIT`. **The recipe now removes both.** | A write counts twice. | 12 |
+| `old_receipt_wins` | A second defence: `drop_seen_by` has dropped the old receipt already. **The recipe now removes both.** | A write counts twice. | 12 |
+
+The scenarios of the last two pass if either defence alone is removed.
+A first scenario for `absent_process_believes_manifest` checked the age of reads. It failed by only 0.1 s, and passed after a small change, so it was replaced.
+
+`first_gathered_wins` and `slow_retry` both inserted a variable `own`, so that one hid the other. Each now has its own name, and counts a write twice on 12 of 12 seeds.
+
+**The recorded scenarios of 217 other bugs were run again on `d8c8bd50`, and 19 passed.** The catches by a random run, a law or a test of `places` or `admin` were not tried again.
+Of the 162 scenarios that failed, 87 were seen to pass in the same build with no bug on; there was no time for the others.
+
+- Two had recipes that no longer did what they say, and now fail on 12 of 12 seeds. `ignore_store` now also leaves the store's clock out of the first value of the minimum.
+  `keep_ended_logs` kept a reading with no time left, which counts as a note and not as a clock.
+- `two_answers_show_absence` fails another scenario, but on only 2 of 12 seeds.
+- **For these 16, no test is known to fail.** The table still names the scenario that aims at each. No random run was tried on them, and the causes were not traced.
+  - In the quorum: `promised_by_two`, `dead_winner_blocks`, `old_seals_not_copied`, `two_seals_end_a_log`, `seals_outvote`, `heal_any_seal`, `slow_download_is_silence`,
+    `damaged_seal_proves_tide`, `two_404s_are_all`, `one_404_is_absence` and `two_404s_give_the_age`.
+  - Elsewhere: `stamp_by_store`, `one_early_date_is_believed`, `takeover_keeps_manifest`, `swap_again_unchecked` and `newest_copy_needs_list`.
+  - All but the first three and the last were also seen to pass on seeds 6 to 29. The last fails on seed 9, which its scenario does not run.
+
+These notes are on the run at `adef7ef8`:
 
 - **With no bug on,** each seed below passes. `mirrors` 12 does not, so its failure was not counted for `mirror_damage_is_final`. The scenarios had their run without bugs in another build.
   That of `drain_keeps_old_end` then still timed out at one seed, but the bug fails it earlier, by a wrong answer.
@@ -181,6 +202,17 @@ It was not `run` itself, but the same recipes in a debug build, with a limit of 
 
 | Bug | Caught by |
 |---|---|
+| `term_is_counter` | `takeovers::of_two_standbys_that_seal_the_same_slot_only_one_stores_tides` |
+| `mirror_damage_is_final` | `mirrors::a_file_that_is_damaged_in_every_mirror_is_read_at_home` |
+| `absent_process_believes_manifest` | `histories::a_process_that_resumes_alone_on_an_old_manifest_begins_no_second_history` |
+| `reap_then_stamp` | `expiry::an_extension_holds_although_it_arrives_while_the_reaper_reads_its_row` |
+| `old_receipt_wins` | `plain_keys::a_key_counts_again_after_its_receipt_has_expired_and_then_has_a_new_one` |
+| `waits_for_ever` | `plain_keys::an_attempt_that_arrives_in_time_does_not_count_however_long_it_looks_for_its_receipt` |
+| `reverse_skips_blocks` | `indexes::a_scan_in_reverse_finds_every_row_of_a_block_that_has_many` |
+| `index_repeats_tides` | `indexes::a_row_counts_once_although_its_tide_is_read_again_after_a_restart` |
+| `if_exists_then_stamp` | `waiting_writes::no_update_in_a_dense_stream_is_saved_once_its_replica_has_the_delete` |
+| `closed_by_own_clock` | `keyed::a_write_counts_once_although_its_home_sends_it_after_every_clock_has_closed_its_key` |
+| `ignore_gatherer` | `keyed::a_correct_gatherer_keeps_the_store_and_all_replicas_from_expiring_a_key_early` |
 | `latest_from_answer` | `clocks::a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order` |
 | `bounds_never_replaced` | `expiry::rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corrected` |
 | `one_date_is_believed` | `clocks::single_wrong_dates_do_not_confirm_machines_that_are_ahead` |
@@ -318,8 +350,8 @@ It was not `run` itself, but the same recipes in a debug build, with a limit of 
 | `home_for_ever` | keyed seed 3, Once |
 | `no_fence` | keyed seed 6, Once |
 | `fence_at_once` | keyed seed 3, Once |
-| `first_gathered_wins` | keyed seed 0, Answer |
-| `slow_retry` | keyed seed 1, Once |
+| `first_gathered_wins` | `keyed::a_write_whose_home_fails_is_saved_once_within_seconds_in_an_idle_fleet_and_a_busy_one` |
+| `slow_retry` | `keyed::a_write_whose_home_fails_is_saved_once_within_seconds_in_an_idle_fleet_and_a_busy_one` |
 | `reap_at_once` | `expiry::an_extension_that_arrives_in_time_and_waits_for_its_key_holds` |
 | `reap_by_new_clock` | `expiry::an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead` |
 | `reap_plain_delete` | `expiry::a_row_that_is_written_again_survives_a_reaper_that_resumes_with_its_delete` |
@@ -482,7 +514,7 @@ It was not `run` itself, but the same recipes in a debug build, with a limit of 
 | `token_tide_only` | faults seed 2, Stamp |
 | `miss_behind_seal` | `takeovers::a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_current` |
 | `saved_in_one_place` | quorum-takeovers seed 0, Saved |
-| `two_answers_show_absence` | `quorum_segments::a_drain_and_a_seal_wait_for_the_farthest_place_which_alone_has_a_saved_write` |
+| `two_answers_show_absence` | `quorum_losses::a_place_that_is_seen_to_be_old_ends_no_log_while_the_other_holder_is_down` |
 | `silent_place_is_waited_for` | `quorum_takeovers::the_others_go_on_in_time_when_any_region_is_destroyed` |
 | `two_seals_end_a_log` | `quorum_segments::a_paused_owner_saves_nothing_although_one_of_its_seals_is_lost` |
 | `drain_asks_one_place` | `quorum_segments::a_drain_and_a_seal_wait_for_the_farthest_place_which_alone_has_a_saved_write` |

@@ -8,6 +8,7 @@ use tidemark_sim::{
 };
 use tokio::time::sleep;
 
+use crate::cold_reads::hot_replicas;
 use crate::{
     MAX_READING_AGE_MS, TEN_YEARS_MS, all_ready, expect, files_and_twins, key, millis, regions,
     run_scenario, secs, set, shows,
@@ -877,6 +878,37 @@ fn a_jump_that_every_clock_has_confirmed_gives_a_dead_replica_no_more_time() {
         sleep(secs(90)).await;
         let clocks = world.newest_tide().clocks.clone();
         assert!(clocks.store.time_s * 1000 - clocks.slowest_ms() < MAX_READING_AGE_MS);
+        Ok(())
+    });
+}
+
+/// The reaper takes seconds to read the rows, since they begin in a file that it has not scanned.
+/// Some row is extended during that read, whenever it comes.
+#[test]
+fn an_extension_holds_although_it_arrives_while_the_reaper_reads_its_row() {
+    const ROWS: u64 = 150;
+    let mut plan = Plan { expire: true, ..hot_replicas(64 << 20) };
+    (plan.compaction.file_size, plan.settings.snapshot_every) = (1 << 20, secs(5));
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let ([us_east, ..], mut client) = (regions(world), world.client());
+        let names = || (0..ROWS).map(|row| format!("S{row}"));
+        client.write(us_east, names().flat_map(|it| set(&it, "held")).collect()).await.unwrap();
+        sleep(secs(12)).await;
+        let is_file = |it: &Request| matches!(it, Request::Get { key: ObjectKey::File(_), .. });
+        for compactor in &world.compactors {
+            compactor.restart();
+            compactor.delay_answers(secs(1), is_file);
+        }
+        let deadlines = names().flat_map(|it| expires_in(world, &it, 10)).collect();
+        client.write(us_east, deadlines).await.unwrap();
+        sleep(secs(10)).await;
+        for name in names() {
+            client.write(us_east, expires_in(world, &name, 1_000)).await.unwrap();
+            sleep(millis(500)).await;
+        }
+        let expired = world.tally().expired_rows;
+        assert!(0 < expired && expired < ROWS, "the reaper missed the extensions: {expired}");
         Ok(())
     });
 }

@@ -328,3 +328,36 @@ fn a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one() {
         world.recover_from_old_manifest().await
     });
 }
+
+/// The tides after the old manifest are swept, so their first slot looks like the end of the log.
+/// The pointer to the newest copy is old too, and only a listing shows the truth.
+#[test]
+fn a_process_that_resumes_alone_on_an_old_manifest_begins_no_second_history() {
+    for is_replica in [true, false] {
+        run_scenario(short_timers(), async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            sleep(secs(3)).await;
+            let absent = if is_replica { london } else { gatherer(world) };
+            absent.pause();
+            sleep(millis(200)).await;
+            let backup = world.back_up();
+            world.client().write(us_east, set("later", "booked")).await.unwrap();
+            let clients = Workload::default().start(world);
+            sleep(secs(40)).await;
+            drop(clients);
+            world.nodes().filter(|it| it.name() != absent.name()).for_each(Node::kill);
+            sleep(secs(1)).await;
+            world.put_back_old_manifest(&backup);
+            world.put_back_old_object(&backup, ObjectKey::NewestCopy);
+            absent.resume();
+            sleep(secs(30)).await;
+
+            world.recover_from_old_manifest().await?;
+            world.nodes().for_each(Node::start);
+            all_ready(world).await?;
+            assert!(shows(world, london, "later").await);
+            Ok(())
+        });
+    }
+}

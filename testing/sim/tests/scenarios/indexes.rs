@@ -344,3 +344,42 @@ fn a_disk_that_crawls_or_is_full_costs_the_index_and_not_the_tides() {
         });
     }
 }
+
+/// Rows are added while a slow disk stores the snapshot, so the index there has some that it lacks.
+#[test]
+fn a_row_counts_once_although_its_tide_is_read_again_after_a_restart() {
+    run_scenario(indexed(Plan::default()), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        index_ready(world).await?;
+        let add = async |row: usize| {
+            sleep(millis(100 * row as u64)).await;
+            world.client().write(us_east, book(row..row + 1, "booked")).await.unwrap();
+        };
+        sydney.slow_down_disk(millis(250));
+        futures::future::join_all((0..250).map(add)).await;
+        sydney.slow_down_disk(millis(0));
+        sydney.restart();
+        index_ready(world).await?;
+        assert_eq!(found(world, &mut world.client(), "booked", Pull::Strong).await, Ok(250));
+        assert_eq!(index(world).unwrap().builds, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_scan_in_reverse_finds_every_row_of_a_block_that_has_many() {
+    run_scenario(Plan::default(), async |world| {
+        let ([us_east, _, sydney], client) = (regions(world), &mut world.client());
+        all_ready(world).await?;
+        client.write(us_east, book(0..200, "booked")).await.unwrap();
+        // The rows are in a tide at first, and then in the snapshot.
+        for pause in [0, 15] {
+            sleep(secs(pause)).await;
+            let scan = Scan { prefix: key("S"), after: None, limit: 300 };
+            let range = RangeScan { scan, before: None, reverse: true };
+            let page = client.scan_range(sydney, range, Pull::Recent).await.unwrap().value;
+            assert_eq!(page.rows.len(), 200);
+        }
+        Ok(())
+    });
+}

@@ -215,3 +215,44 @@ fn one_machine_that_is_ahead_admits_no_key_whose_receipt_would_never_expire() {
         });
     }
 }
+
+/// There is no reaper, whose log would report the gatherer's clock a second time.
+#[test]
+fn a_correct_gatherer_keeps_the_store_and_all_replicas_from_expiring_a_key_early() {
+    run_scenario(Plan { expire: false, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], write) = (regions(world), write_with_home(world, None));
+        resend(world, us_east, &write).await;
+        world.replicas.iter().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(45)).await;
+        let answer = world.client().send(london, &write).await;
+        assert!(answer.result.is_ok() && answer.replayed, "{answer:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_counts_once_although_its_home_sends_it_after_every_clock_has_closed_its_key() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        let (write, mut client) = (write_with_home(world, Some(london)), world.client());
+        client.timeout = secs(20);
+        let is_segment =
+            |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. });
+        let pause = async {
+            london.pause_at(false, is_segment).await;
+            sleep(secs(6)).await;
+            london.resume();
+        };
+        // The fast path is open for 3 s.
+        let retry = async {
+            sleep(secs(5)).await;
+            resend(world, us_east, &write).await;
+        };
+        futures::join!(pause, client.send(london, &write), retry);
+        assert_eq!(scans(world, us_east).await, 500);
+        Ok(())
+    });
+}

@@ -366,3 +366,20 @@ fn a_mirror_gets_the_tides_that_it_has_missed() {
         converges(world).await
     });
 }
+
+/// No other mirror can stand in for the reader's own.
+#[test]
+fn a_file_that_is_damaged_in_every_mirror_is_read_at_home() {
+    for damage in [Damage::ZeroedBlock, Damage::Truncation] {
+        run_scenario(mirrored(), async |world| {
+            three_places(world).await?;
+            world.compactors.iter().for_each(Node::kill);
+            reads_are_local(world).await;
+            for region in [London, Sydney] {
+                world.bucket(region).damage(bottom_file(world).key(), damage);
+            }
+            cold_reads(world, 10).await;
+            Ok(())
+        });
+    }
+}

@@ -10,10 +10,10 @@ use tidemark_sim::{
     CpuCost, Damage, Level, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
     large_write, simulate,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    all_ready, check_each, expect, gatherer, key, millis, regions, run_scenario, secs, set,
+    all_ready, check_each, expect, gatherer, key, millis, regions, run_scenario, secs, set, shows,
 };
 
 /// Runs `scenario` in a cluster with room for large writes, once all its `replicas` are ready.
@@ -378,6 +378,50 @@ fn a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_cu
             world.client().read(sydney, Vec::new(), Pull::None).await.unwrap();
             sleep(millis(50)).await;
         }
+        Ok(())
+    });
+}
+
+/// If both began the same term, it would get its first tide from one and the next from the other.
+#[test]
+fn of_two_standbys_that_seal_the_same_slot_only_one_stores_tides() {
+    fn is_tide(request: &Request) -> bool {
+        matches!(request, Request::Put { key: ObjectKey::TideCopy(..), .. }) && !request.is_seal()
+    }
+    run_scenario(Plan { compactors: 3, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let ([us_east, london, _], old) = (regions(world), gatherer(world));
+        let mut standbys = world.compactors.iter().filter(|it| it.name() != old.name());
+        let (winner, loser) = (standbys.next().unwrap(), standbys.next().unwrap());
+        old.kill();
+        join_all([winner, loser].map(|it| it.pause_at(false, Request::is_seal))).await;
+        winner.resume();
+        winner.pause_at(false, is_tide).await;
+
+        // Only the loser's first tide would have this write.
+        world.client().write(us_east, set("between", "booked")).await.unwrap();
+        let first = world.newest_tide().tide + 1;
+        loser.resume();
+        timeout(millis(400), loser.pause_at(false, is_tide)).await.ok();
+        // The winner stores only its first tide, and the loser is slow to hear of that.
+        winner.resume();
+        let is_later = move |it: &Request| matches!(it, Request::Put { key: ObjectKey::TideCopy(tide, _), .. } if *tide > first);
+        let _ = futures::join!(
+            timeout(millis(100), winner.pause_at(false, is_later)),
+            sleep(millis(100))
+        );
+        winner.kill();
+        loser.delay_answers(secs(2), move |it| {
+            let (Request::Put { key, .. } | Request::Get { key, .. }) = it else { return false };
+            matches!(key, ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) if *tide == first)
+        });
+        loser.resume();
+        world.client().write(us_east, set("after", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        loser.reconnect();
+        world.converge().await?;
+        assert!(shows(world, london, "between").await);
         Ok(())
     });
 }

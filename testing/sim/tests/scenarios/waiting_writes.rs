@@ -1104,3 +1104,23 @@ fn three_writes_with_one_timestamp_are_in_one_order() {
         Ok(())
     });
 }
+
+/// The updates are so close together that some arrive just before the tide with the delete.
+#[test]
+fn no_update_in_a_dense_stream_is_saved_once_its_replica_has_the_delete() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        book(world, "S1").await;
+        let update = async |number: u64| {
+            sleep(millis(8 * number)).await;
+            world.client().update(london, set("S1", "delivered")).await
+        };
+        let updates = futures::future::join_all((0..250).map(update));
+        let (answers, ()) = futures::join!(updates, write_after(world, 100, us_east, delete("S1")));
+        assert!(answers[0].is_ok());
+        assert_eq!(answers[249].as_ref().unwrap_err().error, Error::NoSuchRow(key("S1")));
+        assert_eq!(status(world, "S1").await, None);
+        Ok(())
+    });
+}
