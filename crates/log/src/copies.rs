@@ -163,13 +163,26 @@ pub async fn store_from_copies(
 /// A seal's copy is not used if the caller has evidence that the slot `held_tide`. The result is
 /// [`FreeSlot::Lost`] if no copy can be used.
 pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Result<FreeSlot> {
+    restore_slot_by(bucket, slot, std::future::ready(Ok(held_tide))).await
+}
+
+/// As [`restore_slot`]. It reads the slot and its copy while that `evidence` is still being sought.
+pub(super) async fn restore_slot_by(
+    bucket: &Bucket,
+    slot: TideId,
+    evidence: impl Future<Output = Result<bool>>,
+) -> Result<FreeSlot> {
     let key = slot.key();
-    let old = bucket.get_versioned(key).await?;
-    match old.as_ref().map(|old| Slot::<Tide>::decode(key, old.value.clone())) {
-        None | Some(Err(Error::Corrupt { .. })) => {}
-        Some(intact) => return intact.map(|_| FreeSlot::Filled),
-    }
-    let copy = read_copy(bucket, slot).await?;
+    let read_unless_intact = async {
+        let old = bucket.get_versioned(key).await?;
+        match old.as_ref().map(|old| Slot::<Tide>::decode(key, old.value.clone())) {
+            None | Some(Err(Error::Corrupt { .. })) => {}
+            Some(intact) => return intact.map(|_| None),
+        }
+        Ok(Some((old, read_copy(bucket, slot).await?)))
+    };
+    let (held_tide, read) = futures::try_join!(evidence, read_unless_intact)?;
+    let Some((old, copy)) = read else { return Ok(FreeSlot::Filled) };
     let copy = copy.filter(|(it, _)| !held_tide || matches!(it, Slot::Filled(_))).map(|it| it.1);
     // The manifest is read last, because the slot and its copy may have been swept meanwhile.
     let manifest = bucket.manifest().await?.value;

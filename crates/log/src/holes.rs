@@ -15,7 +15,7 @@ use tidemark_bucket::format::{Manifest, Slot, Terms, Tide, TideHeader, TideId, m
 use tidemark_bucket::timing::EVIDENCE_WINDOW;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
-use super::copies::{read_copy, restore_slot};
+use super::copies::{read_copy, restore_slot, restore_slot_by};
 use super::evidence::LaterObjects;
 use super::read_slot;
 
@@ -82,8 +82,8 @@ pub(super) async fn examine_as_reader(
 /// Puts the copy into the damaged `slot`, unless the later slots contradict that copy.
 pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
     let bucket = &bucket.persistent();
-    let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
-    restore_slot(bucket, slot, held_tide).await
+    let held_tide = async { later_slots(bucket, slot).await?.show_stored().await };
+    restore_slot_by(bucket, slot, held_tide).await
 }
 
 /// Puts the copy into the first missing or damaged slot between the tide `last` and the next tide.
