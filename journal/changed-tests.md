@@ -30,7 +30,7 @@ The second readings here are by someone who wrote neither form.
 | The oracle: `scratch/` | It may stay. | Second reading: right. Only an interrupted command leaves it, as the manual says. |
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
 | `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. |
-| `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit, and later none. |
+| `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit. **The loose form still fails about 1 run in 50,** in two ways. A median of 20 writes is noisy. And after 503s, Sydney sometimes reads from afar for 9 s, which is probably the usual memory of throttling, but is not traced. |
 | `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. |
 | `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |
 | The scripts of open bugs | They passed whether or not the bug showed. | **Restored.** Each must show in one of ten tries. The second try at setting up stays: such a run has judged nothing. |
@@ -48,6 +48,24 @@ The second readings here are by someone who wrote neither form.
 | A resync that skips a token's log; a reader that halts on a fork | Only unit tests | **Not mended** |
 | The bound on cold reads in a round | No test | The rule is gone. |
 | The test of a clock before 1970 | It can fail on a busy machine. | **Not mended.** It meets a real crash in a library, which is a known issue. |
+
+### A second reading of the last changes
+
+The reader wrote none of these, and read every hunk that removes a line from their tests.
+
+| Test | Verdict |
+|---|---|
+| `gatherers_die_during_a_long_upload` | Stricter for a death during the upload of the copy. **Narrower:** it no longer times a takeover once a large copy or tide is stored, or after two deaths during one write. |
+| `a_takeover_is_not_reported_as_contention` | As strict. The old set-up and the old premise each still have a test. |
+| `a_proposal_that_a_new_gatherer_drops…` | Stricter. The old case stays, beside one in which proposals can still be dropped. |
+| `has_dead_log_without_list` | Right. It applies more often, but still only if more logs are live than have a running owner. |
+| `equal_limits_share_a_key…` | As strict: the same status and code, and one exact outcome. |
+| `a_quorum_that_queues_takes_three_quarters…` | Rightly deleted, since its strict form must now pass. |
+| The other expected failures and scripts that must now pass | Their limits, workloads and seeds are the same. Three scripts demand more. |
+| `slow_links_leave_a_region_far_behind` | Unchanged, but a weak guard: it also passed on a program without the fix. |
+| `…while_a_far_gatherer_gets_few_writes` (new) | It allows 5% of stale answers, where its siblings allow 3%. The strict form is beside it, as an expected failure. |
+| `strong_reads_on_a_throttled_store…` | Stricter: its first limit of 35 must pass. |
+| A restart, dead compactors and a return on a throttled store | Stricter. The expected failures have the same limits, and the new tests allow only lateness, in at most 3 of 60 seeds. |
 
 ## The first changes
 
