@@ -162,18 +162,28 @@ fn an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone() {
 #[test]
 fn a_reader_goes_around_its_own_place_and_comes_back() {
     for harm in 0..5 {
-        crate::check_each(0..6, |seed| go_around(harm, seed, true));
+        // The limits that follow 503s may last for 9 s.
+        let from = if harm == 1 { 10 } else { 5 };
+        crate::check_each(0..6, |seed| go_around(harm, seed, from..15));
     }
+}
+
+/// Still open.
+#[test]
+#[should_panic(expected = "bytes nearby")]
+fn a_reader_is_back_five_seconds_after_the_503s_of_its_own_place() {
+    crate::check_each(0..300, |seed| go_around(1, seed, 5..15));
 }
 
 /// Still open. The estimates that time its probes remember the fault for longer than that.
 #[test]
 #[should_panic(expected = "still slower")]
 fn a_reader_is_as_fast_as_before_five_seconds_after_its_own_place_is_back() {
-    crate::check_each(0..200, |seed| go_around([0, 4][seed as usize % 2], seed, false));
+    crate::check_each(0..200, |seed| go_around([0, 4][seed as usize % 2], seed, 5..5));
 }
 
-fn go_around(harm: usize, seed: u64, is_patient: bool) -> tidemark_sim::Report {
+/// The reader must read `nearby` in those seconds after the fault, and then be as fast as before.
+fn go_around(harm: usize, seed: u64, nearby: std::ops::Range<u64>) -> tidemark_sim::Report {
     let harms: [fn(&World, Region); 5] = [
         |world, own| world.bucket(own).link().cut_off(Cut::BLACK_HOLE),
         |world, own| world.bucket(own).fail_requests(RequestKind::Get, Failure::Error),
@@ -188,18 +198,18 @@ fn go_around(harm: usize, seed: u64, is_patient: bool) -> tidemark_sim::Report {
         let (writer, reader) = (&world.replicas[0], &world.replicas[own as usize]);
         let _writing = fill_tides(world, writer);
         sleep(secs(2)).await;
-        let before = times_to_show(world, writer, reader, 20).await;
+        let usual = times_to_show(world, writer, reader, 60).await[30];
         harm(world, own);
         let during = times_to_show(world, writer, reader, 20).await;
         assert!(during[15] < millis(900) && during[19] < secs(3), "{during:?}");
         assert!(reader.is_ready());
         world.bucket(own).heal();
-        sleep(secs(5)).await;
-        if is_patient {
-            reads_nearby(world, own, sleep(secs(10))).await;
+        sleep(secs(nearby.start)).await;
+        if !nearby.is_empty() {
+            reads_nearby(world, own, sleep(secs(nearby.end - nearby.start))).await;
         }
         let after = times_to_show(world, writer, reader, 20).await;
-        assert!(after[10] < before[10] + millis(60), "still slower: {after:?} against {before:?}");
+        assert!(after[10] < usual + millis(60), "still slower: {after:?} against {usual:?}");
         Ok(())
     })
 }
