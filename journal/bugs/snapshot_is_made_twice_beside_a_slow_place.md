@@ -9,6 +9,6 @@ A turn keeps manifests only 5 s apart, so it changes nothing at the default sett
 
 **Not tried.** A turn could hold back the next manifest until the command has swapped. Standby compactors would then have to wait longer too.
 
-**Test.** `no_snapshot_is_made_twice_beside_a_slow_place` is expected to fail.
+**Test.** `no_snapshot_is_made_twice_beside_a_slow_place` is expected to fail. Beside a destroyed place, every run must still keep the 16 s.
 
 **Found by** running a loosened test on more seeds.

@@ -69,7 +69,7 @@ fn commands_do_not_stall_beside_a_slow_or_destroyed_place() {
         let times = Mutex::new(Vec::new());
         run_scenario(Plan { latency: Latency::Cloud, ..plan() }, async |world| {
             let took = time_to_create_a_snapshot(world, is_slow, true).await?;
-            assert!(took < secs(16 + 6), "it took {took:?}");
+            assert!(took < secs(if is_slow { 16 + 6 } else { 16 }), "it took {took:?}");
             times.lock().push(took);
             Ok(())
         });
