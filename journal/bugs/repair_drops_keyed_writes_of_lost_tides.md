@@ -14,7 +14,7 @@
 **Still open.**
 
 - A conditional write whose [verdict is in no later tide or segment](repair_guesses_the_gatherers_verdicts.md).
-- A delete in the lost tides wins over a later write there that may not have seen it.
+- A delete in the lost tides wins over a later write there that may not have seen it, if [its tide is unknown](repair_misplaces_deletes.md).
 - If no intact tide bounds the lost ones, `repair` ends the history before them, and the next gatherer drops their proposals. The plan counts them. No fix was tried.
 - A gatherer that has touched 800,000 rows since a proposal's `checked` may drop it for lack of memory. `repair` would keep it, if nothing has touched its guards.
 

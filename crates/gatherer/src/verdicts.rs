@@ -4,12 +4,14 @@
 use std::collections::BTreeMap;
 
 use tidemark_bucket::format::Verdicts;
-use tidemark_crdt::{Dot, LogId, Seq, TideNo};
+use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 
 /// Beyond this many dropped proposals, those are left out whose own log has recorded the verdict.
 const USUAL_DROPPED: usize = 128;
 /// Beyond this many, the oldest are left out. They take about 5 kB of each tide.
 const MAX_DROPPED: usize = 1024;
+/// The same for the segments with deletes, which take about 1 kB.
+const MAX_DELETES: usize = 256;
 
 pub(crate) struct RecentVerdicts {
     /// The last tide that is before the term, or in a snapshot.
@@ -20,18 +22,32 @@ pub(crate) struct RecentVerdicts {
     dropped: Vec<(TideNo, Dot)>,
     /// [`Verdicts::omitted`], with the tide of each segment.
     omitted: BTreeMap<LogId, (TideNo, Seq)>,
+    /// [`Verdicts::deletes`], oldest first.
+    deletes: Vec<(Position, TideNo)>,
 }
 
 impl RecentVerdicts {
     /// The state for a term that follows the tide `after`.
     pub fn new(after: TideNo) -> Self {
-        Self { after, last_deciding: 0, dropped: Vec::new(), omitted: BTreeMap::new() }
+        Self {
+            after,
+            last_deciding: 0,
+            dropped: Vec::new(),
+            omitted: BTreeMap::new(),
+            deletes: Vec::new(),
+        }
     }
 
     pub fn record(&mut self, tide: TideNo, proposal: Dot, counts: bool) {
         self.last_deciding = tide;
         if !counts {
             self.dropped.push((tide, proposal));
+        }
+    }
+
+    pub fn record_delete(&mut self, tide: TideNo, segment: Position) {
+        if self.deletes.last() != Some(&(segment, tide)) {
+            self.deletes.push((segment, tide));
         }
     }
 
@@ -43,7 +59,10 @@ impl RecentVerdicts {
         self.omitted.retain(|_, &mut (tide, _)| tide > snapshot);
         self.omit_beyond(USUAL_DROPPED, |tide, log| tide <= floor(log));
         self.omit_beyond(MAX_DROPPED, |_, _| true);
-        (self.last_deciding > self.after).then(|| Verdicts {
+        self.deletes.retain(|&(_, tide)| tide > snapshot);
+        self.deletes.drain(..self.deletes.len().saturating_sub(MAX_DELETES));
+        (self.last_deciding > self.after || !self.deletes.is_empty()).then(|| Verdicts {
+            deletes: self.deletes.iter().copied().collect(),
             after: self.after,
             dropped: self.dropped.iter().map(|&(_, dot)| dot).collect(),
             omitted: self.omitted.iter().map(|(&log, &(_, seq))| (log, seq)).collect(),
@@ -61,8 +80,6 @@ impl RecentVerdicts {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_crdt::Position;
-
     use super::*;
 
     fn dot(log: LogId, seq: Seq) -> Dot {

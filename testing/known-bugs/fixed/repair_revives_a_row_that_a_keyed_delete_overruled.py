@@ -1,8 +1,6 @@
 """A deleted row stays deleted through a `repair` of lost tides (B8, D12).
 
-`gather_lost` in admin/src/repair/order.rs gives a keyed delete the first tide that can have
-accepted it. If it was accepted later, the writes that it has overruled meanwhile seem to have seen
-it. The plan names the row. CONTROL=1 keeps the tides' copies.
+A keyed delete is accepted late, and overrules a write. CONTROL=1 keeps the tides' copies.
 """
 
 import time

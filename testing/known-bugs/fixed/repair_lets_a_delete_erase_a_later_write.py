@@ -1,8 +1,6 @@
 """`repair` of lost tides keeps a saved write that had seen its row's delete (B2, D12).
 
-The write saw another log's delete through its tide. `gather_lost` in admin/src/repair/order.rs
-moves a delete without a key to the last lost tide, which the write has not seen. The plan names the
-row. CONTROL=1 gives the delete a key.
+The write saw another log's delete through its tide. CONTROL=1 gives the delete a key.
 """
 
 from _faults import CONTROL, restart_fleet, settle, start_gatherer, strong_rows, tides_and_copies

@@ -1,0 +1,15 @@
+# `repair` gave a lost delete the wrong tide
+
+**How it showed.** A plain delete erased a write that had seen it, and a write that a keyed delete had overruled came back.
+
+**Cause.** The logs do not say which lost tide had a delete. `repair` took the last for a plain one, and the first possible for a proposal. Either guess is wrong in one of the two cases.
+
+**Fix.** [The repeated verdicts](repair_guesses_the_gatherers_verdicts.md) also give the tide of each segment with a delete.
+
+**Tests.** In `fixed`: `repair_lets_a_delete_erase_a_later_write.py` and `repair_revives_a_row_that_a_keyed_delete_overruled.py`.
+
+**Cost.** A few bytes in each tide for each such segment since the snapshot, up to 256 of them.
+
+**Left.** It still guesses beyond those, and for a term's last tides (`losses/repair_misplaces_a_delete_of_a_terms_last_tides.py`). A plain `add` still moves to the last lost tide, and so can outlive another replica's `remove`.
+
+**Found by** an independent test of `repair`.
