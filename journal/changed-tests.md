@@ -29,7 +29,7 @@ The second readings here are by someone who wrote neither form.
 | The oracle: a quorum's entry in the slot of a lost seal | It counted as stored, although the twin still had the seal. | It was wrong by rule Q26 (`quorum-losses` 299 and 590). That place is now no holder, so a run fails if anyone is shown such a tide. No second reader yet. |
 | The oracle: `scratch/` | It may stay. | Second reading: right. Only an interrupted command leaves it, as the manual says. |
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
-| `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. |
+| `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. Second reader: not as strict. Nothing that must pass holds 16 s any more, and the case of a destroyed place has no strict form at all. |
 | `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit, and later none. |
 | `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. |
 | `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |

@@ -40,6 +40,20 @@ impl Root {
         Ok(copy.filter(|it| matches!(it, Self::Mirror(_))).unwrap_or(root))
     }
 
+    /// This root of `bucket`. If that is lost, the copy of one that shows a database other than `ours`,
+    /// as after a forced promotion.
+    pub async fn or_foreign_copy(self, bucket: &Bucket, ours: Nonce) -> Result<Self> {
+        if self.database().is_none() {
+            for id in bucket.stored_databases().await?.into_iter().filter(|&id| id != ours) {
+                let copy = Self::decode(bucket.for_database(id).newest_manifest_copy().await?);
+                if copy.database().is_some() {
+                    return Ok(copy);
+                }
+            }
+        }
+        Ok(self)
+    }
+
     async fn read_newest_copy(bucket: &Bucket) -> Result<Self> {
         let [id] = bucket.databases_with_manifest_copy().await?[..] else {
             return Ok(Self::Missing);

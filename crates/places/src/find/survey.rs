@@ -39,6 +39,7 @@ impl Baseline<'_> {
             timeout(SURVEY_TIMEOUT, async move {
                 let client = client?;
                 let root = Root::read(&client).await?;
+                let root = Box::pin(root.or_foreign_copy(&client, self.manifest.database)).await?;
                 Result::<_>::Ok((self.compare(&place, &client, &root).await?, root))
             })
         };

@@ -88,7 +88,10 @@ pub(super) async fn check_undo(
 ) -> Result<Promoted> {
     let read = async |place: &PlaceInfo| {
         let bucket = places.connect(place).ok()?;
-        timeout(ANSWER_TIMEOUT, Root::read_or_final(&bucket)).await.ok()?.ok()
+        let root = async {
+            Root::read_or_final(&bucket).await?.or_foreign_copy(&bucket, next.database).await
+        };
+        timeout(ANSWER_TIMEOUT, root).await.ok()?.ok()
     };
     let mirrors = Vec::from_iter([&abandoned].into_iter().chain(&next.places.mirrors));
     let roots = join_all(Vec::from_iter(mirrors.iter().map(|it| read(it)))).await;

@@ -1,7 +1,6 @@
 """No server starts on a database whose mirror was promoted by force, and answers (B2, O18).
 
-That mirror has lost its manifest, and still has the copy. The old compactor reads the copy and
-warns, but the check at a server's start does not. CONTROL=1 keeps the manifest.
+That mirror has lost its manifest, and still has the copy. CONTROL=1 keeps the manifest.
 """
 
 import time
