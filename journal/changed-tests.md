@@ -31,10 +31,10 @@ The second readings here are by someone who wrote neither form.
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
 | `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. Second reader: not as strict. Nothing that must pass holds 16 s any more, and the case of a destroyed place has no strict form at all. |
 | `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit, and later none. |
-| `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. |
+| `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. Second reader: agreed. |
 | `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |
 | The scripts of open bugs | They passed whether or not the bug showed. | **Restored.** Each must show in one of ten tries. The second try at setting up stays: such a run has judged nothing. |
-| `takeover_is_late_after_failing_requests` | It never showed its bug. | Deleted. In 21 more runs, writes came back within 3.1 s. The issue is listed as having no test. |
+| `takeover_is_late_after_failing_requests` | It never showed its bug. | Deleted. In 21 more runs, writes came back within 3.1 s. The issue is listed as having no test. Second reader: no check that could fail CI was lost, but it would serve better in `fixed` than deleted. |
 | `replicas_whose_start_makes_the_store_throttle…` | Looked for in 2,600 seeds | Second reading: right. It stops at the first failure, and more seeds only demand more. |
 | `one_token_keeps_the_turn…`, and its two siblings | Any status but 429 passed. | **Restored:** they demand 200. |
 | The manual on `expire` | "To within a few seconds" | **Restored.** It is exact while the replica's clock or the store's is right, as released. The 3 s concern only a case that the release did not cover. |
