@@ -15,6 +15,7 @@
 **Cost.** A replica that dies over 0.7 s into its takeover is waited for as a gatherer is. A process whose PUTs all hang tries three places in turn.
 
 **What is left.** One such takeover still uses most of the 10 s, so writes can show later than that.
+And a standby that finds another's half-accepted term must choose it, although its proposer may have given up. A second takeover then follows, as in `quorum-takeovers` 191 and `quorum-losses` 8.
 
 **Failed attempt.** Heartbeats as soon as the promise was complete came too late for the first rival: 14.7 to 17.6 s.
 
