@@ -7,7 +7,8 @@
 **Fix.** Both now go the same way (`standby/moves.rs`). The gatherer also knows where its own term ends, and seals one slot in place of twelve.
 A handover had the same mistake. In a quorum, a compactor now promises and seals in place of asking a replica to stop, unless that still has its backlog to read.
 
-**A bug of the first fix.** The longer term made one more offer, which a replica accepted (1 of 24 seeds). So a gatherer makes no offer during its first attempt to get that promise.
+**Two bugs of the first fix.** The longer term made one more offer, which a replica accepted (1 of 24 seeds). So a gatherer makes no offer during its first attempt to get that promise.
+A standby that had accepted an earlier offer could also seal the term, and then wait for the abandoned promise, 3 s in all. So the gatherer uses that promise however its term has ended.
 
 **Test.** `a_gatherer_that_goes_home_gathers_until_it_has_its_promise`. Its slowest write took 3.4 to 3.8 s to show, and now 1.6 to 1.8.
 `a_replica_gathers_until_the_compactor_has_its_promise` has the handover. It was not run without the fix, but such a handover had delayed a write by 3.9 s in the first test.

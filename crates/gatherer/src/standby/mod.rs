@@ -215,13 +215,23 @@ impl Standby {
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
         let span = tracing::info_span!("term", id = %term);
-        let ended = tokio::select! {
+        let mut preparation = std::pin::pin!(self.run_move_preparation(term));
+        let mut ended = tokio::select! {
             biased;
             ended = Term::new(self, term, takeover, joins, fitness).run().instrument(span) => ended,
-            never = self.run_move_preparation(term) => never,
+            never = &mut preparation => match never {},
         };
         self.set_active(false);
         tracing::info!(%term, why = ended.0.why, "no longer gathering");
+        // A standby may have accepted an earlier offer. It would wait for a promise that is left unused.
+        let goes_on = tokio::select! {
+            biased;
+            is_promised = self.next_term.is_promised_for_home() => is_promised,
+            never = preparation => match never {},
+        };
+        if goes_on {
+            ended.0 = Ending { goes_on, has_failed: false, ..ended.0 };
+        }
         ended
     }
 

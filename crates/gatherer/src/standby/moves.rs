@@ -3,8 +3,7 @@
 //! A term keeps its list and its home, so either change takes a takeover. The gatherer makes that itself.
 //! It goes on gathering until the places have promised it the swap, which is the slow part.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::convert::Infallible;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::Terms;
@@ -20,7 +19,7 @@ const PROMISE_BACKOFF: Backoff = Backoff::from_millis(200);
 #[derive(Default)]
 pub(crate) struct NextTerm {
     is_wanted: watch::Sender<bool>,
-    has_failed: AtomicBool,
+    has_tried: watch::Sender<bool>,
     promise: Mutex<Option<Promise>>,
 }
 
@@ -32,7 +31,15 @@ impl NextTerm {
 
     /// Whether the first attempt to get the promise for another home is under way.
     pub fn is_expected(&self) -> bool {
-        *self.is_wanted.borrow() && !self.has_failed.load(Relaxed)
+        *self.is_wanted.borrow() && !*self.has_tried.borrow()
+    }
+
+    /// Waits for that attempt, and returns whether there is a promise for another home.
+    pub(super) async fn is_promised_for_home(&self) -> bool {
+        if self.is_expected() {
+            self.has_tried.subscribe().wait_for(|&it| it).await.ok();
+        }
+        *self.is_wanted.borrow() && self.is_promised()
     }
 
     /// Whether the running term should end.
@@ -43,14 +50,14 @@ impl NextTerm {
     /// Returns any promise, now that the term has ended.
     pub(super) fn take(&self) -> Option<Promise> {
         self.set_wanted(false);
-        self.has_failed.store(false, Relaxed);
+        self.has_tried.send_replace(false);
         self.promise.lock().take()
     }
 }
 
 impl Standby {
     /// Runs beside `term`, for ever. It gets the promise of [`NextTerm`] when that is needed.
-    pub(super) async fn run_move_preparation<T>(&self, term: Nonce) -> T {
+    pub(super) async fn run_move_preparation(&self, term: Nonce) -> Infallible {
         let version = self.places.version();
         let term = if self.places.quorum().is_some() { term } else { Terms::AFTER_HOME };
         let mut is_wanted = self.next_term.is_wanted.subscribe();
@@ -64,12 +71,11 @@ impl Standby {
             let quorum = places.quorum().expect("the manifest has named one");
             let bid = self.bid(quorum, term);
             // Reading the manifests saves the publication a round trip.
-            match futures::join!(bid.promise(None), places.home().manifest()).0 {
-                Ok(promise @ Some(_)) => *self.next_term.promise.lock() = promise,
-                _ => {
-                    self.next_term.has_failed.store(true, Relaxed);
-                    PROMISE_BACKOFF.wait(places.env()).await;
-                }
+            let promised = futures::join!(bid.promise(None), places.home().manifest()).0;
+            *self.next_term.promise.lock() = promised.ok().flatten();
+            self.next_term.has_tried.send_replace(true);
+            if !self.next_term.is_promised() {
+                PROMISE_BACKOFF.wait(places.env()).await;
             }
         }
         std::future::pending().await
