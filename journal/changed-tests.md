@@ -1414,3 +1414,6 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The simulator's `has_dead_log_without_list` | Yes. It counted a reaper that had no log yet, and so overlooked a dead replica's (`keyed` 35). | The rule is the same: strong reads may wait for LIST only while a live log has no running owner. It now applies in that case too. |
 | `equal_limits_share_a_key_and_other_customers_do_not` | The same write under another token's key must have the outcome `unknown`. It demanded `refused`, [which was the bug](bugs/saved_write_is_called_refused_after_a_new_token.md). | As strict. |
 | `unread_huge_answer_outlasts_anothers_timeout` | It demands 200, and allowed all but 429. | Stricter. |
+| `a_quorum_that_queues_takes_three_quarters_of_the_writes` | It is gone, since `a_quorum_that_queues_gets_no_write_refused` passes. | Stricter. |
+| `a_store_that_queues_most_of_its_requests_gets_no_write_refused` | Its quorum at 200 is a test of its own, and only that is expected to fail. | Stricter: the rates of 180 and 240 must pass. |
+| `strong_reads_on_a_throttled_store_search_busy_logs_less` | It allows 35 listings again, and replaces the expected failure. | Stricter. |

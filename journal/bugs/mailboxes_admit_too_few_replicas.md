@@ -16,5 +16,7 @@ if it has no complete listing, and its last round found four new requests in the
 **Cost.** The format has more mailboxes, which the sweeper deletes like the others. A repeated join request takes one more PUT. While LIST fails and
 many replicas join, the gatherer sends 512 GETs about every 2 s, and one more for each name that it finds.
 
-**What remains.** 300 replicas needed 9.7 to 10.9 s in four seeds, since some must ask four times. A scenario for that is expected to fail.
-If the store also throttles, there are still only 16 mailboxes.
+**300 replicas** still needed 9.7 to 10.9 s, since their first round admitted only 16. So the first request writes an overflow mailbox too, which costs each start one PUT.
+The test is `a_whole_fleet_always_joins_through_the_mailboxes_within_ten_seconds`.
+
+**What remains.** If the store also throttles, only that first request has an overflow mailbox, and the gatherer does not read it.

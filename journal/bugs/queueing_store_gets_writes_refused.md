@@ -21,5 +21,23 @@ Cheaper checks, fewer PUTs in flight, and acting at a wait of 150 ms in place of
 
 **Cost.** A store or link that steadily gets slower looks like a queue, and lengthens the gaps for up to 14 s. A fleet on a small store meets its queue again every 18 s or so.
 
-**Still open.** Five processes in three regions have no failed write at 300 requests a second, up to 2% at 230, and 5 to 20% at 180, of which they use 160 with no writes.
-A quorum had none at 300 in each place, against 35 to 70% without the fix. Since the fixes of its proofs, up to 9% fail there. The likely cause is that readers now ask for each tide's twin too, but that was not traced.
+## A smaller store, or a quorum, still refused some
+
+**Cause.** Growth is certain only after about four latencies. The queue was then over a second long. Until then readers repeated a probe six times before its first answer, and asked for 24 slots that were not there yet. Replicas sent 20 PUTs a second.
+In a quorum each probe is four requests, and the gaps stretched only if two places queued, although one queue grows without end too.
+
+**Fix.** While the last four answers all took over 100 ms longer than one of the last 4 s, tides, pushes and repeated probes are twice that rise apart, up to 750 ms. A reader whose probes miss then asks for at most six slots.
+That needs no verdict: one quick answer ends it, and a store that has only turned slow is the new normal after 4 s. In a quorum the gatherer follows a rise in two places, or a growing queue in any.
+
+| Failed writes of 1,200, mean of 6 to 24 seeds | 180 requests a second | A quorum at 300 | A quorum at 200 |
+|---|--:|--:|--:|
+| Before | 144 | 69 | 762 |
+| Gaps of the rise, up to 320 ms | 33 | 0 | 420 |
+| Of twice the rise, up to 640 ms, and no probe of a slot that cannot be filled yet | 0 | | 77 |
+| Up to 800 ms, and always at most six slots | | | 0 |
+
+The last was not taken as it is, because a reader whose own link turns slow could not keep up. Fewer probes of copies, and a higher age, gained nothing.
+
+**Cost.** When a store or a link turns slower, writes are saved and shown later by up to 750 ms more, for 4 s.
+
+**Still open.** A quorum at 200 loses 14 writes on average, and up to 78, in its first seconds (7 of 12 seeds). It sends 250 requests a second with no writes.

@@ -35,5 +35,22 @@ The last was taken, with 3.5%, which meets every older bound.
 
 **Cost.** A lasting shortage has more 503s: in the last row, 4.6% in place of 2.4% with 30 replicas.
 
-**Still open.** Random 503s delay the recovery by the time that proof lasts, to about 18 s, or over a minute with 300 replicas (`random_503s_do_not_delay_the_recovery_from_a_shortage`).
-With 2% it can take longer, and 3% or more can still count as a shortage that goes on.
+## 3% of them still did
+
+**Cause.** 3% of random 503s exceed 3.5% by chance every few seconds, which was proof. And the last 503 under a proof set a limit for 9 s more.
+
+**Fix.** Proof is now a share of 10%, which also starts an episode, or a dense *run* of 503s. A store that is out of capacity refuses several requests in a row, and chance rarely does. The limit runs out when its proof does.
+
+| Seconds to recover, in the model | With 1%, before and after | With 3% |
+|---|--:|--:|
+| 3 replicas | 14, 8 | Never, 14 |
+| 30 replicas | 12, 8 | Never, 10 |
+| 300 replicas | 60, 54 | 106, 60 |
+
+A share of 10% alone recovered as quickly, but one busy replica then had 4.7% of 503s in a real shortage, where 3% are allowed.
+The older bounds of the model are so tight that most of about 250 sets of values missed one by a little. The decrease and the growth went from 0.4 and 1.25 to 0.41 and 1.2 to meet them all, which is a fit and no insight.
+No set met the bounds that the model's tests first had (3% for one busy replica with stretching gaps, where the best had 4.2%), and none with a timeout of 8 s met the present ones.
+
+**Test.** `random_503s_do_not_delay_the_recovery_from_a_shortage` and `a_fleet_recovers_from_a_shortage_although_three_percent_of_its_requests_fail`.
+
+**Still open.** A fleet of over 45 replicas recovers only when its longer proof ends, after up to a minute. With 5% of random 503s a small fleet needs one to three minutes, and one of 300 does not recover (`random_503s_never_delay…`).

@@ -54,6 +54,6 @@ In the simulator, with 20 to 30 seeds, all replicas take writes after about 6.5 
 **Cost.** While a replica limits its reads, and so for up to 9 s after a shortage, more of its answers are marked stale. While a throttled fleet starts, the first write to a log shows up to 2 s later.
 
 **What is left.** A restart just before a snapshot takes about 9.2 s on average and up to 10.7 s, where it was 10.3 and 11.6 s. The missed tides alone take 4.4 s of the store's reads.
-`a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers_in_time` is expected to fail.
+That was [fixed later](throttled_return_is_late.md).
 
 **Found by** the independent review of `cd17eb4`.

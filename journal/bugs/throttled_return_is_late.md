@@ -1,4 +1,4 @@
-# Open: a replica that returns to a throttled store can take no writes for over 10 s
+# A replica that returned to a throttled store took no writes for over 10 s
 
 **How it shows.** In the audit's round `throttled` 4501, a replica had not saved 10 s after its cut had ended (L2). No answer was wrong.
 
@@ -12,11 +12,25 @@
 | 8.5 | A standby takes over. |
 | 10.2 | It has the new tides, is still not current, and is killed by the next fault. |
 
-**Cause.** The replica needs a check against the manifest to resync, and another before it takes writes. While the store rejects many of its reads, the reads of such checks take turns, 0.4 s apart, and each 503 costs another turn.
-The record has no single requests, so this is from the code and from a simulation of the case. There the replica also spends many of its reads on tides that have been swept.
+**Cause.** A trace of every request in the simulator showed three:
 
-**What was considered.** Faster checks. The turns exist because the checks of a whole fleet can keep a store throttled so that no tide comes, which is worse. No change was tried.
+- With gaps of 320 ms the fleet still wanted twice the store's reads, for good. Half of all requests failed, so each step took seconds.
+- The replica's rechecks found their old tides swept. It examined each with three reads, and began again after any 503, without end.
+- The check of its swept slot waited for all probes, in turns, although the manifest had already decided.
 
-**Test.** `a_replica_that_returns_to_a_throttled_store_before_a_takeover_takes_writes_in_time` in `testing/sim/tests/scenarios/throttled_recovery.rs` is expected to fail. It is late in 17 of its first 40 seeds.
+**Fix.** The gap is 640 ms while the store rejects a quarter of the gatherer's requests, and for 6 s after. That is one more timer: with 1.5 s the overload came back at once, and the worst of 20 seeds took 9.6 s here and 10.4 s for a restart.
+A check reads the manifest first if its tides may be swept, ends as soon as that covers them, and repeats only its throttled reads.
+
+With the longer gap, the 503s end when the tides do. Thirty replicas then prepared their takeovers at once. So a fleet of over 16 keeps the long stagger if its last tide reported throttling.
+
+| Mean seconds to recover | Before (6 seeds) | The checks alone (20) | And the gap (20) |
+|---|--:|--:|--:|
+| This case | 23.6 | 21.8 | 2.6 |
+| Thirty replicas restart just before a snapshot | 10.0 | 9.7 | 7.2 |
+| Both of their compactors die | 9.2 | 8.4 | 7.4 |
+
+**Test.** The scenarios in `throttled_recovery.rs` that end in `…in_time`, with 200 seeds each.
+
+**Cost.** On such a store, writes are saved about 300 ms later and shown about 600 ms later, unless the missing 503s make up for it.
 
 **Found by** the check of the promises.

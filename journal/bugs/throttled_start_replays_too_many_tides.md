@@ -38,3 +38,10 @@ may get 429. A start on a throttled store can cause one more fold and manifest.
 
 **What remains.** The last two cases still exceed 10 s, in 4 and 11 of the 60 seeds. In the first, the compactor's own reader falls behind, so its snapshot
 comes late. In the second, each replica lacks only about 50 tides, and a new snapshot came too late to help. Both have scenarios that are expected to fail.
+
+## The last of them
+
+The second case [was fixed](throttled_return_is_late.md) by a longer gap. In the first, a starved reader looked for a new snapshot only every 6 s, and then asked for 24 tides at once.
+It now looks at least every 1.5 s, and asks for twice what it is served. The compactor folds if over 24 tides wait, which is when a reader would skip them.
+
+Over 60 seeds the mean fell from 8.6 s to 8.2 s with the first change, and to 7.3 s with a window of eight and the earlier fold. The cost is up to one more manifest for such a start.

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use tidemark_bucket::timing::OVERLOADED_GAP;
 use tidemark_bucket::{Priority, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{LogEnd, NoSegment, Search, SegmentReader};
@@ -18,6 +19,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// A busy log on the far side of the world raises its floor in this time, even with stretched gaps.
 pub(crate) const WAIT_FOR_FLOOR: Duration = Duration::from_millis(1300);
+/// It needs this long if requests on that way are repeated, or both gaps are those of an overload.
+const THROTTLED_WAIT_FOR_FLOOR: Duration = WAIT_FOR_FLOOR.saturating_add(OVERLOADED_GAP);
 /// In a fleet of up to this many live logs, no listing waits.
 const SMALL_FLEET: usize = 8;
 /// The wait grows by this much for each further log, up to [`WAIT_FOR_FLOOR`].
@@ -80,10 +83,10 @@ impl EndListing {
     pub fn want(&mut self, after: TideNo, is_busy: bool, live_logs: usize) {
         let now = Instant::now();
         let by_fleet = DELAY_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
-        self.interval = if self.log.home().limits(Priority::Background) {
-            WAIT_FOR_FLOOR
-        } else {
-            by_fleet.min(WAIT_FOR_FLOOR)
+        self.interval = match self.log.home().limits(Priority::Background) {
+            true if is_busy => THROTTLED_WAIT_FOR_FLOOR,
+            true => WAIT_FOR_FLOOR,
+            false => by_fleet.min(WAIT_FOR_FLOOR),
         };
         let waits_from = if is_busy { Some(now) } else { self.listed_at };
         let due = waits_from.map_or(now, |from| now.max(from + self.interval));

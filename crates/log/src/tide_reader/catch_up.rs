@@ -25,6 +25,7 @@ const MIN_SKIPPED_TAKEOVERS: u64 = 4;
 /// A reader that starts on a throttled store looks for a newer snapshot after about this many reads,
 /// and resyncs only to skip more tides than this.
 const THROTTLED_START_TIDES: u64 = 24;
+const MIN_THROTTLED_START_WINDOW: u64 = 8;
 
 /// How a [`TideReader`] that is behind catches up. It may resync although its next tides are still
 /// there.
@@ -69,7 +70,12 @@ impl TideReader {
         let to_catch_up =
             if self.freshness.is_behind(Instant::now()) { REPLAY_WINDOW_BYTES / size } else { 0 };
         let to_catch_up = to_catch_up.min(self.bucket.catch_up_connections() as u64);
-        to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
+        let window =
+            to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end());
+        // More than twice what the store serves would only be rejected, or lie beyond the log's end.
+        let Some(rate) = self.rate_of_throttled_start() else { return window };
+        let served = rate * self.bucket.round_trip().as_secs_f64();
+        window.min(MIN_THROTTLED_START_WINDOW.max(2 * served as u64))
     }
 
     /// The reads a second that this process gets, if the store is short of them and the reader has

@@ -154,17 +154,6 @@ fn a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads() {
 
 #[test]
 fn strong_reads_on_a_throttled_store_search_busy_logs_less() {
-    strong_reads_list_less_than(80);
-}
-
-/// Expected to fail. This was the limit of the test above when it was written.
-#[test]
-#[should_panic(expected = "listings for ten drains")]
-fn strong_reads_on_a_throttled_store_search_busy_logs_within_their_first_limit() {
-    strong_reads_list_less_than(35);
-}
-
-fn strong_reads_list_less_than(limit: u64) {
     thread_local!(static LISTINGS: Cell<u64> = const { Cell::new(0) });
     run_scenario(seven_replicas(), async |world| {
         all_ready(world).await?;
@@ -186,7 +175,7 @@ fn strong_reads_list_less_than(limit: u64) {
             }
         };
         with_writes(world, millis(100), read).await;
-        assert!(LISTINGS.get() < limit, "{} listings for ten drains of seven logs", LISTINGS.get());
+        assert!(LISTINGS.get() < 35, "{} listings for ten drains of seven logs", LISTINGS.get());
         Ok(())
     });
 }
@@ -262,10 +251,9 @@ fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
     recovers_with_every_seed(|world| world.compactors.iter().for_each(Node::kill));
 }
 
-/// Expected to fail. If the throttling begins only with the start, the compactor falls behind too,
+/// If the throttling begins only with the start, the compactor falls behind too,
 /// and its snapshot comes late.
 #[test]
-#[should_panic(expected = "all are ready")]
 fn replicas_whose_start_makes_the_store_throttle_are_always_ready_in_time() {
     check_each(0..2600, |seed| {
         simulate(seed, nine_replicas(), Level::INFO, async |world: &World| {
