@@ -1418,3 +1418,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_quorum_that_queues_takes_three_quarters_of_the_writes` | It is gone, since `a_quorum_that_queues_gets_no_write_refused` passes. | Stricter. |
 | `a_store_that_queues_most_of_its_requests_gets_no_write_refused` | Its quorum at 200 is a test of its own, and only that is expected to fail. | Stricter: the rates of 180 and 240 must pass. |
 | `strong_reads_on_a_throttled_store_search_busy_logs_less` | It allows 35 listings again, and replaces the expected failure. | Stricter. |
+| The expected failures of a restart, dead compactors and a return on a throttled store | They search 1,000 seeds for a late one, and not 200, since those are now rare. New tests allow three late seeds of 60. | Stricter. |

@@ -29,7 +29,9 @@ With the longer gap, the 503s end when the tides do. Thirty replicas then prepar
 | Thirty replicas restart just before a snapshot | 10.0 | 9.7 | 7.2 |
 | Both of their compactors die | 9.2 | 8.4 | 7.4 |
 
-**Test.** The scenarios in `throttled_recovery.rs` that end in `…in_time`, with 200 seeds each.
+**Test.** The scenarios in `throttled_recovery.rs` with `rarely` in their names.
+
+**Still open.** About one seed in 100 of each case is late: the first were 155, 64 and 103. Those were not traced. The scenarios that end in `…in_time` show them.
 
 **Cost.** On such a store, writes are saved about 300 ms later and shown about 600 ms later, unless the missing 503s make up for it.
 
