@@ -82,10 +82,7 @@ pub(super) async fn examine_as_reader(
 /// Puts the copy into the damaged `slot`, unless the later slots contradict that copy.
 pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
     let bucket = &bucket.persistent();
-    let (mut later, copy) =
-        futures::try_join!(later_slots(bucket, slot), bucket.head(slot.copy_key()))?;
-    // They can only contradict a seal, and reading them takes two more round trips.
-    let held_tide = copy.is_some_and(|size| !may_be_seal(size)) || later.show_stored().await?;
+    let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
     restore_slot(bucket, slot, held_tide).await
 }
 
