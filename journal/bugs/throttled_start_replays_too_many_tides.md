@@ -45,3 +45,5 @@ The second case [was fixed](throttled_return_is_late.md) by a longer gap. In the
 It now looks at least every 1.5 s, and asks for twice what it is served. The compactor folds if over 24 tides wait, which is when a reader would skip them.
 
 Over 60 seeds the mean fell from 8.6 s to 8.2 s with the first change, and to 7.3 s with a window of eight and the earlier fold. The cost is up to one more manifest for such a start.
+
+**Still open.** The first late seed is now 1731. It was not traced.
