@@ -17,4 +17,4 @@ That alone let London win 13 of 100 seeds: far replicas prepare early and store 
 
 - *One conditional change a second.* The segment, its GET, the tide's copy, its slot and its GET add up to three round trips, or 0.9 s from Sydney. Polls and ticks make that 1.05 s.
 - *A lone far replica that starts behind half a seal.* A fleet in one region no longer waits for nearer replicas, and a far gatherer with few logs begins with its widest window.
-  Of 40 seeds, 14 still need over 10 s, and 20 did without that window. The rest is 3 s of waiting and about twenty round trips in turn.
+  That gains little: of 100 seeds, 15 still need over 10 s, where 20 did. The shorter wait alone showed no gain. The rest is 3 s of waiting and about twenty round trips in turn.
