@@ -10,7 +10,7 @@
 | An upload timed out while its bytes moved, and one under 1 MiB was sent three times at once. | A moving upload goes on. One that a tiny write overtakes is hedged by its progress, as a large one is. |
 | A standby replaced a slow gatherer without knowing that it was faster. | After the allowance, heartbeats are marked slow. Only a standby that uploads 1 MiB quickly ignores them. |
 | The gatherer's own uploads, also of SSTs, held up its heartbeats and small tides. | It measures its downloads, and announces a slow link. Compactors then wait 2.5 s. |
-| A large tide's first heartbeat came 0.1 s after the tide before was acknowledged, which the upload had delayed too. | That time counts from the start of the upload. Seed 19 of `…_after_a_slow_download_…` showed it. |
+| Even at 1.5 MB/s, a large tide delayed its heartbeats until a standby missed them (seed 19 of `…_after_a_slow_download…`). | Standbys wait 0.25 s longer for a tide that was announced as large. Sending the first heartbeat sooner did not help. |
 
 **Tests.** `gatherers_on_equally_slow_links_do_not_replace_each_other`, and `slow_links_of_…` for other sizes and rates.
 On real processes behind a proxy with 300 kB/s, a write of 3 MB showed after 39 s with no takeover. Before, it had not shown after 75 s.

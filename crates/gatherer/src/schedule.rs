@@ -92,6 +92,12 @@ impl TideSchedule {
         current
     }
 
+    /// Makes the next tick follow `tick` within `max`.
+    pub fn limit_gap(&mut self, tick: Instant, max: Duration) {
+        self.gap = self.gap.min(max);
+        self.next_tick = tick + self.gap;
+    }
+
     /// Whether a tide is due at `tick` even if there is nothing to put in it.
     pub fn is_tide_due(&self, tick: Instant) -> bool {
         // A stretched gap must not delay an empty tide, or every reader would examine the free slot.

@@ -51,8 +51,6 @@ const STORE_RATE: f64 = 20_000_000.0;
 /// The time that a gatherer may claim for storing its tides.
 pub(crate) struct UploadAllowance {
     pub in_all: Duration,
-    /// The time before the first heartbeat.
-    pub first_after: Duration,
     /// The longest time in which no byte moves.
     quiet: Duration,
 }
@@ -63,7 +61,6 @@ impl UploadAllowance {
         let time_at = |rate| Duration::from_secs_f64(size as f64 / rate);
         let quiet = (2 * bucket.upload_quiet_time()).clamp(*QUIET_TIME.start(), *QUIET_TIME.end());
         Self {
-            first_after: HEARTBEAT_INTERVAL,
             in_all: false_takeovers.allow(time_at(MIN_UPLOAD_RATE)),
             quiet: false_takeovers.allow(quiet + time_at(STORE_RATE)),
         }
@@ -72,7 +69,7 @@ impl UploadAllowance {
     /// The allowance of a standby that uploads `size` bytes while it ends a quorum's term.
     pub fn for_takeover(size: usize) -> Self {
         let in_all = TAKEOVER_TIME + Duration::from_secs_f64(size as f64 / MIN_UPLOAD_RATE);
-        Self { in_all, first_after: HEARTBEAT_INTERVAL, quiet: in_all }
+        Self { in_all, quiet: in_all }
     }
 }
 
@@ -86,7 +83,7 @@ pub(crate) async fn send_upload_heartbeats(
     allowance: UploadAllowance,
 ) {
     let deadline = Instant::now() + allowance.in_all;
-    let mut next = Instant::now() + allowance.first_after;
+    let mut next = Instant::now() + HEARTBEAT_INTERVAL;
     while next < deadline {
         sleep_until(next).await;
         if upload.is_overdue() || upload.moved_at().is_some_and(|at| at.elapsed() > allowance.quiet)

@@ -36,6 +36,8 @@ const FEW_STANDBYS: usize = 16;
 const MAX_DISTANCE: Duration = Duration::from_millis(500);
 /// From these round trips on, a replica is across an ocean from the only home, or across the world.
 const DISTANCES_OF_THIRDS: [Duration; 2] = [Duration::from_millis(90), Duration::from_millis(180)];
+/// A large tide can fill any link, so that each of its heartbeats takes this much longer.
+const LARGE_TIDE_DELAY: Duration = Duration::from_millis(250);
 /// A process that stays out waits this much longer than the last replica.
 const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
 /// A compactor lets one that is better placed go first for this long.
@@ -252,7 +254,9 @@ impl<'a> Liveness<'a> {
         let usual = COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap;
         let timeout =
             if standing.wants_handover(at) { usual } else { self.false_takeovers.lengthen(usual) };
-        let timeout = timeout.max(MAX_DOUBLED_TIMEOUT.min(usual + at.link_delay));
+        let is_large = at.header.next_may_be_large && at.term == at.header.term;
+        let delay = at.link_delay.max(LARGE_TIDE_DELAY * u32::from(is_large));
+        let timeout = timeout.max(MAX_DOUBLED_TIMEOUT.min(usual + delay));
         // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
         let may_be_idle = !steady && self.last_heartbeat.is_none() && !stops_at_once(at, has_asked);
         let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };
