@@ -378,7 +378,6 @@ fn a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_cu
     });
 }
 
-<<<<<<< HEAD
 #[test]
 fn a_share_of_slow_answers_causes_no_takeover() {
     let scenario = async |world: &World| {
@@ -391,7 +390,8 @@ fn a_share_of_slow_answers_causes_no_takeover() {
         Ok(())
     };
     check_each(0..20, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
-=======
+}
+
 /// If both began the same term, it would get its first tide from one and the next from the other.
 #[test]
 fn of_two_standbys_that_seal_the_same_slot_only_one_stores_tides() {
@@ -434,5 +434,4 @@ fn of_two_standbys_that_seal_the_same_slot_only_one_stores_tides() {
         assert!(shows(world, london, "between").await);
         Ok(())
     });
->>>>>>> ready/planted
 }
