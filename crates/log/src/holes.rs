@@ -82,12 +82,7 @@ pub(super) async fn examine_as_reader(
 /// Puts the copy into the damaged `slot`, unless the later slots contradict that copy.
 pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
     let bucket = &bucket.persistent();
-    let held_tide = tokio::select! {
-        biased;
-        shown = async { later_slots(bucket, slot).await?.show_stored().await } => shown?,
-        // They can contradict only a seal, and a far reader has no time to spare.
-        Ok(Some(_)) = crate::read_tide_copy(bucket, slot) => true,
-    };
+    let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
     restore_slot(bucket, slot, held_tide).await
 }
 

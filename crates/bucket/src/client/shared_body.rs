@@ -5,6 +5,7 @@
 //! answer from the store, which must name the same revision.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::ObjectMeta;
@@ -19,6 +20,9 @@ use crate::{Error, Result, Versioned};
 
 /// A smaller body has mostly been sent before its download could be stopped.
 const MIN_SHARED_SIZE: u64 = 32 << 10;
+/// A download shows this often that it is being polled. Its owner may have set it aside, and may
+/// even be the one who waits for it.
+const SIGN_INTERVAL: Duration = Duration::from_millis(250);
 
 type Body = Versioned<Bytes>;
 type Outcome = watch::Sender<Option<Body>>;
@@ -34,11 +38,11 @@ impl SharedBodies {
     }
 
     /// Runs the `download` of a whole `object`. If an earlier one is running and this one is slow, it
-    /// waits for the earlier instead, and fails if that fails or is cancelled.
+    /// waits for the earlier instead, and fails if that fails or stops.
     pub async fn receive(
         &self,
         object: ObjectMeta,
-        download: impl Future<Output = Result<Fetched>> + Unpin,
+        mut download: impl Future<Output = Result<Fetched>> + Unpin,
     ) -> Result<Fetched> {
         if object.size < MIN_SHARED_SIZE || object.e_tag.is_none() {
             return download.await;
@@ -52,11 +56,16 @@ impl SharedBodies {
         }
         let outcome = Arc::new(Outcome::new(None));
         self.0.lock().push((object, Arc::downgrade(&outcome)));
-        download.await.inspect(|fetched| {
-            if let Fetched::Found(body) = fetched {
+        loop {
+            let Ok(result) = timeout(SIGN_INTERVAL, &mut download).await else {
+                outcome.send_replace(None);
+                continue;
+            };
+            if let Ok(Fetched::Found(body)) = &result {
                 outcome.send_replace(Some(body.clone()));
             }
-        })
+            return result;
+        }
     }
 
     fn find(&self, matches: impl Fn(&ObjectMeta) -> bool) -> Option<watch::Receiver<Option<Body>>> {
@@ -67,5 +76,8 @@ impl SharedBodies {
 }
 
 async fn wait(mut outcome: watch::Receiver<Option<Body>>) -> Option<Body> {
-    outcome.wait_for(Option::is_some).await.ok()?.clone()
+    while outcome.borrow_and_update().is_none() {
+        timeout(3 * SIGN_INTERVAL, outcome.changed()).await.ok()?.ok()?;
+    }
+    outcome.borrow().clone()
 }

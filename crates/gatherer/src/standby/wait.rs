@@ -8,7 +8,7 @@ use tidemark_bucket::{Nonce, ObjectKey, Priority};
 use tidemark_log::Progress;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::rehearsal::{can_accept_offer, can_read, can_write, reads_reliably};
+use super::rehearsal::{can_accept_offer, can_read, can_store_tides, can_write, reads_reliably};
 use super::turn::PutDelay;
 use super::{End, Standby, Takeover};
 use crate::detector::{FalseTakeovers, MAX_OFFERED_LOGS, Offers, Response, Silence, stops_at_once};
@@ -125,6 +125,9 @@ impl Standby {
             let is_due = nearer_since.is_some_and(|since| since.elapsed() >= delay);
             if is_due && is_current && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
+                if !standing.is_in_quorum && !self.is_quicker_than_gatherer(&at).await {
+                    continue;
+                }
                 if self.can_read_some_logs(&at).await && can_write(&self.bucket).await {
                     // A quorum's seals always win in the end, so the gatherer need not stop first.
                     if standing.is_in_quorum {
@@ -140,6 +143,13 @@ impl Standby {
     async fn ask_for_handover(&self, term: Nonce, watch: &mut Watch) {
         watch.asked = Some(term);
         self.places.put_signal(ObjectKey::Handover(term), "step down".into()).await.ok();
+    }
+
+    /// Whether this process reads logs and stores tides within the gatherer's shortest round trip.
+    async fn is_quicker_than_gatherer(&self, at: &Progress) -> bool {
+        let began = Instant::now();
+        let passed = futures::join!(self.can_read_some_logs(at), can_store_tides(&self.bucket));
+        passed == (true, true) && began.elapsed() <= at.distance
     }
 
     async fn can_read_some_logs(&self, at: &Progress) -> bool {

@@ -1,7 +1,10 @@
 //! With one home, gathering must begin near it if it can, and return there.
 
 use tidemark_replica::Hold;
-use tidemark_sim::{Level, Node, Plan, Region, ReplicaPlan, Violation, Workload, World, simulate};
+use tidemark_sim::{
+    Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, RequestKind, Violation, Workload,
+    World, simulate,
+};
 use tokio::time::sleep;
 
 use crate::{all_ready, check_each, expect, gatherer, millis, run_scenario, secs};
@@ -29,6 +32,24 @@ async fn work_returns_to(world: &World, near: &Node) -> Result<(), Violation> {
 fn a_far_compactor_hands_over_to_a_near_one() {
     let plan = Plan { mirrors: true, ..Plan::default() };
     run_scenario(plan, async |world| work_returns_to(world, &world.compactors[0]).await);
+}
+
+#[test]
+fn a_near_compactor_with_slow_requests_leaves_a_far_one_alone() {
+    for (kind, prefix) in [(RequestKind::Put, ""), (RequestKind::Get, "logs/")] {
+        run_scenario(Plan { mirrors: true, ..Plan::default() }, async |world| {
+            let (near, effect) = (&world.compactors[0], Effect::Late(millis(500)));
+            all_ready(world).await?;
+            near.kill();
+            sleep(secs(10)).await;
+            let terms = world.tally().terms;
+            near.impair(PartialFault { effect, ..PartialFault::denying(kind, prefix) });
+            near.start();
+            sleep(secs(40)).await;
+            assert_eq!(world.tally().terms, terms);
+            Ok(())
+        });
+    }
 }
 
 #[test]
