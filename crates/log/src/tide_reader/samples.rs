@@ -57,7 +57,11 @@ impl Samples {
         let further_logs =
             self.last.0.vector.logs.len().max(self.min_logs).saturating_sub(SMALL_FLEET);
         let longest = MAX_INTERVAL.max(self.gap * 3 / 2);
-        if self.is_sparse { longest } else { longest.min(INTERVAL_PER_LOG * further_logs as u32) }
+        if self.is_sparse {
+            MAX_INTERVAL
+        } else {
+            longest.min(INTERVAL_PER_LOG * further_logs as u32)
+        }
     }
 
     /// Notes that the reader has come to another tide. Returns whether there are enough samples for a
