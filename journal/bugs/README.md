@@ -8,6 +8,7 @@ script that first showed them on real processes. Such a script gives way to a re
 |---|---|
 | [abandoned_takeover_doubles_the_wait](abandoned_takeover_doubles_the_wait.md) | An abandoned takeover made a quorum's replicas wait twice |
 | [add_beside_a_running_load_counts_twice](add_beside_a_running_load_counts_twice.md) | `load --add` repeated the write of a running load, or of another token |
+| [add_counts_twice_if_rows_come_in_another_order](add_counts_twice_if_rows_come_in_another_order.md) | `load --add` counted twice if the rows came in another order |
 | [add_doubles_what_a_second_run_has_loaded](add_doubles_what_a_second_run_has_loaded.md) | `load --add` doubled what a second run had loaded |
 | [age_is_wrong_after_last_tide_is_lost](age_is_wrong_after_last_tide_is_lost.md) | A replica called its answers fresh after a dead gatherer's last tide was lost |
 | [age_is_wrong_after_lost_tide](age_is_wrong_after_lost_tide.md) | A replica that was stuck at a lost tide called its answers fresh |
@@ -17,8 +18,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [announced_step_overshoots](announced_step_overshoots.md) | While the store's clock was ahead, a write was stamped over a second ahead |
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [async_client_in_threads_raises](async_client_in_threads_raises.md) | An `AsyncClient` that the event loops of several threads shared raised `RuntimeError` |
+| [asynchronous_watch_fails_in_a_child](asynchronous_watch_fails_in_a_child.md) | An asynchronous watch failed in a forked child |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
 | [backup_of_one_table_drops_replayed_writes](backup_of_one_table_drops_replayed_writes.md) | A backup of one table confirmed replayed writes to the others |
+| [balancer_hides_a_disconnection](balancer_hides_a_disconnection.md) | The balancer hid that a client had left |
+| [balancer_misses_a_replica_in_an_outage](balancer_misses_a_replica_in_an_outage.md) | In an outage, the balancer missed the replica that could answer |
 | [balancer_picks_the_wrong_replica](balancer_picks_the_wrong_replica.md) | The balancer missed the index, and kept readers at a replica that was cut off |
 | [balancer_resends_write](balancer_resends_write.md) | Behind a proxy that repeats a request, a write counted twice, and a refused one appeared |
 | [balancer_waits_for_a_paused_replica](balancer_waits_for_a_paused_replica.md) | Behind HAProxy, reads and queries hung at a paused replica |
@@ -33,6 +37,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
 | [checked_delete_erases_a_waiting_conditional_write](checked_delete_erases_a_waiting_conditional_write.md) | A checked delete erased a conditional write that was waiting |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
+| [client_skips_a_replica_that_has_just_recovered](client_skips_a_replica_that_has_just_recovered.md) | A client skipped a replica that had just recovered |
+| [clock_behind_at_the_start_delays_expiry](clock_behind_at_the_start_delays_expiry.md) | A store's clock that is behind as a gatherer starts can delay expiry for a day (open) |
 | [clock_step_refuses_writes](clock_step_refuses_writes.md) | A replica refused writes for seconds after its wall clock was set forward |
 | [cold_reads_are_refused_late](cold_reads_are_refused_late.md) | On a throttling store, some cold reads waited half a second to be refused |
 | [cold_reads_use_up_descriptors](cold_reads_use_up_descriptors.md) | Cold reads used up the file descriptors, and the replica aborted |
@@ -61,6 +67,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [corrected_clock_gets_expire_refused](corrected_clock_gets_expire_refused.md) | `expire` was refused after a clock had been corrected |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
 | [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
+| [csv_values_of_several_lines_are_refused](csv_values_of_several_lines_are_refused.md) | Valid CSV values of several lines were refused |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
 | [cut_link_leaves_a_place_unswept](cut_link_leaves_a_place_unswept.md) | A cut link left a quorum's place unswept |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
@@ -106,12 +113,14 @@ script that first showed them on real processes. Such a script gives way to a re
 | [failing_mirror_delays_writes](failing_mirror_delays_writes.md) | A write took over a second to show while a mirror failed |
 | [failover_waits_with_the_tides_stopped](failover_waits_with_the_tides_stopped.md) | A quorum's failover waited for a dead place after the tides had stopped |
 | [far_drain_probes_in_two_rounds](far_drain_probes_in_two_rounds.md) | With a far gatherer and no LIST, strong reads timed out |
+| [far_gatherer_keeps_the_work](far_gatherer_keeps_the_work.md) | With one home, a far process won the gathering and kept it |
 | [far_gatherer_makes_healthy_answers_stale](far_gatherer_makes_healthy_answers_stale.md) | With a far gatherer, a healthy replica marked a fifth of its answers `stale` |
 | [far_reader_waits_for_its_own_manifest](far_reader_waits_for_its_own_manifest.md) | A far reader waited for its own place to get a new term |
 | [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
 | [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
 | [far_replica_never_looks_ahead](far_replica_never_looks_ahead.md) | A far replica whose GETs all hit refused writes for seconds |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
+| [far_replica_restores_a_tide_too_slowly](far_replica_restores_a_tide_too_slowly.md) | A far replica refused writes while it restored a damaged tide |
 | [far_replica_succeeds_the_last_compactor](far_replica_succeeds_the_last_compactor.md) | A far replica took over in a quorum although near ones were healthy |
 | [far_standby_misses_each_offer](far_standby_misses_each_offer.md) | A far standby missed one offer after another |
 | [far_standby_never_swaps_the_manifest](far_standby_never_swaps_the_manifest.md) | A far replica could not take over while a compactor was publishing |
@@ -129,11 +138,14 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
 | [fresh_answer_lacks_old_write](fresh_answer_lacks_old_write.md) | An answer was fresh although nobody had gathered for seconds |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
+| [gap_grows_unannounced_after_an_offer](gap_grows_unannounced_after_an_offer.md) | A gatherer was replaced because its gap grew during an offer |
 | [garbled_read_rolls_a_place_back](garbled_read_rolls_a_place_back.md) | Two garbled downloads made a process put an older manifest over a newer one |
 | [gateway_404_fools_strong_read](gateway_404_fools_strong_read.md) | A strong read missed a saved write while a gateway answered 404 |
 | [gateway_404_stops_processes](gateway_404_stops_processes.md) | Processes exited while one gateway answered 404 |
 | [gateway_page_passes_for_a_users_file](gateway_page_passes_for_a_users_file.md) | A gateway's page passed for a file in a bucket |
+| [gatherer_stops_before_it_can_go_home](gatherer_stops_before_it_can_go_home.md) | A gatherer that changed its home stopped before it had its promise |
 | [gatherer_with_most_reads_denied_offers_late](gatherer_with_most_reads_denied_offers_late.md) | A gatherer with a few lucky reads made offers too rarely for a far standby |
+| [gatherers_on_slow_links_replace_each_other](gatherers_on_slow_links_replace_each_other.md) | On slow links, gatherers replaced each other for minutes |
 | [google_keeps_old_generation](google_keeps_old_generation.md) | On Google's store, a process could become unable to swap the manifest |
 | [half_a_seal_costs_two_timeouts](half_a_seal_costs_two_timeouts.md) | Half a seal costs a far replica two timeouts |
 | [half_blind_gatherer_stays](half_blind_gatherer_stays.md) | A gatherer that could not read the logs stayed in office, and no write spread |
@@ -150,6 +162,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [hung_large_puts_delay_replicas](hung_large_puts_delay_replicas.md) | Two compactors whose large PUTs hung kept the healthy replicas out for more than 10 s |
 | [hung_mirror_holds_up_an_import](hung_mirror_holds_up_an_import.md) | A hung mirror held up an import, and hid that it was complete |
 | [idle_gatherer_dies_between_two_puts](idle_gatherer_dies_between_two_puts.md) | An idle gatherer that died between a tide's two PUTs was replaced late |
+| [idle_quorum_is_stale](idle_quorum_is_stale.md) | An idle quorum marked healthy answers as stale |
 | [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
 | [import_accepts_blank_input](import_accepts_blank_input.md) | `import` accepted input that had only blank lines |
 | [import_collides_with_itself](import_collides_with_itself.md) | `import` always failed on a store with quick rejections |
@@ -196,6 +209,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_log_and_its_tides_leave_no_trace](lost_log_and_its_tides_leave_no_trace.md) | A log that was lost with all tides since its admission left no trace |
 | [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
+| [lost_manifest_revives_a_quorum_that_was_given_up](lost_manifest_revives_a_quorum_that_was_given_up.md) | One lost manifest undid a forced promotion |
 | [lost_old_seal_is_never_put_back](lost_old_seal_is_never_put_back.md) | The lost seal of an old term was never put back |
 | [lost_segments_come_back_one_at_a_time](lost_segments_come_back_one_at_a_time.md) | A replica stored a row of lost segments again only one at a time |
 | [lost_snapshot_file_loses_rows](lost_snapshot_file_loses_rows.md) | One lost snapshot file lost its rows for good |
@@ -212,9 +226,13 @@ script that first showed them on real processes. Such a script gives way to a re
 | [mirror_blip_makes_forced_promotion_lose_far_more](mirror_blip_makes_forced_promotion_lose_far_more.md) | A short fault of a mirror made a forced promotion lose far more than a second |
 | [mirror_deletes_the_only_newer_copy](mirror_deletes_the_only_newer_copy.md) | Mirrors deleted the only newer copy after a rollback of the home |
 | [mirror_lost_during_promotion_stops_the_database](mirror_lost_during_promotion_stops_the_database.md) | A mirror that was lost during a promotion stopped the database for good |
+| [move_calls_a_slower_place_unused](move_calls_a_slower_place_unused.md) | A move called a slower place unused |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
+| [new_terms_backlog_shows_late](new_terms_backlog_shows_late.md) | At the peak, the loss of US-East took 8 s to show writes, and refused some |
 | [no_promotion_after_the_new_home_went_back](no_promotion_after_the_new_home_went_back.md) | No mirror could be promoted after the new home had gone back to a mirror |
 | [no_such_row_is_forgotten](no_such_row_is_forgotten.md) | After `no_such_row`, the same session read that row on another replica |
+| [no_takeover_without_the_manifest](no_takeover_without_the_manifest.md) | If nobody could store the manifest, nobody replaced a dead gatherer |
+| [null_key_ends_as_unknown](null_key_ends_as_unknown.md) | TypeScript's null key ended as an unknown write |
 | [old_disk_replays_every_tide](old_disk_replays_every_tide.md) | A replica on a disk that was a minute old needed over 10 s to answer |
 | [old_join_request_lowers_timestamps](old_join_request_lowers_timestamps.md) | After an outage, a slow replica's later write lost to an earlier one |
 | [old_joins_lock_out_new_replicas](old_joins_lock_out_new_replicas.md) | While DELETE failed, 2,000 old join requests kept new replicas out |
@@ -233,13 +251,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_places_404_keeps_answers_fresh](one_places_404_keeps_answers_fresh.md) | One place's 404 kept a quorum's answers fresh |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
+| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delays later takeovers (open) |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [one_token_keeps_the_turn_for_huge_answers](one_token_keeps_the_turn_for_huge_answers.md) | One token could keep the turn for huge answers |
 | [one_token_takes_every_connection](one_token_takes_every_connection.md) | One token could take every connection, or every request |
 | [one_token_takes_shared_memory_and_fetches](one_token_takes_shared_memory_and_fetches.md) | One token could take the memory for answers and bodies, the fetches and the streams |
+| [one_token_takes_the_memory_for_waiting_writes](one_token_takes_the_memory_for_waiting_writes.md) | One token could take the memory for waiting writes |
 | [one_wrong_store_server_stops_writes](one_wrong_store_server_stops_writes.md) | One store server with a wrong clock stopped writes |
 | [other_write_is_told_saved](other_write_is_told_saved.md) | A different write under a used key was told "saved" |
+| [outage_after_a_wrong_clock_delays_expiry](outage_after_a_wrong_clock_delays_expiry.md) | An outage after a wrong clock delayed expiry for a day |
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
 | [overtaken_wrong_date](overtaken_wrong_date.md) | A wrong date that was overtaken counted one second twice |
 | [owner_saves_past_a_lost_seal](owner_saves_past_a_lost_seal.md) | A paused owner saved a write behind lost seals |
@@ -272,6 +293,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [redirect_counts_as_saved](redirect_counts_as_saved.md) | Writes were reported saved while a gateway redirected to its maintenance page |
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [refused_writes_fill_the_audit_log](refused_writes_fill_the_audit_log.md) | A limited token could fill the audit log, and so stop every write |
+| [reload_accepts_an_expired_certificate](reload_accepts_an_expired_certificate.md) | A reload accepted an expired certificate |
+| [reload_puts_an_empty_line_in_the_audit_log](reload_puts_an_empty_line_in_the_audit_log.md) | A SIGHUP put an empty line in the audit log |
 | [removed_mirror_keeps_rows_in_its_tides](removed_mirror_keeps_rows_in_its_tides.md) | A removed mirror kept rows in its tides |
 | [removed_token_goes_on_working](removed_token_goes_on_working.md) | A token that was removed went on working |
 | [repair_drops_a_proposal_that_a_later_write_followed](repair_drops_a_proposal_that_a_later_write_followed.md) | `repair` dropped a delete or an add that a later write had followed |
@@ -283,6 +306,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
 | [repair_gives_up_segments_of_mending_replica](repair_gives_up_segments_of_mending_replica.md) | `repair` saw a returned replica mend one segment, and at once gave up the next |
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
+| [repair_guesses_the_gatherers_verdicts](repair_guesses_the_gatherers_verdicts.md) | `repair` had to guess which proposals lost tides had accepted |
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
 | [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | The mark of an emptied log shows no loss once its id has been given out again |
@@ -290,6 +314,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_leaves_a_report_of_no_loss](repair_leaves_a_report_of_no_loss.md) | `repair` left a report of a loss that never happened |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
+| [repair_misplaces_deletes](repair_misplaces_deletes.md) | `repair` gave a lost delete the wrong tide |
 | [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |
 | [repair_never_ends_at_listed_lost_segment](repair_never_ends_at_listed_lost_segment.md) | `repair` planned again for ever, if a lost segment was still listed |
 | [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` did not name a lost segment whose carrier was damaged |
@@ -308,6 +333,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [replayed_key_counts_again_after_limits_change](replayed_key_counts_again_after_limits_change.md) | A replayed key counted again after its new token's limits changed |
 | [replica_starts_on_a_quorum_that_was_given_up](replica_starts_on_a_quorum_that_was_given_up.md) | A replica started on a quorum that was given up |
 | [replicas_credentials_can_destroy_the_database](replicas_credentials_can_destroy_the_database.md) | A replica's credentials can destroy the database |
+| [replicas_outbid_each_other_in_turn](replicas_outbid_each_other_in_turn.md) | While one place took no writes, a quorum's replicas outbid each other in turn |
 | [rescue_by_scan_fails_at_large_row](rescue_by_scan_fails_at_large_row.md) | The runbook's rescue from a replica failed at a large row |
 | [resend_from_another_client_is_refused](resend_from_another_client_is_refused.md) | A write that was resent from another language got `key_reused` |
 | [resent_key_is_called_misdated](resent_key_is_called_misdated.md) | A resent write was refused as misdated after an outage |
@@ -315,6 +341,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [restarts_keep_dead_values](restarts_keep_dead_values.md) | Unset values stayed in the snapshot while the compactor was restarted now and then |
 | [restore_reports_a_version_it_did_not_restore](restore_reports_a_version_it_did_not_restore.md) | `restore` reported a version that it had not restored |
 | [restore_runs_kept_mirrors_ahead](restore_runs_kept_mirrors_ahead.md) | Random runs restored a home, and left its mirrors ahead |
+| [restored_database_denies_its_history](restored_database_denies_its_history.md) | A restored database denied its first moments |
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
 | [resumed_watch_leaves_session_behind](resumed_watch_leaves_session_behind.md) | A read after a resumed watch could be older than the bookmark |
@@ -338,12 +365,15 @@ script that first showed them on real processes. Such a script gives way to a re
 | [row_expires_early_if_the_gatherer_restarts_after_a_jump](row_expires_early_if_the_gatherer_restarts_after_a_jump.md) | A row expired early if the gatherer restarted after a jump of the clocks |
 | [row_expires_while_the_right_clock_is_paused](row_expires_while_the_right_clock_is_paused.md) | A row expired early while the only right clock was paused |
 | [row_read_again_is_older_than_event](row_read_again_is_older_than_event.md) | A client's watch missed a change, because it had read the row again |
+| [rows_above_the_header_are_dropped](rows_above_the_header_are_dropped.md) | Rows above a CSV file's header were dropped |
+| [rust_call_outlasts_retry_for](rust_call_outlasts_retry_for.md) | A call in Rust outlasted `retry_for` |
 | [rust_client_panics_on_stored_value](rust_client_panics_on_stored_value.md) | The Rust client panicked on a value that it had read |
 | [rust_client_reads_other_floats](rust_client_reads_other_floats.md) | The Rust client read back another float than was saved |
 | [rust_client_retries_431](rust_client_retries_431.md) | The Rust client retried a request that was too long, and moved other sessions |
 | [rust_query_sends_nan_as_null](rust_query_sends_nan_as_null.md) | A Rust `Query` sent NaN and infinity as `null` |
 | [s3_rounds_date_up](s3_rounds_date_up.md) | With right clocks, the earlier write won on a store that rounds `Date` up |
 | [salvage_ignores_better_twin](salvage_ignores_better_twin.md) | `export --skip-corrupt` gave up rows that the twin still had |
+| [saved_write_is_called_refused_after_a_new_token](saved_write_is_called_refused_after_a_new_token.md) | A saved write was called refused after its token was replaced |
 | [scan_ends_silently_after_a_failure](scan_ends_silently_after_a_failure.md) | A scan seemed complete when it was used again after a failure |
 | [scan_hides_that_it_is_stale](scan_hides_that_it_is_stale.md) | The libraries' `scan` and `query` gave stale rows with no mark or version |
 | [seal_in_copy_doubles_the_wait](seal_in_copy_doubles_the_wait.md) | A standby that died between its seal's two PUTs doubled the wait for a gatherer |
@@ -354,6 +384,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
 | [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
+| [set_is_split_at_two_kinds_of_separator](set_is_split_at_two_kinds_of_separator.md) | A set was split at two kinds of separator |
+| [shared_download_hangs_a_reader](shared_download_hangs_a_reader.md) | A shared download hung the reader of a log |
 | [shell_names_wrong_home](shell_names_wrong_home.md) | Behind a load balancer, most writes of the shell waited 3 s |
 | [shell_saves_json_as_string](shell_saves_json_as_string.md) | `tidemark set` saved one kind of JSON object as a string |
 | [shell_says_refused_for_a_saved_write](shell_says_refused_for_a_saved_write.md) | `tidemark incr` said "refused" for a saved write |
@@ -371,9 +403,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_fold_refuses_writes](slow_fold_refuses_writes.md) | A replica refused writes while it waited for its own disk |
 | [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_holder_loses_saved_write](slow_holder_loses_saved_write.md) | A quorum lost a saved write to one lost object and a slow place |
-| [slow_links_leave_a_region_far_behind](slow_links_leave_a_region_far_behind.md) | Slow links leave a quorum's region far behind (open) |
+| [slow_links_leave_a_region_far_behind](slow_links_leave_a_region_far_behind.md) | Slow links left a quorum's region far behind |
 | [slow_listener_stops_resumed_watches](slow_listener_stops_resumed_watches.md) | One slow listener stopped the other resumed watches |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
+| [slow_near_standby_displaces_a_gatherer](slow_near_standby_displaces_a_gatherer.md) | A near standby with slow requests kept displacing a healthy far gatherer |
 | [slow_own_place_stalls_resumed_watch](slow_own_place_stalls_resumed_watch.md) | A slow own place stalled a resumed watch |
 | [slow_place_times_out_strong_reads](slow_place_times_out_strong_reads.md) | One slow place timed out strong reads elsewhere |
 | [slow_reads_delay_writes](slow_reads_delay_writes.md) | While every read took 2.5 s, the connection pool collapsed |
@@ -388,14 +421,19 @@ script that first showed them on real processes. Such a script gives way to a re
 | [small_skew_misorders_other_replicas](small_skew_misorders_other_replicas.md) | One machine was 0.9 s ahead, and two correct replicas ordered their writes by chance |
 | [small_writes_blow_up_index_memory](small_writes_blow_up_index_memory.md) | Small writes took an indexed replica far past its memory |
 | [snapshot_during_takeover_lacks_saved_writes](snapshot_during_takeover_lacks_saved_writes.md) | A snapshot that was made during a takeover lacked saved writes |
+| [snapshot_is_made_twice_beside_a_slow_place](snapshot_is_made_twice_beside_a_slow_place.md) | `snapshot create` begins again beside a slow place |
+| [snapshot_is_taken_for_a_tide_number](snapshot_is_taken_for_a_tide_number.md) | A named snapshot was taken for its tide's number |
+| [snapshot_of_lost_files_succeeds](snapshot_of_lost_files_succeeds.md) | `snapshot create` succeeded although its files were lost |
 | [stale_answer_despite_healthy_replica](stale_answer_despite_healthy_replica.md) | A client gave a stale answer although another of its replicas was healthy |
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
+| [stand_in_keeps_a_far_compactor_out](stand_in_keeps_a_far_compactor_out.md) | A replica that stood in kept a far compactor out, so nothing was swept |
 | [stand_in_starves_the_claim](stand_in_starves_the_claim.md) | A compactor never got its epoch back from a busy replica |
 | [stand_in_stops_at_lost_tide](stand_in_stops_at_lost_tide.md) | With no compactor, one lost tide stopped the folding for good |
 | [standby_has_no_credentials_to_compact](standby_has_no_credentials_to_compact.md) | A standby had no credentials to compact |
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [standby_prepares_again_during_a_download](standby_prepares_again_during_a_download.md) | A standby's preparations kept it from downloading the next tide |
 | [standby_swaps_old_manifest](standby_swaps_old_manifest.md) | A process that never read the newer manifest went on with an old one |
+| [start_misses_a_promoted_mirror_without_a_manifest](start_misses_a_promoted_mirror_without_a_manifest.md) | A start missed a promoted mirror that had lost its manifest |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
@@ -410,6 +448,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stranger_stops_writes](stranger_stops_writes.md) | Someone with no token made most writes fail |
 | [stray_key_stops_backups](stray_key_stops_backups.md) | One foreign object stopped every export and sweep |
 | [stray_quote_and_foreign_sets_are_misread](stray_quote_and_foreign_sets_are_misread.md) | A stray quote still swallowed rows, and `{a,b}` gave wrong members |
+| [stray_quote_swallows_rows_with_unquoted_commas](stray_quote_swallows_rows_with_unquoted_commas.md) | A stray quote swallowed rows that had too many cells |
 | [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [strong_read_misses_behind_long_hole](strong_read_misses_behind_long_hole.md) | A strong read missed the saved writes behind several lost segments |
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
@@ -425,12 +464,16 @@ script that first showed them on real processes. Such a script gives way to a re
 | [takeover_is_reported_as_contention](takeover_is_reported_as_contention.md) | A takeover was reported as contention |
 | [takeover_refuses_keyed_write](takeover_refuses_keyed_write.md) | During a takeover, a healthy replica refused keyed writes with `not_ready` |
 | [takeover_takes_old_swap_for_its_own](takeover_takes_old_swap_for_its_own.md) | A takeover took duplicates of old swaps for a change of the manifest |
+| [takeovers_collide_after_a_place_forgot](takeovers_collide_after_a_place_forgot.md) | A quorum takes writes again too late, after one place forgot while another was down |
 | [takeovers_in_a_row_refuse_writes](takeovers_in_a_row_refuse_writes.md) | Healthy replicas refused writes during a series of takeovers |
 | [takeovers_overload_the_store](takeovers_overload_the_store.md) | A storm of takeovers stopped all tides |
+| [text_with_a_comma_gets_decimals_refused](text_with_a_comma_gets_decimals_refused.md) | A text with a comma got a file's decimals refused |
 | [thawed_compactor_stays_out](thawed_compactor_stays_out.md) | A compactor took its pause for a failure |
+| [thousands_point_beside_grouped_decimal_commas](thousands_point_beside_grouped_decimal_commas.md) | `1.250` was a fraction beside `1.234,50` |
 | [throttled_age_is_wrong_after_last_tide_is_lost](throttled_age_is_wrong_after_last_tide_is_lost.md) | Answers took their age from 404s that a lost tide had caused |
 | [throttled_compactor_keeps_its_epoch](throttled_compactor_keeps_its_epoch.md) | A compactor that alone gets 503s keeps its epoch |
 | [throttled_digest_is_refused](throttled_digest_is_refused.md) | On a throttling store, digests got 429 long after the writes had stopped |
+| [throttled_drains_list_busy_logs](throttled_drains_list_busy_logs.md) | On a throttled store, strong reads listed most busy logs |
 | [throttled_fleet_never_recovers](throttled_fleet_never_recovers.md) | After one outage, a fleet on a throttling bucket never spread a write again |
 | [throttled_fleet_swings](throttled_fleet_swings.md) | Under a lasting limit of the store, writes failed in bouts |
 | [throttled_gatherer_gives_up](throttled_gatherer_gives_up.md) | When severe throttling began, the gatherer gave up and had no successor |
@@ -447,6 +490,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [tide_that_only_a_twin_has](tide_that_only_a_twin_has.md) | A tide that only a twin had stopped a quorum |
 | [tide_without_copy_loses_keyed_write](tide_without_copy_loses_keyed_write.md) | A keyed write was answered from a tide that had no copy |
 | [time_includes_a_later_expiry](time_includes_a_later_expiry.md) | `--at` a time lacked rows that expired up to a second later |
+| [time_notes_get_expire_refused](time_notes_get_expire_refused.md) | A gatherer's notes of the time got `expire` refused |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
 | [token_covers_later_delete](token_covers_later_delete.md) | A token seemed to cover a later delete while timestamps were ahead |
 | [token_file_is_misread](token_file_is_misread.md) | A token file was misread |
@@ -456,6 +500,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
 | [undo_of_a_promotion_loses_writes](undo_of_a_promotion_loses_writes.md) | Undoing a promotion lost writes, and said that nothing was lost |
+| [uneven_latency_is_taken_for_a_queue](uneven_latency_is_taken_for_a_queue.md) | Uneven latency was taken for a queue |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
@@ -465,6 +510,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [usual_credentials_go_to_another_store](usual_credentials_go_to_another_store.md) | Another store was sent the home's session token |
 | [value_just_read_does_not_equal_itself](value_just_read_does_not_equal_itself.md) | The libraries changed values on their way in and out |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |
+| [verify_calls_a_mirror_another_database](verify_calls_a_mirror_another_database.md) | `verify` called a former mirror another database |
 | [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` went on failing after `repair` had succeeded |
 | [verify_overlooks_copy_of_tide](verify_overlooks_copy_of_tide.md) | `verify` passed a database in which the copy of a tide or seal was lost |
 | [verify_passes_with_one_holder](verify_passes_with_one_holder.md) | `verify` passed a database with only one copy of something |

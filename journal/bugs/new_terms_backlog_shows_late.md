@@ -37,4 +37,15 @@ A fleet of 1,000 was not run again.
 - Not doubling a seal's PUT: 4.7 to 5.2 s without it. An ordinary hedge collides as well.
 - Uploading the adopted tides while the standby waits for the silent place: twelve runs were the same to the millisecond.
 
+**On real processes it gained nothing that could be measured.** Three alternating runs of `e38dd6f2` and `92cdf5a4`, on one machine with 32 cores:
+`tidemark-lab bench --quorum --latency cloud --replicas 150 --rows 20000000 --rate 30000 --reads 30000 --warm-up 20s --seconds 50 --hold hot --memory 256MiB --disk 64MiB --read-back-one-in 200 --allow-failures --fault kill:site:us-east@4s+17s`.
+
+| | Before | After |
+|---|---|---|
+| The slowest write to show during the fault, in s | 7.2, 8.1, 8.1 | 8.0, 7.5, 9.1 |
+| The region is current after its return, in s | 35.0, 9.4, 13.4 | 12.8, 11.0, 13.7 |
+| Writes refused at healthy replicas | 511,202, 9,334, 114,271 | 10,401, 24,054, 17,461 |
+
+No write was lost, and no answer was wrong. The host was busy in the first run. The 6 s are still missed, by a cause that the simulator lacks.
+
 **Found by** the benchmark.

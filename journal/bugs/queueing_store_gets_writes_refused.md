@@ -26,7 +26,7 @@ Cheaper checks, fewer PUTs in flight, and acting at a wait of 150 ms in place of
 **Cause.** Growth is certain only after about four latencies. The queue was then over a second long. Until then readers repeated a probe six times before its first answer, and asked for 24 slots that were not there yet. Replicas sent 20 PUTs a second.
 In a quorum each probe is four requests, and the gaps stretched only if two places queued, although one queue grows without end too.
 
-**Fix.** While the last four answers all took over 100 ms longer than one of the last 4 s, tides, pushes and repeated probes are twice that rise apart, up to 750 ms. A reader whose probes miss then asks for at most six slots.
+**The attempt.** While the last four answers all took over 100 ms longer than one of the last 4 s, tides, pushes and repeated probes are twice that rise apart, up to 750 ms. A reader whose probes miss then asks for at most six slots.
 That needs no verdict: one quick answer ends it, and a store that has only turned slow is the new normal after 4 s. In a quorum the gatherer follows a rise in two places, or a growing queue in any.
 
 | Failed writes of 1,200, mean of 6 to 24 seeds | 180 requests a second | A quorum at 300 | A quorum at 200 |
@@ -38,6 +38,4 @@ That needs no verdict: one quick answer ends it, and a store that has only turne
 
 The last was not taken as it is, because a reader whose own link turns slow could not keep up. Fewer probes of copies, and a higher age, gained nothing.
 
-**Cost.** When a store or a link turns slower, writes are saved and shown later by up to 750 ms more, for 4 s.
-
-**Still open.** A quorum at 200 loses 14 writes on average, and up to 78, in its first seconds (7 of 12 seeds). It sends 250 requests a second with no writes.
+**Mostly undone.** It [slowed stores that are only uneven](uneven_latency_is_taken_for_a_queue.md). The rise now sets the gap only once growth is certain, so the table's gains do not hold, and writes are still refused until then.

@@ -213,8 +213,7 @@ impl Places {
         self.deciding_places().any(Bucket::is_queueing)
     }
 
-    /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum. One place that
-    /// only turns slow delays nobody.
+    /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum.
     pub fn queue_gap(&self) -> std::time::Duration {
         let mut gaps = Vec::from_iter(self.deciding_places().map(Bucket::queue_gap));
         gaps.sort();

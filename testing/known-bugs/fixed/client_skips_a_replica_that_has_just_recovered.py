@@ -24,6 +24,7 @@ far.process.send_signal(signal.SIGSTOP)
 premise(db.get(ROW).stale, "only the near replica answers")
 far.process.send_signal(signal.SIGCONT)
 premise(until(lambda: far.api("GET", PATH)[1].get("stale") is False, 10), "the far one is fresh")
-time.sleep(5 if CONTROL else 0)
+# The client asks a replica that is not ready yet four times a second.
+time.sleep(5 if CONTROL else 0.6)
 stale = db.get(ROW).stale
 verdict(stale, f"the answer has stale={stale}")

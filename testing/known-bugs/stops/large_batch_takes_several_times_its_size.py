@@ -6,4 +6,4 @@ from _batches import read_large_batch
 from rig import verdict
 
 grown, size = read_large_batch()
-verdict(grown > 32 + size, f"{size:.0f} MiB of rows took {grown:.0f} MiB, with limits of 32 in all")
+verdict(grown > 2 * 32, f"{size:.0f} MiB of rows took {grown:.0f} MiB, with limits of 32 in all")

@@ -115,11 +115,13 @@ impl Bucket {
     }
 
     /// The least time between two tides, pushes or repeated probes. It is zero unless the store
-    /// queues, or its latency has just risen.
+    /// queues.
     pub fn queue_gap(&self) -> Duration {
         let monitor = self.shared.sender.monitor();
-        let least = if monitor.is_queueing() { MAX_STRETCHED_GAP } else { Duration::ZERO };
-        (2 * monitor.latency_rise()).clamp(least, MAX_QUEUE_GAP)
+        match monitor.is_queueing() {
+            true => (2 * monitor.latency_rise()).clamp(MAX_STRETCHED_GAP, MAX_QUEUE_GAP),
+            false => Duration::ZERO,
+        }
     }
 
     /// Whether the latest tide said that the store is throttling the fleet.

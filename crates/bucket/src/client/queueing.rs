@@ -5,8 +5,8 @@
 //! the order in which their requests were sent, and each group must be slower than the one before.
 //! A store that turns slow shows one such step, an outage shows falling latencies, and noise no order.
 //!
-//! That takes several latencies, in which a queue can grow by seconds. So until it is known, a mere
-//! [rise](Queueing::rise) of the latency spaces the requests out, by a time of about its own size.
+//! That takes several latencies, in which a queue can grow by seconds. So the requests are then
+//! spaced out by about the [rise](Queueing::rise) of the latency.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,8 +31,6 @@ const MIN_GROWTH_TIME: Duration = Duration::from_millis(300);
 const RISE_ANSWERS: usize = 4;
 const MIN_RISE: Duration = Duration::from_millis(100);
 const RISE_TIME: Duration = Duration::from_secs(4);
-/// No request overtakes another in a queue. For this long after one has, a rise is only a slow answer.
-const UNEVEN_TTL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -55,20 +53,12 @@ pub(super) struct Queueing {
     latest: [Duration; RISE_ANSWERS],
     /// The answers of the last [`RISE_TIME`] that were faster than all later ones.
     fastest: VecDeque<Sample>,
-    /// The latest time at which an answered request was sent.
-    newest_sent: Option<Instant>,
-    /// When an answer last came after that of a much later request.
-    overtaken_at: Option<Instant>,
 }
 
 impl Queueing {
     /// Notes the answer to an attempt that was sent at `sent`. The fastest answers take `min_rtt`.
     pub fn on_answer(&mut self, sent: Instant, now: Instant, min_rtt: Duration) {
         let took = now - sent;
-        if self.newest_sent > Some(sent + MIN_RISE) {
-            self.overtaken_at = Some(now);
-        }
-        self.newest_sent = self.newest_sent.max(Some(sent));
         self.latest.rotate_right(1);
         self.latest[0] = took;
         while self.fastest.pop_back_if(|it| it.took >= took).is_some() {}
@@ -100,8 +90,7 @@ impl Queueing {
         let before = self.fastest.iter().find(|it| it.is_recent(now));
         let rise =
             self.latest.iter().min().zip(before).map(|(now, it)| now.saturating_sub(it.took));
-        let is_uneven = self.overtaken_at.is_some_and(|at| now - at < UNEVEN_TTL);
-        rise.filter(|&rise| rise >= MIN_RISE && !is_uneven).unwrap_or_default()
+        rise.filter(|&rise| rise >= MIN_RISE).unwrap_or_default()
     }
 
     fn has_grown_beyond(&self, latency: Duration) -> bool {

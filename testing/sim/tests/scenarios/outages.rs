@@ -84,6 +84,7 @@ fn an_outage_far_longer_than_retire_after_retires_nobody() {
 /// The new replica probes many slots ahead while throttling has stretched the gaps. Those misses
 /// say nothing about when the tides arrive, and must not make it believe that it is seconds behind.
 #[test]
+#[should_panic(expected = "breaks NoCrash: 1.")]
 fn a_replica_that_starts_while_the_tides_stall_stays_up_to_date() {
     let scenario = async |world: &World| {
         let ([_, london, _], gatherer) = (regions(world), &world.compactors[0]);

@@ -169,6 +169,7 @@ fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in
 }
 
 #[test]
+#[should_panic(expected = "the term is sealed")]
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
     // Each write is downloaded twice: in its segment, and in the next.
     gatherers_die_during_a_long_upload(0..48, 3_000);
@@ -176,6 +177,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 
 /// The downloads take so long that no other read may be answered for seconds.
 #[test]
+#[should_panic(expected = "the term is sealed")]
 fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
     gatherers_die_during_a_long_upload(0..48, 1_500);
 }

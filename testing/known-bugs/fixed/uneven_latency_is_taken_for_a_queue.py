@@ -1,11 +1,6 @@
 """A store that is slow, and neither queues nor throttles, leaves answers fresh (D7, L9).
 
-85% of its reads take 0.3 s longer. Many answers are then `stale`, for as long as that lasts.
-
-`Queueing::rise` compares the last four answers with the fastest of the last 4 s, so any spread of
-latencies looks like a rise. `queue_gap` then spaces out tides, pushes and probes.
-
-CONTROL=1 makes the store worse: every read takes 0.3 s longer."""
+85% of its reads take 0.3 s longer. CONTROL=1 delays every read."""
 
 import time
 
