@@ -44,9 +44,8 @@ impl SteadyTime {
     pub fn advance(&mut self, clocks: OwnClocks, slowest_ms: u64, timer: Instant) -> u64 {
         let by_timer_ms = self.time_ms.saturating_add((timer - self.at).as_millis() as u64);
         let is_steady = |ms: &u64| ms.abs_diff(by_timer_ms) < MIN_JUMP_S * 1000;
-        let is_in_doubt = (slowest_ms..clocks.store_ms).contains(&by_timer_ms)
-            || (clocks.store_ms..clocks.wall_ms).contains(&by_timer_ms)
-            || is_steady(&slowest_ms);
+        let is_in_doubt =
+            (slowest_ms..clocks.store_ms).contains(&by_timer_ms) || is_steady(&slowest_ms);
         let otherwise_ms = if is_in_doubt { by_timer_ms } else { clocks.store_ms };
         let steady_ms = [clocks.store_ms, clocks.wall_ms].into_iter().find(is_steady);
         // While the timer alone counts, it does so from one moment, so that no rounding adds up.

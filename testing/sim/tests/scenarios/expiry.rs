@@ -869,6 +869,24 @@ fn the_only_correct_clock_outlasts_its_log_if_all_others_restart_after_their_jum
 }
 
 #[test]
+fn the_only_correct_clock_outlasts_its_log_if_the_gatherers_timer_has_jumped_before() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.client().write(sydney, expires_in(world, "S1", 450)).await.unwrap();
+        let others = world.nodes().filter(|it| it.name() != sydney.name());
+        others.for_each(|node| node.skew_clock(7_200_000));
+        crate::gatherer(world).disturb_timer(secs(3600), 1.0);
+        sleep(secs(30)).await;
+        sydney.pause();
+        world.skew_store_clock(7_200_000);
+        sleep(secs(200)).await;
+        assert!(shows(world, us_east, "S1").await, "a row has expired early");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_jump_that_every_clock_has_confirmed_gives_a_dead_replica_no_more_time() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
