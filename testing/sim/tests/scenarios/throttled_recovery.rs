@@ -300,19 +300,29 @@ fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
 
 /// If the throttling begins only with the start, the compactor falls behind too,
 /// and its snapshot comes late.
+fn start_that_causes_throttling(seed: u64, store: Partition) -> Report {
+    simulate(seed, nine_replicas(), Level::INFO, async |world: &World| {
+        all_ready(world).await?;
+        with_writes(world, millis(100), sleep(millis(18_000))).await;
+        world.throttle(store);
+        world.replicas.iter().for_each(Node::kill);
+        world.replicas.iter().for_each(Node::wipe_disk);
+        world.replicas.iter().for_each(Node::start);
+        all_ready(world).await
+    })
+}
+
 #[test]
 fn replicas_whose_start_makes_the_store_throttle_are_ready_in_time() {
-    check_each(0..100, |seed| {
-        simulate(seed, nine_replicas(), Level::INFO, async |world: &World| {
-            all_ready(world).await?;
-            with_writes(world, millis(100), sleep(millis(18_000))).await;
-            world.throttle(SHARE_OF_NINE);
-            world.replicas.iter().for_each(Node::kill);
-            world.replicas.iter().for_each(Node::wipe_disk);
-            world.replicas.iter().for_each(Node::start);
-            all_ready(world).await
-        })
-    });
+    check_each(0..100, |seed| start_that_causes_throttling(seed, SHARE_OF_NINE));
+}
+
+/// Expected to fail, in about one seed of six. With the reads of the test above, under one in 1,000 is late.
+#[test]
+#[should_panic(expected = "it is still not true that all are ready")]
+fn replicas_whose_start_makes_a_smaller_store_throttle_are_ready_in_time() {
+    let store = Partition { reads: 120, ..SHARE_OF_NINE };
+    is_never_late(|seed| start_that_causes_throttling(seed, store));
 }
 
 /// The replica's GETs for swept tides, its checks of the manifest and its resync
