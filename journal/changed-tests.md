@@ -1440,9 +1440,11 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The two rows on stores that queue, above | Their fix [was mostly undone](bugs/queueing_store_gets_writes_refused.md), and those tests are as they were. | As before. |
 | `gatherers_die_during_a_long_upload`, again | It also waits 12 s between rounds, after a seed failed while a merge shared the link. | Narrower. |
 | `replicas_whose_start_makes_the_store_throttle…` | Its first late seed is now 1,731, after 11 minutes. It runs 100 seeds, which must pass. | The bug has no expected failure now. No second reader. |
+| `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |
+| `a_replica_that_starts_while_the_tides_stall…`, again | [Its 40 seeds must pass again](bugs/new_replica_is_stale_after_a_stall.md). A new expected failure searches later seeds. | Restored. |
 | `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It is an expected failure. | **Not traced,** and it now checks nothing. No second reader. |
 | Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They are expected failures. | **Not traced,** and they now check nothing. No second reader. |
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |

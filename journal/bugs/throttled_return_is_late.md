@@ -34,6 +34,6 @@ With the longer gap, the 503s end when the tides do. Thirty replicas then prepar
 **Still open.** About one seed in 100 of each case is late: the first were 155, 64 and 103. Those were not traced. The scenarios that end in `…in_time` show them.
 
 **Cost.** On such a store, writes are saved about 300 ms later and shown about 600 ms later, unless the missing 503s make up for it.
-Since this change, `a_replica_that_starts_while_the_tides_stall_stays_up_to_date` finds ages of 1.0 to 1.24 s in 5 of 200 seeds. The likely cause is that the long gap outlasts the throttling.
+The long gap also [made a new replica stale after a stall](new_replica_is_stale_after_a_stall.md), which is fixed.
 
 **Found by** the check of the promises.

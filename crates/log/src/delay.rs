@@ -16,6 +16,8 @@ use std::ops::RangeInclusive;
 pub(super) type Ms = f64;
 
 const MAX_SAMPLES: usize = 160;
+/// With fewer samples than this, the entries that one stall has delayed can decide the median.
+const MIN_SETTLED_SAMPLES: usize = 32;
 /// A reader sends no probe before the estimated time, so it cannot correct an estimate that is far
 /// too high. All older samples are therefore dropped if the estimate is this far above the latest
 /// entry's delay. That happens after one entry was very late, or after the reader's clock has
@@ -43,6 +45,12 @@ impl DelayEstimator {
     /// bound includes the pause. The limit keeps the reader from staying that far behind.
     pub fn fetch_delay(&self) -> Option<Ms> {
         self.median.as_ref().map(|median| median.end().min(median.start() + MAX_OVERESTIMATE))
+    }
+
+    /// The least delay at which an entry was found, while there are too few to rely on the median.
+    pub fn least_while_unsettled(&self) -> Option<Ms> {
+        let hits = (self.bounds.len() < MIN_SETTLED_SAMPLES).then_some(&self.bounds)?;
+        hits.iter().map(|&[_, found]| found).reduce(Ms::min)
     }
 
     /// Records an entry that was absent at the delay `missed`, if any, and present at the delay

@@ -1,5 +1,7 @@
 //! The bucket is unreachable, for one replica or for all.
 
+use std::ops::Range;
+
 use tidemark_replica::{Error, Outcome, Pull, WriteError};
 use tidemark_sim::{Cut, Level, Node, Partition, Plan, Workload, World, simulate};
 use tokio::time::sleep;
@@ -83,9 +85,7 @@ fn an_outage_far_longer_than_retire_after_retires_nobody() {
 
 /// The new replica probes many slots ahead while throttling has stretched the gaps. Those misses
 /// say nothing about when the tides arrive, and must not make it believe that it is seconds behind.
-#[test]
-#[should_panic(expected = "breaks NoCrash: 1.")]
-fn a_replica_that_starts_while_the_tides_stall_stays_up_to_date() {
+fn start_while_the_tides_stall(seeds: Range<u64>) {
     let scenario = async |world: &World| {
         let ([_, london, _], gatherer) = (regions(world), &world.compactors[0]);
         let _clients = Workload::default().start(world);
@@ -114,5 +114,17 @@ fn a_replica_that_starts_while_the_tides_stall_stays_up_to_date() {
         Ok(())
     };
     let plan = Plan { compactors: 1, ..short_timers() };
-    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+    check_each(seeds, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+#[test]
+fn a_replica_that_starts_while_the_tides_stall_stays_up_to_date() {
+    start_while_the_tides_stall(0..40);
+}
+
+/// Expected to fail, in about one seed of 300.
+#[test]
+#[should_panic(expected = "breaks NoCrash: 1.")]
+fn a_replica_that_starts_during_a_stall_is_never_stale() {
+    start_while_the_tides_stall(40..3000);
 }
