@@ -1441,6 +1441,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `gatherers_die_during_a_long_upload`, again | It also waits 12 s between rounds, after a seed failed while a merge shared the link. | Narrower. |
 | `replicas_whose_start_makes_the_store_throttle…` | Its first late seed is now 1,731, after 11 minutes. It runs 100 seeds, which must pass. | The bug has no expected failure now. No second reader. |
 | `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
+| `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |

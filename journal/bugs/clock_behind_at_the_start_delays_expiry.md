@@ -22,3 +22,5 @@ and the database had just had a long outage. Then the clock must be continued, o
 | Do not follow the store's clock back while the machine's is ahead | Seed 19 still failed. **It also let rows expire early,** and is removed: after a jump of the gatherer's timer, the steady time stayed ahead, so a paused replica's right clock was continued at a wrong time. `the_only_correct_clock_outlasts_its_log_if_the_gatherers_timer_has_jumped_before` fails with it, and passes without. |
 | Follow it back only if another clock is near it | Seeds 19 and 772 still failed. It leaves the second way open. |
 | Give no say to a reading that is over a day before the steady time | Not built. Rows would expire early after a longer outage and a jump. |
+
+Of 1,000 seeds of `clocks`, 19 and 772 expire a row late with the first attempt. Without it, 442 does too. None expires a row early either way.

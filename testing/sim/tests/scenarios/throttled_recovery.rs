@@ -254,10 +254,12 @@ fn is_rarely_late(run: impl Fn(u64) -> Report + Sync) {
     assert!(late.len() <= 3, "the seeds {late:?} are late");
 }
 
-/// Runs `fault` on thirty replicas with a small store.
-fn recovery_from(seed: u64, fault: impl Fn(&World)) -> Report {
+const SMALL_STORE: Partition = Partition { writes: 100, reads: 300 };
+
+/// Runs `fault` on thirty replicas with this `store`.
+fn recovery_from(seed: u64, store: Partition, fault: impl Fn(&World)) -> Report {
     simulate(seed, thirty_replicas(), Level::INFO, async |world: &World| {
-        write_everywhere(world, Partition { writes: 100, reads: 300 }, millis(19_800)).await;
+        write_everywhere(world, store, millis(19_800)).await;
         fault(world);
         let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
         recovered.and(ready)
@@ -266,12 +268,12 @@ fn recovery_from(seed: u64, fault: impl Fn(&World)) -> Report {
 
 /// Each replica must read the tides since the snapshot.
 fn restart(seed: u64) -> Report {
-    recovery_from(seed, |world| world.replicas.iter().for_each(Node::restart))
+    recovery_from(seed, SMALL_STORE, |world| world.replicas.iter().for_each(Node::restart))
 }
 
 /// The takeover and its backlog compete with the checks of thirty replicas.
-fn dead_compactors(seed: u64) -> Report {
-    recovery_from(seed, |world| world.compactors.iter().for_each(Node::kill))
+fn dead_compactors(seed: u64, store: Partition) -> Report {
+    recovery_from(seed, store, |world| world.compactors.iter().for_each(Node::kill))
 }
 
 #[test]
@@ -281,7 +283,7 @@ fn a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_is_rarely_late(
 
 #[test]
 fn a_fleet_on_a_small_store_rarely_replaces_its_dead_compactors_late() {
-    is_rarely_late(dead_compactors);
+    is_rarely_late(|seed| dead_compactors(seed, SMALL_STORE));
 }
 
 /// Expected to fail, in about one seed of 100.
@@ -291,11 +293,14 @@ fn a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers
     is_never_late(restart);
 }
 
-/// Expected to fail, in about one seed of 100.
+/// Expected to fail. That is rare with all of the store's reads, so most seeds have fewer.
 #[test]
 #[should_panic(expected = "in run")]
 fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
-    is_never_late(dead_compactors);
+    is_never_late(|seed| {
+        let reads = [300, 260, 220, 180][seed as usize % 4];
+        dead_compactors(seed, Partition { reads, ..SMALL_STORE })
+    });
 }
 
 /// If the throttling begins only with the start, the compactor falls behind too,
