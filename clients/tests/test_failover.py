@@ -123,7 +123,7 @@ def test_a_saved_write_is_not_called_refused_under_a_token_with_other_limits(
         first.write([S1.incr("scans")], idempotency_key=key)
         with pytest.raises(WriteUnknown) as unknown:
             second.write([S1.incr("scans")], idempotency_key=key)
-        assert (unknown.value.code, unknown.value.is_transient) == ("key_reused", False)
+        assert (unknown.value.code, unknown.value.is_transient) == ("key_in_doubt", False)
         with pytest.raises(WriteRefused, match="key_reused"):
             first.write([S1.incr("scans", 100)], idempotency_key=key)
     assert scans(new) == 2

@@ -9,6 +9,12 @@ Answering with the first result was rejected: if the tokens are two customers', 
 
 **Tests.** `test_a_saved_write_is_not_called_refused…` for every library, and `fixed/saved_write_is_called_refused_after_a_new_token.py`.
 
-**Cost.** The audit log has `unknown` for such an attempt. An earlier library still says refused.
+**Cost.** The audit log has `unknown` for such an attempt.
 
 **Found by** an independent test of the clients.
+
+## The released libraries still said refused
+
+A later independent test of the clients ran the libraries of `9cd28e54`. They take every `key_reused` for a refusal of all attempts, whatever its outcome.
+The case now has its own code, `key_in_doubt`. Those libraries do not know it, so they retry for `retry_for` and then report the write as unknown, which is true.
+The tests above demand that code. The released Python library was run against the server before and after.

@@ -10,7 +10,7 @@ export const FROM_RECEIPT = new Set([
   "key_reused",
 ]);
 export const PERMANENT = new Set([
-  ...["invalid", "too_large", "unauthenticated", "forbidden", "key_expired"],
+  ...["invalid", "too_large", "unauthenticated", "forbidden", "key_expired", "key_in_doubt"],
   ...FROM_RECEIPT,
 ]);
 

@@ -35,6 +35,8 @@ pub enum Code {
     KeyExpired,
     /// A different write has used this idempotency key.
     KeyReused,
+    /// The idempotency key has been used, and no receipt shows whether that was by this write.
+    KeyInDoubt,
     /// The request, or a row that it reads, is over a limit.
     TooLarge,
     /// The replica is overloaded.
@@ -71,7 +73,9 @@ impl Code {
             Self::NoSuchRow | Self::ConditionFailed => StatusCode::CONFLICT,
             Self::KeyExpired => StatusCode::GONE,
             // Not 409, which programs take to mean that the row is missing and the answer final.
-            Self::KeyReused | Self::RowDeleted => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::KeyReused | Self::KeyInDoubt | Self::RowDeleted => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::BucketUnreachable

@@ -87,13 +87,13 @@ impl Error {
 
     /// Whether a retry could succeed, later or at another replica.
     pub fn is_transient(&self) -> bool {
-        use Code::{Forbidden, Invalid, KeyExpired, TooLarge, Unauthenticated};
+        use Code::{Forbidden, Invalid, KeyExpired, KeyInDoubt, TooLarge, Unauthenticated};
         match self {
             Self::Answered { code, .. } => {
                 !code.is_from_receipt()
                     && !matches!(
                         code,
-                        Invalid | TooLarge | Unauthenticated | Forbidden | KeyExpired
+                        Invalid | TooLarge | Unauthenticated | Forbidden | KeyExpired | KeyInDoubt
                     )
             }
             Self::Unreachable { .. } | Self::Unanswered { .. } => true,

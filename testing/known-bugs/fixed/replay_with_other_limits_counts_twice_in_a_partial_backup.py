@@ -3,7 +3,7 @@ were made with a limited token and are sent again with an unlimited one, or the 
 
 Breaks K1 and O10, docs/access.md ("a write counts once even if it is sent again with another token,
 or with other limits") and the changelog ("After the import of a backup that lacks rows, a write
-that is sent again gets `key_reused`").
+that is sent again gets `key_in_doubt`").
 
 Cause: such a backup's receipts are imported with a checksum that matches no write. Under an alias
 only a receipt with the request's own checksum counts (`current_receipt` in

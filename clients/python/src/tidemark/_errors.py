@@ -4,7 +4,15 @@ from ._model import RowId
 
 # A receipt gives these answers. As refusals, they hold for every attempt at the write.
 FROM_RECEIPT = {"no_such_row", "condition_failed", "row_deleted", "key_reused"}
-PERMANENT = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *FROM_RECEIPT}
+PERMANENT = {
+    "invalid",
+    "too_large",
+    "unauthenticated",
+    "forbidden",
+    "key_expired",
+    "key_in_doubt",
+    *FROM_RECEIPT,
+}
 
 
 class TidemarkError(Exception):

@@ -83,7 +83,7 @@ async fn send(
     match client.write_with(ops, how).await {
         // The receipt is from a backup that lacks rows, so the write is older than every tide.
         Err(WriteError::Refused(why) | WriteError::Unknown { cause: why, .. })
-            if why.code() == Some(Code::KeyReused) =>
+            if matches!(why.code(), Some(Code::KeyReused | Code::KeyInDoubt)) =>
         {
             Ok(Verdict::Saved(0))
         }

@@ -162,7 +162,7 @@ async fn add(client: &mut Client, ops: &Ops, key: String) -> Result<TideNo, Erro
     let how = WriteOptions { key: Some(key), ..WriteOptions::default() };
     match client.write_with(encode(&ops.rows), how).await {
         Ok(saved) => Ok(saved.seq),
-        Err(WriteError::Refused(why) | WriteError::Unknown { cause: why, .. }) if why.code() == Some(Code::KeyReused) => Err(Error::InDoubt(
+        Err(WriteError::Refused(why) | WriteError::Unknown { cause: why, .. }) if matches!(why.code(), Some(Code::KeyReused | Code::KeyInDoubt)) => Err(Error::InDoubt(
             "this file was loaded before the database was restored from a backup that lacks rows. \
              Finish that load with --keep-counters, or add the file again once `remember` has passed"
                 .into(),

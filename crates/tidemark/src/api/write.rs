@@ -92,8 +92,8 @@ struct WriteAnswer {
             body = Problem, content_type = "application/problem+json"),
         (status = 410, description = "`key_expired`: a dated key is older than the database remembers",
             body = Problem, content_type = "application/problem+json"),
-        (status = 422, description = "`key_reused`: a different write has this key. `row_deleted`: \
-            a row was deleted during the write's strong pull",
+        (status = 422, description = "`key_reused`: a different write has this key. `key_in_doubt`: \
+            this write or another has it. `row_deleted`: a row was deleted during the write's strong pull",
             body = Problem, content_type = "application/problem+json"),
         schema::Failures,
     ),

@@ -119,7 +119,7 @@ impl Args {
             if done.is_part {
                 note!(
                     "This backup lacks the other rows, so do not replay writes after importing it: \
-                     each that has counted in the original is refused with `key_reused`."
+                     each that has counted in the original fails with `key_in_doubt`."
                 );
             }
             let is_complete =

@@ -249,7 +249,7 @@ async fn equal_limits_share_a_key_and_other_customers_do_not() {
             // Each of these may be a repeat, or somebody else's write.
             for (token, order) in [("root", "1"), ("namesake", "1"), ("acme", "2")] {
                 let answer = send(replica, token, order, 1).await;
-                assert_eq!(answer.problem(422, "key_reused")["outcome"], "unknown");
+                assert_eq!(answer.problem(422, "key_in_doubt")["outcome"], "unknown");
             }
         }
         for (token, order) in [("root", "1"), ("namesake", "1"), ("acme", "2")] {
