@@ -114,7 +114,9 @@ pub enum ObjectKey {
     /// the copies, which an operator may write.
     TurnRequest,
     /// The [marks](crate::format::Continuity) that show whether a place of a quorum has gone back,
-    /// under this version of the list of places. They are stored among the copies.
+    /// under this version of the list of places. They and their twin sort after all other twins, and
+    /// before the vote, the logs and the tides. So a deletion in order of key reaches them before it
+    /// has taken both objects of a slot.
     Continuity(u32),
     /// A second object in the same place of a quorum, so that the loss of one changes no answer of
     /// that place. It is stored among the copies, and is encoded as its original is.
@@ -205,7 +207,7 @@ impl ObjectKey {
                 ["orphan", log, saved, owner] => {
                     Self::OrphanMark(log.parse().ok()?, saved.parse().ok()?, Nonce::parse(owner)?)
                 }
-                ["continuity", version] => Self::Continuity(version.parse().ok()?),
+                ["unbroken", "continuity", version] => Self::Continuity(version.parse().ok()?),
                 ["twin", "log", log, seq] => {
                     let position = Position { log: log.parse().ok()?, seq: seq.parse().ok()? };
                     Self::Twin(Original::Segment(position))
@@ -217,7 +219,7 @@ impl ObjectKey {
                     Self::Twin(Original::TideCopy(tide.parse().ok()?, Nonce::parse(term)?))
                 }
                 ["twin", "ballot", version] => Self::Twin(Original::Vote(version.parse().ok()?)),
-                ["twin", "continuity", version] => {
+                ["unbroken", "continuity", version, "twin"] => {
                     Self::Twin(Original::Continuity(version.parse().ok()?))
                 }
                 ["whole"] => Self::WholeSnapshot,
@@ -284,7 +286,7 @@ impl fmt::Display for ObjectKey {
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::Vote(version) => write!(f, "copies/vote-{version}"),
-            Self::Continuity(version) => write!(f, "copies/continuity-{version}"),
+            Self::Continuity(version) => write!(f, "copies/unbroken-continuity-{version}"),
             Self::Twin(original) => match original {
                 Original::Segment(Position { log, seq }) => {
                     write!(f, "copies/twin-log-{log}-{seq:012}")
@@ -294,7 +296,7 @@ impl fmt::Display for ObjectKey {
                     write!(f, "copies/twin-adopted-{term}-{tide:012}")
                 }
                 Original::Vote(version) => write!(f, "copies/twin-ballot-{version}"),
-                Original::Continuity(version) => write!(f, "copies/twin-continuity-{version}"),
+                Original::Continuity(_) => write!(f, "{}-twin", original.key()),
             },
             Self::TurnRequest => write!(f, "copies/turn"),
             Self::NewestCopy => write!(f, "copies/newest"),

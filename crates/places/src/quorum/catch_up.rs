@@ -2,8 +2,8 @@
 //! `docs/protocol.md`).
 //!
 //! The place gets all that it may have acknowledged: each seal, each entry that the snapshot does not
-//! cover, and the vote. A seal goes into its slot, where it stops the owner. An entry goes into the
-//! slot's twin, where a sealer finds it and no reader takes it for a proof.
+//! cover, and the vote. A seal goes into its slot, where it stops the owner, and into the slot's
+//! twin. An entry goes only into the twin, where a sealer finds it and no reader takes it for a proof.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -89,7 +89,7 @@ impl Quorum {
 
     async fn advance(&self, marks: &Marks, all: &[Marks]) -> Result<()> {
         let place = marks.place();
-        if marks.has_gone_back(all) {
+        if marks.has_gone_back(all) || marks.is_half_gone() {
             tracing::warn!(place = place.name(), "a place has gone back, and is being refilled");
             let manifest = self.own().bucket().manifest().await?.value;
             // A rollback of all places must not be healed over.
@@ -151,5 +151,11 @@ async fn copy(source: &Place, place: &Place, key: ObjectKey) -> Result<()> {
         }
         false => is_small(&held),
     };
-    if is_kept_out { bucket.put(twin, bytes).await } else { Ok(()) }
+    if is_kept_out {
+        bucket.put(twin, bytes).await?;
+    } else if is_seal {
+        // A deletion that is still going on has passed the twins, but will reach the slot.
+        bucket.create_or_get(twin, &bytes).await?;
+    }
+    Ok(())
 }

@@ -77,6 +77,11 @@ impl Marks {
         all.iter().any(|other| other.counters.0[index] > self.counters.0[index])
     }
 
+    /// Whether just one of the two objects is gone, as it is when a deletion of all keys passes them.
+    pub fn is_half_gone(&self) -> bool {
+        self.revisions[0].1.is_some() != self.revisions[1].1.is_some()
+    }
+
     /// Raises this place's counter above any in `all`, and records those of the others. Does nothing if
     /// the marks have changed since they were read, as when the place has gone back meanwhile.
     pub async fn advance(&self, all: &[Self]) -> Result<()> {
