@@ -47,10 +47,6 @@ export class Home {
 
 /** Makes the keys of all the sessions of one client. */
 export class Keys {
-  readonly #nonce = Array.from(crypto.getRandomValues(new Uint8Array(6)), (byte) =>
-    byte.toString(16).padStart(2, "0"),
-  ).join("");
-  #counter = 0;
   /** A replica's `clock` minus the monotonic one, in milliseconds. */
   #offsetMs: number | undefined;
   /** This machine's wall clock minus the monotonic one, at that moment. */
@@ -76,7 +72,9 @@ export class Keys {
     const offsetMs = this.#offsetMs;
     const nowMs =
       offsetMs === undefined ? Date.now() : performance.now() + offsetMs + this.#sleptMs;
-    const name = this.#nonce + (++this.#counter).toString(16);
+    // A counter would be copied by a snapshot of the process.
+    const bytes = crypto.getRandomValues(new Uint8Array(12));
+    const name = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
     return `tidemark:${Math.max(Math.floor(nowMs / 1000), 0)}.${name}${home?.suffix() ?? ""}`;
   }
 

@@ -8,9 +8,12 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
+use rand::TryRng;
+use rand::rngs::SysRng;
 use serde::Deserialize;
 use tokio::time::Instant;
 
+const NAME_BYTES: usize = 12;
 /// The most answers in a row that must agree on a home before it is used.
 const MAX_CONFIRMATIONS: u32 = 64;
 /// The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set.
@@ -26,10 +29,8 @@ pub(crate) struct Hints {
 #[derive(Debug)]
 pub(crate) struct Keys(Mutex<State>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct State {
-    nonce: u64,
-    counter: u64,
     clock: Option<Reading>,
     homes: Vec<Home>,
 }
@@ -83,8 +84,7 @@ impl Home {
 
 impl Keys {
     pub fn new(replicas: usize) -> Self {
-        let (nonce, homes) = (rand::random::<u64>() >> 16, vec![Home::default(); replicas]);
-        Self(Mutex::new(State { nonce, counter: 0, clock: None, homes }))
+        Self(Mutex::new(State { clock: None, homes: vec![Home::default(); replicas] }))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -112,13 +112,14 @@ impl Keys {
 
     /// A new key that names no home, as that of a conditional write must.
     pub fn make_without_home(&self) -> String {
-        let mut state = self.state();
-        state.counter += 1;
-        let now = match state.clock {
+        let now = match self.state().clock {
             Some(reading) => reading.now(),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
-        format!("tidemark:{}.{:012x}{:x}", now.as_secs(), state.nonce, state.counter)
+        // A counter, or a generator in this process, would be copied by a fork.
+        let mut name = [0; 16];
+        SysRng.try_fill_bytes(&mut name[..NAME_BYTES]).expect("the system has random bytes");
+        format!("tidemark:{}.{:x}", now.as_secs(), u128::from_le_bytes(name))
     }
 
     /// Records the hints in an answer from `replica`. A replica that has no log yet may not know
@@ -145,6 +146,14 @@ impl Keys {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_of_one_state_make_different_keys() {
+        let keys = Keys::new(1);
+        let copy = Keys(Mutex::new(keys.state().clone()));
+        let name = |keys: &Keys| keys.make(0).split_once('.').unwrap().1.to_owned();
+        assert_ne!(name(&keys), name(&copy));
+    }
 
     #[test]
     fn a_url_that_leads_to_many_replicas_stops_being_a_home() {
