@@ -1,10 +1,10 @@
-"""A quorum's place that loses objects in two steps, with another place's outage between them."""
+"""London's place in a quorum loses objects, and US-East is down for a time."""
 
 import time
 from collections.abc import Callable
 
 from _quorum import Quorum, say
-from rig import op, premise, until, verdict
+from rig import Proc, op, premise, until, verdict
 
 Choice = Callable[[str, str], bool]
 """Whether to delete a key, given that of the place's last continuity mark."""
@@ -28,10 +28,6 @@ def lose_around_an_outage(before: Choice, during: Choice) -> None:
             q.object("london", "DELETE", key)
         say("deleted", len(keys), "in", sorted({key.split("/")[0] for key in keys}))
 
-    def strong() -> list[int]:
-        got = reader.count("k", query="pull=strong")
-        return [got] if isinstance(got, int) else []
-
     remove(before)
     premise(until(lambda: mark in q.objects("london", "copies"), 30), "London has its marks")
     time.sleep(1)
@@ -43,12 +39,21 @@ def lose_around_an_outage(before: Choice, during: Choice) -> None:
     writer.kill()
     q.stores["us-east"].kill()
     remove(during)
+    judge_outage(q, reader, compactor, writer)
+
+
+def judge_outage(q: Quorum, reader: Proc, *killed: Proc) -> None:
+    """Judges whether strong reads show one increment of `k`, until and after US-East returns."""
+
+    def strong() -> list[int]:
+        got = reader.count("k", query="pull=strong")
+        return [got] if isinstance(got, int) else []
 
     meanwhile = until(strong, 25)
     time.sleep(28)  # Longer than `retire-after`.
     q.stores["us-east"].start().ready(60)
-    compactor.start()
-    writer.start()
+    for process in killed:
+        process.start()
     time.sleep(10)
     last = premise(until(strong, 40), "a strong read is answered in the end")
     verdict(

@@ -6,7 +6,7 @@
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList, Settings};
 use tidemark_bucket::{InitError, Nonce, ObjectKey};
-use tidemark_places::{Places, Root};
+use tidemark_places::{Places, Quorum, Root};
 
 use super::examine::{Candidate, check_separate, unfit};
 use crate::{Error, Result};
@@ -47,6 +47,12 @@ pub async fn create_quorum(
         if held.map_err(|error| unfit(place, error))? != bytes {
             return Err(unfit(place, InitError::Exists));
         }
+    }
+    // Without marks, an emptied place would count until a compactor has reached all three (rule Q27).
+    let places = places.clone().in_quorum(&manifest, 0)?;
+    let quorum = places.quorum().expect("the manifest names one");
+    for _ in 0..Quorum::FIRST_CONTINUITY_ROUNDS {
+        quorum.keep_continuity().await?;
     }
     Ok(manifest)
 }

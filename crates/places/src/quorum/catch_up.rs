@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Seal, Segment, Slot, Tide, may_be_seal};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::continuity::Marks;
 use super::place::DOWN_AFTER;
@@ -22,8 +22,14 @@ use super::{Place, Quorum, Subset, Unfit};
 const COPY_CONCURRENCY: usize = 32;
 /// An operator who gives up a place waits this long for it.
 const LAST_CHANCE: Duration = Duration::from_secs(10);
+/// A refill waits this long for entries that the place had taken, and that are still on their way to
+/// another. An owner whose PUTs have taken longer cannot rely on that, and looks again (rule Q28).
+pub(super) const REFILL_DELAY: Duration = Duration::from_secs(2);
 
 impl Quorum {
+    /// The first round gives each place a counter, and only the second tells the others of it.
+    pub const FIRST_CONTINUITY_ROUNDS: u64 = 2;
+
     /// Raises each place's counter, and first refills a place that has gone back. Fails unless all three
     /// answer, since the third may be the only one that shows or has what was lost. Returns the places
     /// that were refilled, and which may still lack files.
@@ -91,6 +97,7 @@ impl Quorum {
         let place = marks.place();
         if marks.has_gone_back(all) || marks.is_half_gone() {
             tracing::warn!(place = place.name(), "a place has gone back, and is being refilled");
+            sleep(REFILL_DELAY).await;
             let manifest = self.own().bucket().manifest().await?.value;
             // A rollback of all places must not be healed over.
             self.check_votes().await.or_else(|it| if it.is_fatal() { Err(it) } else { Ok(()) })?;

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
 use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
+use tokio::time::Instant;
 
+use super::catch_up::REFILL_DELAY;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
 const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
@@ -88,13 +90,19 @@ impl Quorum {
         };
         let mut has_met_damage = false;
         loop {
+            let sent = Instant::now();
             let answers =
                 self.ask_first(Kind::write_of(key), first, put, |it| outcome(it).is_some());
-            match answers.await.as_ref().map(outcome) {
-                Ok(Some(filled)) => return filled,
-                Ok(None) if has_met_damage => return Filled::Damaged,
+            match answers.await.map(|it| (outcome(&it), it)) {
+                Ok((Some(Filled::Stored), answers)) if sent.elapsed() >= REFILL_DELAY => {
+                    if self.is_still_held(key, bytes.len() as u64, &answers).await {
+                        return Filled::Stored;
+                    }
+                }
+                Ok((Some(filled), _)) => return filled,
+                Ok((None, _)) if has_met_damage => return Filled::Damaged,
                 // The bytes may have been damaged in transit.
-                Ok(None) => has_met_damage = true,
+                Ok((None, _)) => has_met_damage = true,
                 Err(error) => {
                     tracing::debug!(%key, %error, "retrying the PUT of a slot");
                     on_failure();
@@ -102,6 +110,18 @@ impl Quorum {
             }
             PUT_BACKOFF.wait(self.env()).await;
         }
+    }
+
+    /// Whether both places that have `taken` an entry of this `size` still have it.
+    async fn is_still_held(&self, key: ObjectKey, size: u64, taken: &Answers<Filled>) -> bool {
+        let holders = taken.iter().filter(|it| *it.1 == Filled::Stored);
+        let holders = Subset::from_iter(holders.map(|(index, _)| index));
+        let is_held = |sizes: &Answers<Option<u64>>| {
+            let held = sizes.iter().filter(|it| holders.contains(it.0) && *it.1 == Some(size));
+            held.count() >= Self::MAJORITY
+        };
+        let sizes = self.ask_first(Kind::read_of(key), holders, |it| it.slot_size(key), is_held);
+        sizes.await.is_ok_and(|it| is_held(&it))
     }
 
     /// Whether any place has a seal in the slot `key` or its twin. Retries until that is decided, and

@@ -1,0 +1,15 @@
+# An emptied place counted until a compactor had run
+
+**How it showed.** A new quorum had only replicas. London was emptied while US-East was down, and a saved write was lost for good.
+
+**Cause.** Only the sweeper stored the continuity marks (rule Q27). While all counters are 0, no place has gone back.
+
+**Fix.** `init` makes the sweeper's first two rounds.
+
+**Test.** `fixed/emptied_place_counts_before_any_compactor_ran.py`.
+
+**Cost.** `init` takes about eight more round trips.
+
+**Left.** A quorum of `9cd28e54` has no marks until an upgraded compactor has reached all three places. The same holds for a new list of places, and for copies that become a quorum.
+
+**Found by** an independent test of the core.
