@@ -304,8 +304,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_drops_writes_that_share_a_receipts_copy](repair_drops_writes_that_share_a_receipts_copy.md) | `repair` dropped keyed writes that shared a copy of a receipt |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
 | [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
+| [repair_ends_the_history_at_a_lost_takeover](repair_ends_the_history_at_a_lost_takeover.md) | `repair` gave up intact tides if a takeover's seal was lost |
 | [repair_gives_up_segments_of_mending_replica](repair_gives_up_segments_of_mending_replica.md) | `repair` saw a returned replica mend one segment, and at once gave up the next |
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
+| [repair_guesses_for_a_terms_last_tides](repair_guesses_for_a_terms_last_tides.md) | `repair` had to guess for a gatherer's last tides |
 | [repair_guesses_the_gatherers_verdicts](repair_guesses_the_gatherers_verdicts.md) | `repair` had to guess which proposals lost tides had accepted |
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
@@ -313,6 +315,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_keeps_a_second_history_of_equal_generation](repair_keeps_a_second_history_of_equal_generation.md) | `repair` kept a second history that had reached the first one's generation |
 | [repair_leaves_a_report_of_no_loss](repair_leaves_a_report_of_no_loss.md) | `repair` left a report of a loss that never happened |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
+| [repair_lets_an_add_outlive_its_remove](repair_lets_an_add_outlive_its_remove.md) | After `repair`, a removed member was back |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
 | [repair_misplaces_deletes](repair_misplaces_deletes.md) | `repair` gave a lost delete the wrong tide |
 | [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |

@@ -15,9 +15,8 @@
 
 **Cost.** No request and no wait. About 10 bytes in each tide while proposals are in use, and 5 for each one that was dropped since the snapshot: usually up to 128 of them, and never over 1,024.
 
-**Left.** `repair` still deduces, and names what it cannot, in three cases:
+**Left.** `repair` still deduces, and names what it cannot, in two cases. A third, a term's last tides, [is fixed](repair_guesses_for_a_terms_last_tides.md).
 
-- The lost tides were the last of their term, since a successor starts from a header alone (`losses/repair_drops_a_conditional_write_of_a_terms_last_tides.py`).
 - A log's dropped proposals were left out of the list. Its accepted ones are in doubt only if it has not recorded them, which takes over 1,024 such drops, or a resync.
 - An earlier release was gathering.
 

@@ -10,6 +10,8 @@
 
 **Cost.** A few bytes in each tide for each such segment since the snapshot, up to 256 of them.
 
-**Left.** It still guesses beyond those, and for a term's last tides (`losses/repair_misplaces_a_delete_of_a_terms_last_tides.py`). A plain `add` still moves to the last lost tide, and so can outlive another replica's `remove`.
+**Left.** It still guesses beyond those (`losses/repair_misplaces_one_of_many_deletes.py`). The same segments can lead to either row, and any number of them can lie in lost tides, so no list of a limited size is enough. Without a limit, the bytes between two snapshots would grow with the square of their tides.
+
+[A term's last tides](repair_guesses_for_a_terms_last_tides.md) and [adds](repair_lets_an_add_outlive_its_remove.md) were fixed later.
 
 **Found by** an independent test of `repair`.

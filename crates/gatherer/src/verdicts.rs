@@ -10,11 +10,11 @@ use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 const USUAL_DROPPED: usize = 128;
 /// Beyond this many, the oldest are left out. They take about 5 kB of each tide.
 const MAX_DROPPED: usize = 1024;
-/// The same for the segments with deletes, which take about 1 kB.
-const MAX_DELETES: usize = 256;
+/// The same for the segments with deletes, and for those with adds. Either kind takes about 1 kB.
+const MAX_SEGMENTS: usize = 256;
 
 pub(crate) struct RecentVerdicts {
-    /// The last tide that is before the term, or in a snapshot.
+    /// The last tide that is in a snapshot, or whose verdicts are unknown.
     after: TideNo,
     /// The last tide that has decided a proposal.
     last_deciding: TideNo,
@@ -22,8 +22,12 @@ pub(crate) struct RecentVerdicts {
     dropped: Vec<(TideNo, Dot)>,
     /// [`Verdicts::omitted`], with the tide of each segment.
     omitted: BTreeMap<LogId, (TideNo, Seq)>,
-    /// [`Verdicts::deletes`], oldest first.
+    /// The part of [`Verdicts::tides`] that has the term's deletes, oldest first.
     deletes: Vec<(Position, TideNo)>,
+    /// The same for its adds. They have a limit of their own, so that they displace no delete.
+    adds: Vec<(Position, TideNo)>,
+    /// The same for earlier terms.
+    earlier: Vec<(Position, TideNo)>,
 }
 
 impl RecentVerdicts {
@@ -35,6 +39,22 @@ impl RecentVerdicts {
             dropped: Vec::new(),
             omitted: BTreeMap::new(),
             deletes: Vec::new(),
+            adds: Vec::new(),
+            earlier: Vec::new(),
+        }
+    }
+
+    /// The state for a term that follows the tide `last`, which has `verdicts`. They do not say
+    /// which tide dropped a proposal, so all are repeated until a snapshot has `last`.
+    pub fn inherited(last: TideNo, verdicts: &Verdicts) -> Self {
+        let mut earlier = Vec::from_iter(verdicts.tides.clone());
+        earlier.sort_by_key(|&(_, tide)| tide);
+        Self {
+            last_deciding: last,
+            dropped: verdicts.dropped.iter().map(|&dot| (last, dot)).collect(),
+            omitted: verdicts.omitted.iter().map(|(&log, &seq)| (log, (last, seq))).collect(),
+            earlier,
+            ..Self::new(verdicts.after)
         }
     }
 
@@ -51,6 +71,12 @@ impl RecentVerdicts {
         }
     }
 
+    pub fn record_add(&mut self, tide: TideNo, segment: Position) {
+        if self.adds.last() != Some(&(segment, tide)) {
+            self.adds.push((segment, tide));
+        }
+    }
+
     /// What the next tide repeats, unless `snapshot` has all verdicts. `floor` gives the last tide
     /// that a log's gathered segments have seen.
     pub fn since(&mut self, snapshot: TideNo, floor: impl Fn(LogId) -> TideNo) -> Option<Verdicts> {
@@ -59,10 +85,18 @@ impl RecentVerdicts {
         self.omitted.retain(|_, &mut (tide, _)| tide > snapshot);
         self.omit_beyond(USUAL_DROPPED, |tide, log| tide <= floor(log));
         self.omit_beyond(MAX_DROPPED, |_, _| true);
-        self.deletes.retain(|&(_, tide)| tide > snapshot);
-        self.deletes.drain(..self.deletes.len().saturating_sub(MAX_DELETES));
-        (self.last_deciding > self.after || !self.deletes.is_empty()).then(|| Verdicts {
-            deletes: self.deletes.iter().copied().collect(),
+        let mut tides = BTreeMap::new();
+        for (segments, limit) in [
+            (&mut self.earlier, 2 * MAX_SEGMENTS),
+            (&mut self.deletes, MAX_SEGMENTS),
+            (&mut self.adds, MAX_SEGMENTS),
+        ] {
+            segments.retain(|&(_, tide)| tide > snapshot);
+            segments.drain(..segments.len().saturating_sub(limit));
+            tides.extend(segments.iter().copied());
+        }
+        (self.last_deciding > self.after || !tides.is_empty()).then(|| Verdicts {
+            tides,
             after: self.after,
             dropped: self.dropped.iter().map(|&(_, dot)| dot).collect(),
             omitted: self.omitted.iter().map(|(&log, &(_, seq))| (log, seq)).collect(),
@@ -97,6 +131,21 @@ mod tests {
         assert_eq!(since(11), Some((11, vec![])));
         assert_eq!(since(5), Some((11, vec![])));
         assert_eq!(since(12), None);
+    }
+
+    #[test]
+    fn the_next_term_repeats_the_same_until_a_snapshot_has_it() {
+        let mut recent = RecentVerdicts::new(10);
+        recent.record_delete(11, dot(1, 1).position);
+        for seq in 1..2000 {
+            recent.record(12, dot(2, seq), false);
+            recent.record_add(12, dot(3, seq).position);
+        }
+        let last = recent.since(5, |_| 0).unwrap();
+        assert_eq!(last.tides.get(&dot(1, 1).position), Some(&11));
+        let mut next = RecentVerdicts::inherited(13, &last);
+        assert_eq!(next.since(5, |_| 0), Some(last));
+        assert_eq!(next.since(13, |_| 0), None);
     }
 
     #[test]

@@ -2,8 +2,8 @@
 //!
 //! A write sees a proposal only through its tide. If that moved to a later one, a delete would
 //! overrule the writes that had followed it, and an add would outlive its remove. So in the rows, a
-//! proposal keeps the number of the first tide that can have accepted it. A delete keeps that of its
-//! true tide, if the next tide repeats it.
+//! proposal keeps the number of the first tide that can have accepted it. A delete or an add keeps
+//! that of its true tide, if the next tide repeats it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,11 +13,11 @@ use tidemark_crdt::{
 };
 
 /// The rows of one tide that stands for the `lost` ones, in which `writes` counted. Receipts expire
-/// by `window`. `deletes` has the tides of some segments.
+/// by `window`. `tides` has the tides of some segments.
 pub(super) fn gather_lost(
     lost: Span,
     window: &KeyWindow,
-    deletes: Option<&BTreeMap<Position, TideNo>>,
+    tides: Option<&BTreeMap<Position, TideNo>>,
     mut writes: Vec<(LogId, &Write)>,
 ) -> BTreeMap<RowKey, Row> {
     // A write must be joined after the proposals that it has seen. Each log keeps its order.
@@ -28,10 +28,10 @@ pub(super) fn gather_lost(
         let mut write = Arc::new(Write { needs_only_tides: false, ..write.clone() });
         write.set_receipt_expiry(window);
         let tide = if write.is_proposal() { write.checked.max(lost.after) + 1 } else { lost.upto };
-        let known = deletes.and_then(|all| all.get(&Position { log, seq: write.seq }));
+        let known = tides.and_then(|all| all.get(&Position { log, seq: write.seq }));
         for op in write.effective_ops() {
-            let tide =
-                known.filter(|_| op.change == Change::Delete).map_or(tide, |&it| it.min(lost.upto));
+            let needs_tide = matches!(op.change, Change::Delete | Change::Add { .. });
+            let tide = known.filter(|_| needs_tide).map_or(tide, |&it| it.min(lost.upto));
             let row = rows.entry(op.row.clone()).or_default();
             row.apply(&op.change, &write, log, tide, lost.upto - 1);
         }

@@ -1,7 +1,7 @@
 //! Finding which proposals some lost tides have accepted.
 //!
 //! The next tide repeats their verdicts (rule K9 in `docs/protocol.md`). They have to be deduced only
-//! if it is of another term or an earlier release, or had no room for them.
+//! if an earlier release was gathering, or there was no room for them.
 //!
 //! The gatherer accepts a proposal unless it is too old to judge, or a write has touched one of
 //! its guards since its `checked` (rule K2). The kept tides and the logs show every such write, but
@@ -187,9 +187,15 @@ impl Before {
     async fn read(store: &Store, walk: &Walk, next: &Tide, writes: &Writes<'_>) -> Result<Self> {
         let (head, term, mut touched) = (&walk.head, walk.term(), BTreeMap::new());
         let of_term = [head, &next.header].into_iter().find(|it| it.term == term);
+        // If a seal is lost too, only repeated verdicts show what the later terms have dropped.
+        let repeats_after = next.announcements.verdicts.as_ref().map_or(TideNo::MAX, |it| it.after);
+        let last_unrepeated = repeats_after.min(next.header.tide - 1);
+        let has_unknown_term =
+            last_unrepeated > head.tide && next.header.term_of(last_unrepeated) != Some(term);
         // A term of `repair` joins those of several gatherers. And the receipts get the expiry of the
         // next tide's, which must not be earlier than their own.
         if of_term.is_none_or(|it| &*it.gatherer.name == REPAIR_GATHERER)
+            || has_unknown_term
             || next.header.keys.remember < head.keys.remember
         {
             return Ok(Self { term_after: 0, known_after: TideNo::MAX, touched });

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 
-/// Which proposals the recent tides of a term have dropped, and which tides had deletes (rule K9 in
+/// Which proposals the recent tides have dropped, and which tides had deletes or adds (rule K9 in
 /// `docs/protocol.md`).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdicts {
@@ -15,8 +15,8 @@ pub struct Verdicts {
     pub dropped: Vec<Dot>,
     /// For some logs, the last segment whose dropped proposals were left out for lack of room.
     pub omitted: BTreeMap<LogId, Seq>,
-    /// The latest segments in which a delete has counted, each with its tide.
-    pub deletes: BTreeMap<Position, TideNo>,
+    /// The latest segments in which a delete or an add has counted, each with its tide.
+    pub tides: BTreeMap<Position, TideNo>,
 }
 
 impl Verdicts {

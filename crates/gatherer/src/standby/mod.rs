@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Role, TideHeader, TideId};
+use tidemark_bucket::format::{Role, TideHeader, TideId, Verdicts};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_log::Progress;
 use tidemark_places::{Kind, Places, Quorum};
@@ -144,14 +144,14 @@ impl Standby {
                 continue;
             };
             let requests = joins.latest.clone();
-            let (ending, last_stored) = self.gather(term, takeover, joins, fitness).await;
+            let (ending, last_stored, verdicts) = self.gather(term, takeover, joins, fitness).await;
             self.handed_over = requests.borrow().handover.then_some(term);
             watch = Watch::default();
             let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
                 let prepared = quorum::Prepared::after_own_term(promise);
-                let end = End { after: Progress { term, ..last }, prepared };
+                let end = End { after: Progress { term, verdicts, ..last }, prepared };
                 next = Some(Takeover::without_waiting(end));
             }
             if ending.has_failed {
@@ -204,7 +204,7 @@ impl Standby {
         takeover: Takeover,
         joins: JoinWatcher,
         fitness: Fitness,
-    ) -> (Ending, Arc<TideHeader>) {
+    ) -> (Ending, Arc<TideHeader>, Option<Arc<Verdicts>>) {
         // A replica that gathers may itself be waiting for a log. If the first tide does not admit
         // it, it must wait for a second drain, so it first waits briefly for the join requests.
         if !self.is_compactor() {

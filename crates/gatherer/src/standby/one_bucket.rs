@@ -201,7 +201,8 @@ impl Standby {
             if was_idle || header.acknowledged > silent_after {
                 return None;
             }
-            at = Progress { header, send_timing, sealed_term: None, ..at };
+            let verdicts = announcements.verdicts;
+            at = Progress { header, send_timing, verdicts, sealed_term: None, ..at };
         }
         Some(at)
     }

@@ -258,6 +258,7 @@ impl TideReader {
             offer,
             distance,
             link_delay,
+            verdicts: tide.announcements.verdicts.clone(),
             ..Progress::after(header.clone(), send_timing)
         });
         self.cursor.tail.set_max_window(self.max_window(&tide));

@@ -1,7 +1,7 @@
 """`repair` of a gatherer's last tides drops a saved conditional write if they had another to its
 row, and its replica died just after the answer (B2, K1).
 
-The next gatherer does not repeat the verdict. The plan names the row. CONTROL=1 kills no replica.
+The next gatherer did not repeat the verdict. The plan named the row. CONTROL=1 kills no replica.
 """
 
 import time
