@@ -1441,6 +1441,8 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `gatherers_die_during_a_long_upload`, again | It also waits 12 s between rounds, after a seed failed while a merge shared the link. | Narrower. |
 | `replicas_whose_start_makes_the_store_throttle…` | Its first late seed is now 1,731, after 11 minutes. It runs 100 seeds, which must pass. | The bug has no expected failure now. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
+| `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | Stricter than with the wait: the former client fails 12 runs of 12. It leaves out [a race after a shorter pause](bugs/client_skips_a_replica_that_has_just_recovered.md). |
+| `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | Stricter. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |
 | `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It is an expected failure. | **Not traced,** and it now checks nothing. No second reader. |

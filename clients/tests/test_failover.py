@@ -5,8 +5,10 @@ import select
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
+from typing import Literal
 from urllib.parse import urlsplit
 
 import pytest
@@ -214,41 +216,92 @@ def lose_one_answer(replica: str, instead: bytes) -> str:
     return url
 
 
-@pytest.mark.parametrize(
-    "after", [1.1, pytest.param(0, marks=pytest.mark.xfail(reason="it is left out for a second"))]
-)
-def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(
-    connect: type[Client], after: float
-) -> None:
-    ages: dict[int, int] = {}
-    reads: list[int] = []
+class StandIn(ThreadingHTTPServer):
+    """Answers every read with `age`, and never says that it is ready for writes."""
 
-    class OfGivenAge(BaseHTTPRequestHandler):
-        """Answers every read with its port's age, and never says that it is ready."""
+    def __init__(self, age: int, reads: list[int]) -> None:
+        super().__init__(("127.0.0.1", 0), StandInHandler)
+        self.age, self.reads, self.url = age, reads, f"http://127.0.0.1:{self.server_port}"
+        self.fault: Literal["hangs up", "is starting"] | None = None
 
-        def do_POST(self) -> None:
-            self.rfile.read(int(self.headers["Content-Length"]))
-            reads.append(age := ages[self.connection.getsockname()[1]])
-            version = {"tide": 1, "next_log": 1, "logs": {}}
-            answer = {"rows": [None], "version": version, "session": "t"}
-            self.send_response(200)
+
+class StandInHandler(BaseHTTPRequestHandler):
+    server: StandIn
+
+    def do_GET(self) -> None:
+        self.answer("ready" if self.path == "/readyz?for=reads" else None)
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.reads.append(age := self.server.age)
+        answer = {"rows": [None], "version": {"tide": 1, "next_log": 1, "logs": {}}, "session": "t"}
+        self.answer(json.dumps({**answer, "age_ms": age, "stale": age > 1000}))
+
+    def answer(self, body: str | None) -> None:
+        if self.server.fault != "hangs up":
+            body = None if self.server.fault else body
+            self.send_response(200 if body else 503)
             self.end_headers()
-            self.wfile.write(json.dumps({**answer, "age_ms": age, "stale": age > 1000}).encode())
+            self.wfile.write((body or '{"code":"not_ready","detail":""}').encode())
 
-    with ExitStack() as stack:
-        servers = [stack.enter_context(HTTPServer(("127.0.0.1", 0), OfGivenAge)) for _ in range(2)]
-        for server in servers:
+
+@pytest.fixture
+def stale_pair() -> Iterator[tuple[StandIn, StandIn]]:
+    """A near replica and a far one, which note their reads in one list."""
+    reads: list[int] = []
+    with StandIn(2000, reads) as near, StandIn(9000, reads) as far, ExitStack() as stack:
+        for server in (near, far):
             threading.Thread(target=server.serve_forever, daemon=True).start()
             stack.callback(server.shutdown)
-        near, far = (server.server_port for server in servers)
-        db = connect([f"http://127.0.0.1:{port}" for port in (near, far)])
+        yield near, far
 
-        ages.update({near: 2000, far: 9000})
-        assert db.get(S1).age_ms == 2000
-        assert reads == [2000, 9000]
-        ages[far] = 0
-        time.sleep(after)
-        assert not db.get(S1).stale
+
+@pytest.mark.parametrize("after", [1.1, 0])
+def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(
+    connect: type[Client], stale_pair: tuple[StandIn, StandIn], after: float
+) -> None:
+    near, far = stale_pair
+    db = connect([near.url, far.url])
+    assert db.get(S1).age_ms == 2000
+    assert near.reads == [2000, 9000]
+    far.age = 0
+    time.sleep(after)
+    assert not db.get(S1).stale
+
+
+def test_a_replica_that_fails_reads_is_not_asked_by_every_stale_one(
+    connect: type[Client], stale_pair: tuple[StandIn, StandIn]
+) -> None:
+    near, far = stale_pair
+    db, began = connect([near.url, far.url]), time.monotonic()
+    far.fault = "is starting"
+    assert all(db.get(S1).stale for _ in range(20))
+    assert far.reads.count(far.age) <= 1 + time.monotonic() - began
+
+
+@pytest.mark.xfail(reason="it is left out for a second")
+def test_a_stale_read_is_repeated_at_a_replica_that_failed_one_before(
+    connect: type[Client], stale_pair: tuple[StandIn, StandIn]
+) -> None:
+    near, far = stale_pair
+    db = connect([near.url, far.url])
+    far.fault = "is starting"
+    db.get(S1)
+    far.age, far.fault = 0, None
+    assert not db.get(S1).stale
+
+
+def test_a_replica_that_was_silent_is_used_for_reads_before_it_takes_writes(
+    connect: type[Client], stale_pair: tuple[StandIn, StandIn]
+) -> None:
+    near, far = stale_pair
+    db = connect([near.url, far.url])
+    far.fault = "hangs up"
+    assert db.get(S1).stale
+    far.age, far.fault = 0, None
+    # Half of the time after which a read would try it in any case.
+    time.sleep(2)
+    assert not db.get(S1).stale
 
 
 def test_a_silent_replica_delays_one_stale_read_and_is_used_once_it_is_back(

@@ -147,10 +147,14 @@ export class Sender {
   }
 
   /** The home and the clock of `replica`, if it says before `deadline` that it is ready. */
-  async askReady(replica: Replica, deadline: number): Promise<Hints | "degraded" | "unresponsive"> {
+  async askReady(
+    replica: Replica,
+    path: string,
+    deadline: number,
+  ): Promise<Hints | "degraded" | "unresponsive"> {
     const connectTimeoutMs = deadline - performance.now();
     const request = {
-      url: `${replica.url}/readyz`,
+      url: `${replica.url}${path}`,
       headers: {},
       body: undefined,
       connectTimeoutMs,

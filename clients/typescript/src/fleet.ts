@@ -19,6 +19,8 @@ const DEFAULT_RETRY_FOR_MS = 15_000;
 const READY_CHECK_TIMEOUT_MS = 1000;
 /** How often a silent replica is asked again, while answers are stale. */
 const RECOVERY_POLL_MS = 250;
+/** A replica that returns can give fresh answers before it takes writes. */
+const READY_FOR_READS = "/readyz?for=reads";
 /** With less time, an attempt would probably time out, and so make a refused write unknown. */
 const MIN_RETRY_TIME_MS = 1000;
 /** Timers fire late, so a call's deadline is this much before the end of `retryForMs`. */
@@ -138,7 +140,8 @@ export class Fleet {
   async #awaitRecovery(replica: Replica): Promise<void> {
     const until = replica.takeWait() ?? 0;
     while (!this.#isClosed && performance.now() < until) {
-      if ((await this.#askReady(replica, until - performance.now(), Infinity)) === "working") {
+      const leftMs = until - performance.now();
+      if ((await this.#askReady(replica, leftMs, Infinity, READY_FOR_READS)) === "working") {
         replica.setHealth("working");
         return;
       }
@@ -248,6 +251,7 @@ export class Fleet {
     if (!call.isSlow) replica.noteLatency(performance.now() - began);
     if (result.envelope.session !== undefined && !call.isBatch) {
       replica.setHealth(result.envelope.stale ? "degraded" : "working");
+      replica.owesAnswer = false;
     }
     return result;
   }
@@ -347,10 +351,15 @@ export class Fleet {
   }
 
   /** Asks a replica whether it is ready. If so, it also tells its home and clock. */
-  async #askReady(replica: Replica, timeoutMs: number, deadline: number): Promise<Health> {
+  async #askReady(
+    replica: Replica,
+    timeoutMs: number,
+    deadline: number,
+    path = "/readyz",
+  ): Promise<Health> {
     const now = performance.now();
     const end = now + Math.min(timeoutMs, (deadline - now) / 2);
-    const hints = await this.#sender.askReady(replica, end);
+    const hints = await this.#sender.askReady(replica, path, end);
     if (typeof hints === "string") return hints;
     this.#keys.learn(replica.home, hints);
     return "working";

@@ -233,9 +233,11 @@ impl Fleet {
 
     /// Records whether an answer of `replica` was `stale`.
     pub fn record_freshness(&self, replica: usize, stale: bool) {
-        match stale {
-            true => self.demote(replica, Condition::Degraded),
-            false => self.retries.health.set(replica, Condition::Healthy),
+        if stale {
+            self.demote(replica, Condition::Degraded);
+            self.retries.health.record_stale_answer(replica);
+        } else {
+            self.retries.health.set(replica, Condition::Healthy);
         }
     }
 
@@ -269,8 +271,9 @@ impl Fleet {
     /// Waits in the background for the silent replicas, which a stale read has left out.
     pub fn await_silent_replicas(&self) {
         for (replica, until) in self.retries.health.take_silent() {
-            let (http, url) = (self.connections.exclusive.clone(), self.replicas[replica].clone());
-            let retries = self.retries.clone();
+            // A replica that returns can give fresh answers before it takes writes.
+            let url = format!("{}/readyz?for=reads", self.replicas[replica]);
+            let (http, retries) = (self.connections.exclusive.clone(), self.retries.clone());
             tokio::spawn(time::timeout_at(until, async move {
                 while !ask_ready(&http, &url, until - Instant::now()).await {
                     time::sleep(RECOVERY_POLL).await;
@@ -281,7 +284,8 @@ impl Fleet {
     }
 
     fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
-        ask_ready(&self.connections.exclusive, &self.replicas[replica], READY_CHECK_TIMEOUT)
+        let url = format!("{}/readyz", self.replicas[replica]);
+        ask_ready(&self.connections.exclusive, &url, READY_CHECK_TIMEOUT)
     }
 }
 
@@ -290,7 +294,7 @@ fn ask_ready(
     url: &str,
     limit: Duration,
 ) -> impl Future<Output = bool> + use<> {
-    let answer = http.get(format!("{url}/readyz")).timeout(limit).send();
+    let answer = http.get(url).timeout(limit).send();
     async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
 }
 

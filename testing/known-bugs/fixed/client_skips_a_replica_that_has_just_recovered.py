@@ -22,9 +22,10 @@ premise(until(lambda: near.api("GET", "/readyz")[0] == 503, 30), "and has notice
 db = Client([near.url, far.url])
 far.process.send_signal(signal.SIGSTOP)
 premise(db.get(ROW).stale, "only the near replica answers")
+# After a pause of seconds, a replica is fresh before it is ready for writes.
+time.sleep(2.5)
 far.process.send_signal(signal.SIGCONT)
 premise(until(lambda: far.api("GET", PATH)[1].get("stale") is False, 10), "the far one is fresh")
-# The client asks a replica that is not ready yet four times a second.
-time.sleep(5 if CONTROL else 0.6)
+time.sleep(5 if CONTROL else 0)
 stale = db.get(ROW).stale
 verdict(stale, f"the answer has stale={stale}")

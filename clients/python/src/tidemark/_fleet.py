@@ -59,6 +59,8 @@ READY_CHECK_TIMEOUT = 1.0
 PROBE_TIMEOUT = 0.25
 # How often a silent replica is asked again, while answers are stale.
 RECOVERY_POLL = 0.25
+# A replica that returns can give fresh answers before it takes writes.
+READY_FOR_READS = "/readyz?for=reads"
 # A further attempt needs this much time. With less, it would probably time out, and so turn a
 # refused write into an unknown one.
 MIN_RETRY_TIME = 1.0
@@ -314,6 +316,7 @@ class Fleet:
         """Notes what `result` shows of its replica."""
         if isinstance(result, Answer) and result.stale:
             self._avoid(index, Condition.DEGRADED)
+            self._health.note_stale_answer(index)
         elif isinstance(result, Answer | Saved):
             self._health.set(index, Condition.WORKING)
 
@@ -343,7 +346,7 @@ class Fleet:
     def _await_recovery(self, index: int, until: float) -> Plan[None]:
         """Waits for a silent replica, which a stale read has left out."""
         while (left := until - time.monotonic()) > 0:
-            if (yield from self._is_ready(index, left, math.inf)):
+            if (yield from self._is_ready(index, left, math.inf, READY_FOR_READS)):
                 self._health.set(index, Condition.WORKING)
                 return
             yield RECOVERY_POLL
@@ -389,15 +392,19 @@ class Fleet:
                 return None
         return None if isinstance(reply, Response) and reply.is_success else reply
 
-    def _is_ready(self, index: int, timeout: float, deadline: float) -> Plan[bool]:
-        reply = yield from self._ask_ready(index, timeout, deadline)
+    def _is_ready(
+        self, index: int, timeout: float, deadline: float, path: str = "/readyz"
+    ) -> Plan[bool]:
+        reply = yield from self._ask_ready(index, timeout, deadline, path)
         return isinstance(reply, Response) and reply.is_success
 
-    def _ask_ready(self, index: int, timeout: float, deadline: float) -> Plan[Reply | None]:
+    def _ask_ready(
+        self, index: int, timeout: float, deadline: float, path: str = "/readyz"
+    ) -> Plan[Reply | None]:
         """Asks a replica whether it is ready. If so, it also tells its home and clock."""
         origin, now = self.origins[index], time.monotonic()
         end = now + min(timeout, (deadline - now) / 2)
-        reply = yield Request(origin, origin.encode("/readyz", {}, None), end, end, end)
+        reply = yield Request(origin, origin.encode(path, {}, None), end, end, end)
         if not (isinstance(reply, Response) and reply.is_success):
             self._has_met_unready |= isinstance(reply, Response) and reply.status in UNREADY
             return reply
