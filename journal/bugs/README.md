@@ -153,6 +153,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [handover_waits_out_long_gaps](handover_waits_out_long_gaps.md) | A handover just after throttling stopped the tides for 1.5 s |
 | [hangup_kills_replica](hangup_kills_replica.md) | SIGHUP killed a server |
 | [healed_copy_replaces_a_seal](healed_copy_replaces_a_seal.md) | A damaged copy became readable again before the winner of its slot had replaced it |
+| [heartbeat_of_the_dead_looks_newer](heartbeat_of_the_dead_looks_newer.md) | A dead gatherer's last heartbeat looked newer than it was |
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
 | [hole_search_floods_throttled_store](hole_search_floods_throttled_store.md) | The search for holes flooded a throttled store |
 | [httpx_loses_answer_at_shutdown](httpx_loses_answer_at_shutdown.md) | `httpx` over HTTP/2 lost an answer at a graceful shutdown |
@@ -251,7 +252,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_places_404_keeps_answers_fresh](one_places_404_keeps_answers_fresh.md) | One place's 404 kept a quorum's answers fresh |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
-| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delays later takeovers (open) |
+| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delayed later takeovers |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [one_token_keeps_the_turn_for_huge_answers](one_token_keeps_the_turn_for_huge_answers.md) | One token could keep the turn for huge answers |

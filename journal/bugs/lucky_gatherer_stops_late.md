@@ -11,3 +11,12 @@
 **The cost.** If no standby can accept, the offers delay the tides by a second each.
 
 **Found by** the simulator's scenarios.
+
+## It could still stay for 15 s
+
+The same test failed 7 of 1,000 seeds. The gatherer gives the replicas 4 s to report 503s too, and began to count anew after 2 s without one.
+An idle gatherer stores one tide a second, so one lucky PUT did that. The pause after an offer could do it too, before any replica had accepted.
+
+**The fix.** Such a gap only stops the count, unless it lasts 2.5 s longer (`OFFER_AFTER`). The offers also go on for that long. Now 1,000 seeds pass.
+
+**The cost.** If no standby accepts, there are up to three more offers after the 503s have ended.

@@ -74,6 +74,7 @@ impl Compactor {
         let places: Places = places.into();
         // A merge that one 503 ended would have to read all its input again.
         let places = places.map_clients(|it| it.sharing_database_with(&gather_bucket).persistent());
+        gather_bucket.share_link_with(places.home());
         let (status, tide_buffer) =
             (StatusTracker::new(name.clone(), &manifest), TideBuffer::new(&manifest.header));
         let env = gather_bucket.env().clone();

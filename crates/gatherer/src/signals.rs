@@ -224,7 +224,11 @@ impl<'a> SignalReader<'a> {
     /// Reads the signals until the deadline is so near that it is time to prepare.
     pub async fn wait_to_prepare(&mut self) {
         self.poll().await;
-        while Instant::now() + self.poll_interval + self.bucket.round_trip() < self.deadline() {
+        loop {
+            let next_poll = self.poll_interval + self.bucket.round_trip();
+            if Instant::now() + next_poll.max(self.liveness.preparation_time()) >= self.deadline() {
+                return;
+            }
             sleep(self.poll_interval).await;
             self.poll().await;
         }

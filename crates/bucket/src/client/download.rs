@@ -4,9 +4,9 @@
 //! request helps only in the first case. So none is sent for a body that has its share of a busy
 //! link, and after a short race only the request that will finish first goes on.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -63,31 +63,77 @@ pub(super) struct Downloads {
     received: AtomicU64,
     running: AtomicUsize,
     pub shared: SharedBodies,
-    /// When a long download last showed that the link is slow, unless a quick one has followed.
-    slow_at: Mutex<Option<Instant>>,
+    speed: Arc<Mutex<LinkSpeed>>,
+    /// What another client on the same link has measured.
+    others_speed: OnceLock<Arc<Mutex<LinkSpeed>>>,
+}
+
+/// What the latest large download has shown, and when.
+#[derive(Clone, Copy, Default)]
+enum LinkSpeed {
+    #[default]
+    Unknown,
+    Slow(Instant),
+    Quick(Instant),
 }
 
 impl Downloads {
     pub fn is_link_slow(&self) -> bool {
-        self.slow_at.lock().is_some_and(|at| at.elapsed() < SLOW_LINK_TTL)
+        let LinkSpeed::Slow(at) = *self.speed.lock() else { return false };
+        let others = self.others_speed.get().map(|it| *it.lock());
+        at.elapsed() < SLOW_LINK_TTL
+            && !matches!(others, Some(LinkSpeed::Quick(later)) if later > at)
     }
 
-    /// Notes that a body has `own` bytes after this `time`, in which all bodies have got a `total`.
-    fn note_speed(
-        &self,
-        own: usize,
-        total: u64,
-        time: Duration,
-        slow_start: impl Fn() -> Duration,
-    ) {
+    /// Notes that a body has `own` bytes, with what the `meter` has measured since it began.
+    fn note_speed(&self, own: usize, meter: &LinkMeter, slow_start: impl Fn() -> Duration) {
         if own < MIN_MEASURED_BYTES {
             return;
         }
-        if total as f64 >= BUSY_LINK as f64 * time.div_duration_f64(PERIOD) {
-            *self.slow_at.lock() = None;
-        } else if time > PERIOD + slow_start() {
-            *self.slow_at.lock() = Some(Instant::now());
+        if meter.total.is_quick() {
+            *self.speed.lock() = LinkSpeed::Quick(Instant::now());
+        } else if meter.total.time > PERIOD + slow_start() && !meter.has_only_stalled() {
+            *self.speed.lock() = LinkSpeed::Slow(Instant::now());
         }
+    }
+}
+
+/// The bytes that the link has carried in some time.
+#[derive(Clone, Copy, Default)]
+struct Traffic {
+    time: Duration,
+    bytes: u64,
+}
+
+impl Traffic {
+    fn is_quick(self) -> bool {
+        self.bytes as f64 >= BUSY_LINK as f64 * self.time.div_duration_f64(PERIOD)
+    }
+
+    fn without(self, part: Self) -> Self {
+        Self { time: self.time - part.time, bytes: self.bytes - part.bytes }
+    }
+}
+
+/// Measures all bodies together while one of them comes in.
+#[derive(Default)]
+struct LinkMeter {
+    total: Traffic,
+    /// The longest wait for a piece of that body.
+    longest_wait: Traffic,
+}
+
+impl LinkMeter {
+    fn on_piece(&mut self, total: Traffic) {
+        let wait = total.without(std::mem::replace(&mut self.total, total));
+        if wait.time > self.longest_wait.time {
+            self.longest_wait = wait;
+        }
+    }
+
+    /// Whether the link was quick except for one wait. A slow link is slow throughout.
+    fn has_only_stalled(&self) -> bool {
+        self.total.without(self.longest_wait).is_quick()
     }
 }
 
@@ -146,6 +192,12 @@ impl Bucket {
     /// Whether downloads have lately shown that the link carries under 500 kB a second.
     pub fn is_link_slow(&self) -> bool {
         self.shared.sender.downloads.is_link_slow()
+    }
+
+    /// Lets a quick download of `other` show that this client's link is no longer slow.
+    pub fn share_link_with(&self, other: &Self) {
+        let speed = other.shared.sender.downloads.speed.clone();
+        self.shared.sender.downloads.others_speed.get_or_init(|| speed);
     }
 
     /// Receives the body of `answer`, or of the answer that `ask_again` gets if that is quicker.
@@ -216,13 +268,14 @@ impl Bucket {
         let value = if let GetResultPayload::Stream(mut chunks) = answer.payload {
             // Copied, since a slice of the connection's buffer would keep all of that buffer alive.
             let (mut body, began) = (BytesMut::with_capacity(expected), Instant::now());
-            let before = progress.all.received.load(Relaxed);
+            let (before, mut meter) = (progress.all.received.load(Relaxed), LinkMeter::default());
             let slow_start = || SLOW_START_ROUND_TRIPS * self.min_rtt();
             while let Some(chunk) = self.shared.sender.with_timeout(0, chunks.try_next()).await?? {
                 progress.add(chunk.len());
                 body.extend_from_slice(&chunk);
-                let total = progress.all.received.load(Relaxed) - before;
-                progress.all.note_speed(body.len(), total, began.elapsed(), slow_start);
+                let bytes = progress.all.received.load(Relaxed) - before;
+                meter.on_piece(Traffic { time: began.elapsed(), bytes });
+                progress.all.note_speed(body.len(), &meter, slow_start);
                 if began.elapsed() > SLOW_READ / 4 {
                     self.shared.sender.monitor().long_download_at = Some(Instant::now());
                 }
@@ -269,6 +322,24 @@ mod tests {
         let fetched = bucket.download(RequestClass::TideRead, first, ask).await.unwrap();
         assert!(fetched.found().unwrap().value == object);
         (began.elapsed().as_secs(), requests.load(Relaxed))
+    }
+
+    /// A client that has received 20 pieces of 10 kB, and waited `wait_ms(n)` for piece `n`.
+    fn after_body(wait_ms: fn(u64) -> u64) -> Downloads {
+        let (downloads, mut meter) = (Downloads::default(), LinkMeter::default());
+        for piece in 1..=20 {
+            let time = meter.total.time + Duration::from_millis(wait_ms(piece));
+            meter.on_piece(Traffic { time, bytes: 10_000 * piece });
+            downloads.note_speed(meter.total.bytes as usize, &meter, || Duration::ZERO);
+        }
+        downloads
+    }
+
+    #[test]
+    fn one_stall_does_not_make_a_link_slow() {
+        assert!(!after_body(|piece| if piece == 20 { 1_500 } else { 1 }).is_link_slow());
+        assert!(!after_body(|piece| if piece == 2 { 1_500 } else { 1 }).is_link_slow());
+        assert!(after_body(|piece| if piece == 2 { 1_500 } else { 100 }).is_link_slow());
     }
 
     #[tokio::test(start_paused = true)]

@@ -145,7 +145,7 @@ pub(crate) struct Fitness {
     served_since: Instant,
     /// When most replicas last reported that the store throttles them.
     throttled_at: Option<Instant>,
-    /// Present while this process's writes are throttled.
+    /// Present while this process's writes are throttled, and for [`OFFER_AFTER`] longer.
     own_throttling: Option<OwnThrottling>,
     /// The time before this does not count against the gatherer's reads.
     excused_until: Instant,
@@ -166,6 +166,10 @@ pub(crate) struct Fitness {
 /// A time in which the store has kept answering some of a gatherer's writes with 503.
 struct OwnThrottling {
     noted_at: Instant,
+    /// When a 503 was last recent.
+    last_seen: Instant,
+    /// When many writes were last throttled, and the replicas' were known not to be.
+    alone_at: Option<Instant>,
     /// For how much of that time segments have been coming in. A quiet fleet leaves gaps.
     others_served_for: Duration,
     has_held_up_tide: bool,
@@ -284,10 +288,14 @@ impl Fitness {
             (self.throttled_at, self.own_throttling) = (Some(self.now), None);
         }
         if !seen.are_writes_throttled {
-            return self.own_throttling = None;
+            // An idle gatherer writes so rarely that one lucky tide leaves a gap between its 503s.
+            self.own_throttling.take_if(|own| self.now - own.last_seen > OFFER_AFTER);
+            return self.own_throttling.iter_mut().for_each(|own| own.noted_at = self.now);
         }
         let own = self.own_throttling.get_or_insert(OwnThrottling {
             noted_at: self.now,
+            last_seen: self.now,
+            alone_at: None,
             others_served_for: Duration::ZERO,
             has_held_up_tide: false,
         });
@@ -297,6 +305,10 @@ impl Fitness {
             self.now - seen.last_stored < HEARTBEAT_TIDE_INTERVAL && !seen.are_reads_limited;
         if seen.has_reports || is_quiet {
             own.others_served_for += self.now - since;
+        }
+        own.last_seen = self.now;
+        if seen.are_many_writes_throttled && own.others_served_for >= REPORT_DELAY {
+            own.alone_at = Some(self.now);
         }
     }
 
@@ -373,7 +385,10 @@ impl Fitness {
         let is_blind = self.read_silence(seen) > READ_SILENCE
             && self.now - seen.last_stored < READ_SILENCE * 3 / 4;
         // Its tides get through by luck. Once that ends it must stop, which costs more than an offer.
-        let is_throttled_alone = seen.are_many_writes_throttled && !self.may_be_shared();
+        // A replica needs two offers in a row, so a lucky tide must not interrupt them.
+        let alone_at = self.own_throttling.as_ref().and_then(|own| own.alone_at);
+        let is_throttled_alone =
+            alone_at.is_some_and(|at| self.now - at < OFFER_AFTER) && !self.may_be_shared();
         let is_unfit = is_blind
             || is_throttled_alone
             || self.late.is_some_and(|(first, latest)| latest - first >= OFFER_AFTER);

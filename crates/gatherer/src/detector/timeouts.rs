@@ -221,6 +221,15 @@ impl Standing {
     }
 }
 
+impl Silence {
+    /// The time from which heartbeats count. The first probe of the next slot comes a gap later.
+    fn last_stored(&self) -> Instant {
+        // A replica also reads those of its rivals, which count from the start of the silence.
+        let received_at = self.at.received_at.filter(|_| self.standing.rank() == Role::Compactor);
+        received_at.map_or(self.since, |at| at.min(self.since))
+    }
+}
+
 impl<'a> Liveness<'a> {
     pub fn new(silence: &'a Silence) -> Self {
         let (alive_at, false_takeovers) = (silence.since, FalseTakeovers::default());
@@ -231,7 +240,10 @@ impl<'a> Liveness<'a> {
     pub fn on_heartbeat(&mut self, silent_ms: u32, now: Instant) {
         self.alive_at = match self.last_heartbeat.replace(silent_ms) {
             // The first heartbeat read may be the last of a gatherer that died long ago.
-            None => now.min(self.alive_at + Duration::from_millis(silent_ms.into())),
+            None => {
+                let sent_at = self.silence.last_stored() + Duration::from_millis(silent_ms.into());
+                now.min(sent_at.max(self.alive_at))
+            }
             Some(last) if last != silent_ms => now,
             Some(_) => self.alive_at,
         };
@@ -240,6 +252,11 @@ impl<'a> Liveness<'a> {
     /// When to take over, according to the signs so far.
     pub fn deadline(&self) -> Instant {
         self.alive_at + self.timeout()
+    }
+
+    /// How long before the deadline to prepare. A live gatherer's next heartbeat is overdue by then.
+    pub fn preparation_time(&self) -> Duration {
+        PREPARATION_TIME.min(self.timeout() / 3)
     }
 
     /// How long the gatherer may go without a sign of life.
@@ -343,6 +360,21 @@ pub(super) mod tests {
         let (standing, at) = in_quorum(role, stays_out, logs);
         let silence = Silence { at, since: Instant::now(), standing, has_asked: false };
         Liveness::new(&silence).timeout().as_secs()
+    }
+
+    #[test]
+    fn a_late_first_probe_does_not_make_a_dead_gatherers_heartbeat_look_newer() {
+        let ((standing, at), second) =
+            (in_quorum(Role::Compactor, false, 3), Duration::from_secs(1));
+        let received = Instant::now();
+        let at = Progress { received_at: Some(received), ..at };
+        let silence = Silence { at, since: received + second, standing, has_asked: false };
+        let alive_for = |silent_ms| {
+            let mut liveness = Liveness::new(&silence);
+            liveness.on_heartbeat(silent_ms, received + 4 * second);
+            (liveness.alive_at - received).as_millis()
+        };
+        assert_eq!([500, 2_000, 5_000].map(alive_for), [1_000, 2_000, 4_000]);
     }
 
     #[test]

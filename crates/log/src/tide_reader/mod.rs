@@ -258,6 +258,7 @@ impl TideReader {
             offer,
             distance,
             link_delay,
+            received_at: Some(Instant::now()),
             ..Progress::after(header.clone(), send_timing)
         });
         self.cursor.tail.set_max_window(self.max_window(&tide));
@@ -284,7 +285,7 @@ impl TideReader {
         self.progress.send_modify(|progress| {
             (progress.silence, progress.sealed_term) = (None, Some(progress.term));
             (progress.term, progress.send_timing.steady) = (term, false);
-            (progress.offer, progress.seal_begun_at) = (None, begun_at);
+            (progress.offer, progress.received_at, progress.seal_begun_at) = (None, None, begun_at);
         });
     }
 

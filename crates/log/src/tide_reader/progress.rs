@@ -29,6 +29,8 @@ pub struct Progress {
     pub term: Nonce,
     /// The send timing of the last tide. It is not steady once that tide's term is sealed.
     pub send_timing: SendTiming,
+    /// When the reader got the last tide, until its term is sealed.
+    pub received_at: Option<Instant>,
     /// The latest time at which the last tide is known to have been the newest.
     pub current_at: Option<Instant>,
     /// Present if the reader has pulled without a break since before the last tide was cut, so that
@@ -56,6 +58,7 @@ impl Progress {
             term: header.term,
             header,
             send_timing,
+            received_at: None,
             current_at: None,
             watched_until: None,
             silence: None,

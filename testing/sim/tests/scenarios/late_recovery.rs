@@ -144,7 +144,6 @@ fn a_far_replica_takes_writes_in_time_after_throttling_although_snapshots_are_ve
 }
 
 #[test]
-#[should_panic(expected = "a strong read fails: Timeout")]
 fn strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s() {
     strong_reads_ten_seconds_after(throttling(RequestKind::Put, "tides/", 0.8));
 }

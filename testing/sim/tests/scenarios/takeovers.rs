@@ -84,6 +84,37 @@ fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
     });
 }
 
+#[test]
+fn gatherers_whose_downloads_alone_are_slow_do_not_replace_each_other() {
+    run_large_with_seeds(0..6, 3, async |world| {
+        world.nodes().for_each(|node| node.set_download_bandwidth(200_000));
+        let terms = world.tally().terms;
+        for _ in 0..4 {
+            save(world, &world.replicas[0], 1_000_000).await;
+            world.catches_up_within(secs(40)).await?;
+            sleep(secs(15)).await;
+        }
+        assert!(world.tally().terms == terms, "{} needless takeovers", world.tally().terms - terms);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_gatherer_whose_link_was_slow_for_a_while_is_replaced_as_fast_as_any() {
+    run_large_with_seeds(0..6, 2, async |world| {
+        let _clients = Workload::default().start(world);
+        let (victim, terms) = (gatherer(world), world.tally().terms);
+        victim.set_download_bandwidth(300_000);
+        save(world, &world.replicas[1], 1_000_000).await;
+        sleep(secs(8)).await;
+        victim.set_bandwidth(None);
+        sleep(secs(20)).await;
+        assert_eq!(world.tally().terms, terms);
+        victim.kill();
+        expect(world, secs(2), "the term is sealed", || world.tally().terms > terms).await
+    });
+}
+
 /// The write crosses a link five times in turn: in its segment and the next, in a tide and its copy,
 /// and on the way to a reader. Compaction shares the gatherer's link.
 fn write_shows_on_slow_links(size: usize, rate: u64) {
@@ -169,7 +200,6 @@ fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in
 }
 
 #[test]
-#[should_panic(expected = "the term is sealed")]
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
     // Each write is downloaded twice: in its segment, and in the next.
     gatherers_die_during_a_long_upload(0..48, 3_000);
@@ -177,7 +207,6 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 
 /// The downloads take so long that no other read may be answered for seconds.
 #[test]
-#[should_panic(expected = "the term is sealed")]
 fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
     gatherers_die_during_a_long_upload(0..48, 1_500);
 }

@@ -66,6 +66,19 @@ fn a_gatherers_503s_count_against_it_although_a_quiet_fleet_reports_with_gaps() 
 }
 
 #[test]
+fn a_lucky_tide_does_not_excuse_a_gatherers_503s_but_rare_bursts_cause_no_offer() {
+    let with_bursts_every = |seconds| {
+        first_action(|began, now| {
+            let are_writes_throttled = (now - began).as_secs() % seconds < 2;
+            let are_many_writes_throttled = are_writes_throttled;
+            Measurements { are_writes_throttled, are_many_writes_throttled, ..healthy(now) }
+        })
+    };
+    assert!(matches!(with_bursts_every(3), Some((6100, Verdict::Offer(_)))));
+    assert!(with_bursts_every(5).is_none());
+}
+
+#[test]
 fn a_slow_tide_causes_an_offer_unless_its_size_or_an_outage_explains_it() {
     for (is_small, are_reads_answered) in [(true, true), (false, true), (true, false)] {
         let action = first_action(|began, now| {

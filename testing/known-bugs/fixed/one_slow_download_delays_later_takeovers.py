@@ -1,10 +1,10 @@
 """A compactor takes over from a dead gatherer in one to two seconds (L3).
 
 The gatherer's downloads of one write stall for 1.5 s. All is healthy again for 10 s, and then the
-gatherer is killed. Its standby waits 2 s longer than usual.
+gatherer is killed. Its standby waited 2 s longer than usual.
 
-`Downloads::note_speed` calls the link slow after that one body, for two minutes unless another
-download of 128 KiB is quick. Every tide then announces `link_delay_ms`.
+`Downloads::note_speed` called the link slow after that one body, for two minutes unless another
+download of 128 KiB was quick. Every tide then announced `link_delay_ms`.
 
 CONTROL=1 lets nothing stall."""
 
