@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from _quorum import Quorum, say
-from rig import Proc, op, premise, until, verdict
+from rig import Node, op, premise, until, verdict
 
 Choice = Callable[[str, str], bool]
 """Whether to delete a key, given that of the place's last continuity mark."""
@@ -42,7 +42,7 @@ def lose_around_an_outage(before: Choice, during: Choice) -> None:
     judge_outage(q, reader, compactor, writer)
 
 
-def judge_outage(q: Quorum, reader: Proc, *killed: Proc) -> None:
+def judge_outage(q: Quorum, reader: Node, *killed: Node) -> None:
     """Judges whether strong reads show one increment of `k`, until and after US-East returns."""
 
     def strong() -> list[int]:
