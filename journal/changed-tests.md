@@ -1443,9 +1443,13 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
 | `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
+| `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | Stricter than with the wait: the former client fails 12 runs of 12. It leaves out [a race after a shorter pause](bugs/client_skips_a_replica_that_has_just_recovered.md). |
+| `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | Stricter. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |
 | `a_replica_that_starts_while_the_tides_stall…`, again | [Its 40 seeds must pass again](bugs/new_replica_is_stale_after_a_stall.md). A new expected failure searches later seeds. | Restored. |
 | `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It is an expected failure. | **Not traced,** and it now checks nothing. No second reader. |
 | Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They are expected failures. | **Not traced,** and they now check nothing. No second reader. |
+| `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It was an expected failure for a while. | As before: [the bug is fixed](bugs/lucky_gatherer_stops_late.md#it-could-still-stay-for-15-s), and every seed must pass. |
+| Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They were expected failures for a while. | As before: [the bug is fixed](bugs/heartbeat_of_the_dead_looks_newer.md), and every seed must pass. |
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
