@@ -1438,7 +1438,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `strong_reads_on_a_throttled_store_search_busy_logs_less` | It allows 35 listings again, and replaces the expected failure. | Stricter. |
 | The expected failures of a restart, dead compactors and a return on a throttled store | They search 1,000 seeds for a late one, and not 200, since those are now rare. New tests allow three late seeds of 60. | Stricter. |
 | The two rows on stores that queue, above | Their fix [was mostly undone](bugs/queueing_store_gets_writes_refused.md), and those tests are as they were. | As before. |
-| `gatherers_die_during_a_long_upload`, again | It also waits 12 s between rounds, after a seed failed while a merge shared the link. | Narrower. |
+| `gatherers_die_during_a_long_upload`, again | For a while it also waited 12 s between rounds, after a seed failed while a merge shared the link. | As before: the wait is gone. |
 | `replicas_whose_start_makes_the_store_throttle…` | Its first late seed is now 1,731, after 11 minutes. It runs 100 seeds, which must pass. | The bug has no expected failure now. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |

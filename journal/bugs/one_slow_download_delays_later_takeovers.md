@@ -9,8 +9,11 @@ And it never learnt of compaction's quick downloads, which have a client of thei
 
 **Fix** (`bucket/src/client/download.rs`). A link is slow only if it is so without the longest wait for a piece of the body. A later quick download of compaction also ends the announcement.
 
-**Tests.** `fixed/one_slow_download_delays_later_takeovers.py`, and `a_gatherer_whose_link_was_slow_for_a_while…`, which failed 5 of 24 seeds with only the first half of the fix.
+**Tests.** `fixed/one_slow_download_delays_later_takeovers.py`, and `a_gatherer_whose_link_was_slow_for_a_while…`, which failed 3 of 24 seeds with only the first half of the fix.
 
-**What failed.** Letting a quick upload end the announcement left the same 5 seeds. A gatherer downloads its own tide after it has stored it.
+**What failed.** Letting a quick upload end the announcement left the same seeds. A gatherer downloads its own tide after it has stored it.
 
-**Cost.** None was measured. A link that was slow throughout its last large download still counts as slow for two minutes, since nothing shows otherwise.
+**Cost.** None was measured.
+
+**Still open.** A link that was slow throughout its last large download counts as slow for two minutes, since nothing shows otherwise.
+That is most likely if another process compacts. `…although_another_compacts` is an expected failure.

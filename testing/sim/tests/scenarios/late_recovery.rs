@@ -148,6 +148,13 @@ fn strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s() {
     strong_reads_ten_seconds_after(throttling(RequestKind::Put, "tides/", 0.8));
 }
 
+/// Still open. From the random run `partial` 5109000395.
+#[test]
+#[should_panic(expected = "a strong read fails: Timeout")]
+fn strong_reads_are_in_time_while_half_of_a_gatherers_reads_get_503s() {
+    strong_reads_ten_seconds_after(throttling(RequestKind::Get, "logs/", 0.5));
+}
+
 /// No request times out, and the tides never stop for long.
 #[test]
 fn strong_reads_are_in_time_ten_seconds_after_a_gatherers_puts_became_slow() {

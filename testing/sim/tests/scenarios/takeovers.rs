@@ -101,9 +101,24 @@ fn gatherers_whose_downloads_alone_are_slow_do_not_replace_each_other() {
 
 #[test]
 fn a_gatherer_whose_link_was_slow_for_a_while_is_replaced_as_fast_as_any() {
-    run_large_with_seeds(0..6, 2, async |world| {
+    gatherer_dies_after_its_link_was_slow(true);
+}
+
+/// Still open. No large download shows that its link is quick again.
+#[test]
+#[should_panic(expected = "the term is sealed")]
+fn a_gatherer_whose_link_was_slow_is_replaced_as_fast_although_another_compacts() {
+    gatherer_dies_after_its_link_was_slow(false);
+}
+
+fn gatherer_dies_after_its_link_was_slow(is_compacting: bool) {
+    // Only in few runs do the two roles go to different compactors.
+    run_large_with_seeds(if is_compacting { 0..24 } else { 0..100 }, 2, async |world| {
         let _clients = Workload::default().start(world);
         let (victim, terms) = (gatherer(world), world.tally().terms);
+        if (world.manifest().compactor == victim.name()) != is_compacting {
+            return Ok(());
+        }
         victim.set_download_bandwidth(300_000);
         save(world, &world.replicas[1], 1_000_000).await;
         sleep(secs(8)).await;
@@ -235,8 +250,6 @@ fn gatherers_die_during_a_long_upload(seeds: Range<u64>, download: u64) {
             let stored = world.newest_tide().tide;
             let is_folded = || world.manifest().header.tide >= stored;
             expect(world, secs(60), "the large tide is folded", is_folded).await?;
-            // The merge that follows would share the link.
-            sleep(secs(12)).await;
         }
         Ok(())
     });
