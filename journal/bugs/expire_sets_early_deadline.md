@@ -23,6 +23,6 @@
 An independent test of that fix had only an idle replica right, and all else 14 s behind. Deadlines were up to 10 s early, since a reading was taken for the present time. A paused replica's can be 80 s old.
 
 A replica now adds the time that has surely passed (`state/other_clocks.rs`). Its own clocks count an outage, and the uptime counts the time before it got the reading. The sum is a lower bound, so with right clocks it changes nothing.
-If it is after the replica's own time, 3 s are added for rounding and travel. An upper bound for every reading would have made all deadlines late. So a lead of under about 2 s can still go unnoticed.
+If it is after the replica's own time, 3 s are added for rounding and travel. An upper bound for every reading would have made all deadlines late. So a lead of under about 2 s can still go unnoticed. `engine/expire_is_early_by_a_small_lead.py` shows that with 0.5 s. A lead of 1.5 s went unnoticed in 6 of 22 runs.
 
 The tests are that file's, and the script `expire_is_early_by_the_age_of_a_reading`. Each replica now decodes one header's owners a second.

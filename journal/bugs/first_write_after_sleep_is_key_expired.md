@@ -8,6 +8,6 @@
 
 **Test.** `test_a_key_has_the_replicas_time_after_the_wall_clock_has_jumped`. It replaces the finder's script, which also took the sleep off the wall clock. With the wall clock left right, that script passes.
 
-**Cost.** One `/readyz` after each sleep. A pause that stops both clocks cannot be seen, and is in the README's known issues: the answer does not show whether a proxy had stored the write before that pause.
+**Cost.** One `/readyz` after each sleep. A pause that stops both clocks cannot be seen, and is in the README's known issues: the answer does not show whether a proxy had stored the write before that pause. `clients/stopped_clocks_behind_a_proxy_fail_the_write.py` shows the failure.
 
 **Found by** an independent test of the clients.

@@ -10,4 +10,4 @@
 
 **Test.** `an_outage_after_a_wrong_clock_is_no_jump`.
 
-**Left.** If the outage is longer than the wrong clock's lead, rows expire late by that lead, for a day. The headers are the same as if the store's clock had followed the jump.
+**Left.** If the outage is longer than the wrong clock's lead, rows expire late by that lead, for a day. The headers are the same as if the store's clock had followed the jump. `deadlines/outage_after_a_wrong_clock_delays_expiry.py` shows the delay.

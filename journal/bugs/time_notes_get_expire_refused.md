@@ -8,4 +8,4 @@
 
 **Fix.** The replica reads only `Clocks::of_ended_logs`. No other code outside the gatherer's clock reads that map.
 
-**Test.** `fixed/slow_clock_elsewhere_gets_expire_refused.py`. The script of the second case could not show the fix, and is gone: the development store's `Date` stands still after its clock is set back, so that clock stayed wrong.
+**Test.** `fixed/slow_clock_elsewhere_gets_expire_refused.py`. The script of the second case could not show the fix, and is gone: the development store's `Date` stands still after its clock is set back, so that clock stayed wrong. `tools/development_stores_date_stands_still.py` shows that.

@@ -18,7 +18,7 @@ Rejected: never admitting one, since a restart of the compactors would then leav
 An emptied prefix in the same bucket as another place must be replaced, unless a running compactor has known it.
 
 **What is left.** A sweeper or `repair` whose wrong endpoint leads to a fourth store, with a writable bucket of that name, takes that for the emptied place. A prefix that already has this database's manifest
-counts: one that 9cd28e54 wrote to by this bug, or that a compactor without the variable filled as a mirror.
+counts: one that 9cd28e54 wrote to by this bug, or that a compactor without the variable filled as a mirror. `losses/wrong_endpoint_counts_a_fourth_store.py` shows the first case.
 
 No fix was built. An empty bucket in a fourth store gives the same answers as an emptied place, and a prefix with an old manifest the same as a place that was rolled back. Both must be filled with no operator.
 A random id for each filling, recorded in the other places, would stop two buckets from counting for one place at once. That changes the format of the marks, and two compactors with different variables would take turns.

@@ -84,3 +84,16 @@ class Clock:
     def set(self, offset):
         self.file.with_suffix(".new").write_text(f"{offset:+}")
         self.file.with_suffix(".new").rename(self.file)
+
+
+class ProcessClock(Clock):
+    """Leaves the store alone, and jumps at once. `with_timer` moves the monotonic clock too."""
+
+    def __init__(self, rig, with_timer=False):
+        self.file = rig.folder / "process-clock"
+        self.set(0)
+        self.env = clock_variables(
+            FAKETIME_TIMESTAMP_FILE=str(self.file),
+            FAKETIME_NO_CACHE="1",
+            FAKETIME_DONT_FAKE_MONOTONIC="0" if with_timer else "1",
+        )
