@@ -6,7 +6,7 @@
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList, Settings};
 use tidemark_bucket::{InitError, Nonce, ObjectKey};
-use tidemark_places::{Places, Quorum, Root};
+use tidemark_places::{Places, Root};
 
 use super::examine::{Candidate, check_separate, unfit};
 use crate::{Error, Result};
@@ -33,7 +33,10 @@ pub async fn create_quorum(
     let opened = wanted.iter().map(|it| Candidate::open(places, it, manifest.database));
     let candidates = try_join_all(Vec::from_iter(opened)).await?;
     if candidates.iter().all(|it| it.is_home) {
-        return Err(unfit(&wanted[0], InitError::Exists));
+        let was_interrupted = begin_continuity(places, &manifest).await?;
+        return was_interrupted
+            .then_some(manifest)
+            .ok_or_else(|| unfit(&wanted[0], InitError::Exists));
     }
     let separate = check_separate(&candidates).await;
     join_all(Vec::from_iter(candidates.iter().map(Candidate::delete_scratch))).await;
@@ -48,11 +51,13 @@ pub async fn create_quorum(
             return Err(unfit(place, InitError::Exists));
         }
     }
-    // Without marks, an emptied place would count until a compactor has reached all three (rule Q27).
-    let places = places.clone().in_quorum(&manifest, 0)?;
-    let quorum = places.quorum().expect("the manifest names one");
-    for _ in 0..Quorum::FIRST_CONTINUITY_ROUNDS {
-        quorum.keep_continuity().await?;
-    }
+    begin_continuity(places, &manifest).await?;
     Ok(manifest)
+}
+
+/// Without marks, an emptied place would count until a compactor has reached all three (rule Q27).
+/// Returns whether any were lacking.
+async fn begin_continuity(places: &Places, first: &Manifest) -> Result<bool> {
+    let places = places.clone().in_quorum(first, 0)?;
+    Ok(places.quorum().expect("the manifest names one").begin_continuity().await?)
 }

@@ -245,7 +245,8 @@ impl PlaceHealer {
 
 /// Keeps the marks that show whether a place has gone back, for ever (rules Q27 and Q28).
 pub(super) async fn keep_continuity(quorum: Quorum, healers: Vec<PlaceHealer>) {
-    for round in 1u64.. {
+    // The first round gives each place a counter, and only the second tells the others of it.
+    for round in 0u64.. {
         match quorum.keep_continuity().await {
             Ok(refilled) => {
                 let healers = healers.iter().filter(|it| refilled.contains(it.place.index()));
@@ -255,7 +256,7 @@ pub(super) async fn keep_continuity(quorum: Quorum, healers: Vec<PlaceHealer>) {
                 tracing::debug!(%error, "some place has missed a round of the continuity marks");
             }
         }
-        sleep(CONTINUITY_INTERVAL * u32::from(round >= Quorum::FIRST_CONTINUITY_ROUNDS)).await;
+        sleep(CONTINUITY_INTERVAL * u32::from(round > 0)).await;
     }
 }
 

@@ -134,6 +134,8 @@ impl Standby {
                         return Some(Takeover::without_waiting(self.moving_end()));
                     }
                     self.ask_for_handover(at.term, watch).await;
+                    // The gatherer is about to stop, and further checks would hold up this loop.
+                    next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 }
             }
         }

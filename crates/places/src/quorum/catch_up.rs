@@ -27,9 +27,6 @@ const LAST_CHANCE: Duration = Duration::from_secs(10);
 pub(super) const REFILL_DELAY: Duration = Duration::from_secs(2);
 
 impl Quorum {
-    /// The first round gives each place a counter, and only the second tells the others of it.
-    pub const FIRST_CONTINUITY_ROUNDS: u64 = 2;
-
     /// Raises each place's counter, and first refills a place that has gone back. Fails unless all three
     /// answer, since the third may be the only one that shows or has what was lost. Returns the places
     /// that were refilled, and which may still lack files.
@@ -94,9 +91,10 @@ impl Quorum {
     }
 
     async fn advance(&self, marks: &Marks, all: &[Marks]) -> Result<()> {
-        let place = marks.place();
+        let (place, mut pinned) = (marks.place(), None);
         if marks.has_gone_back(all) || marks.is_half_gone() {
             tracing::warn!(place = place.name(), "a place has gone back, and is being refilled");
+            pinned = Some(marks.pin(all, self.version).await?);
             sleep(REFILL_DELAY).await;
             let manifest = self.own().bucket().manifest().await?.value;
             // A rollback of all places must not be healed over.
@@ -108,6 +106,7 @@ impl Quorum {
             place.bucket().publish_manifest(&manifest).await?;
         }
         let late = Error::Unreachable(format!("{} is slow to take a write", place.name()));
+        let marks = pinned.as_ref().unwrap_or(marks);
         timeout(2 * DOWN_AFTER, marks.advance(all)).await.unwrap_or(Err(late))
     }
 }

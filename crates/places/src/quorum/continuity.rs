@@ -6,6 +6,7 @@
 //!
 //! A place that was only down has not gone back, and counts at once when it returns.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use super::{Kind, Place, Quorum};
 
 /// The decisions of this time share one check, which would otherwise add a round trip to each.
-const CHECK_TTL: Duration = Duration::from_secs(1);
+pub(super) const CHECK_TTL: Duration = Duration::from_secs(1);
 /// A place whose counter is further behind another's takes no writes.
 const MAX_MISSED_ROUNDS: u64 = 2;
 
@@ -46,7 +47,7 @@ pub(super) struct Marks {
     place: Place,
     key: ObjectKey,
     counters: Continuity,
-    /// The object with the higher counter comes first.
+    /// The object with the higher counter comes first, and otherwise one that exists.
     revisions: Vec<(ObjectKey, Option<Revision>)>,
 }
 
@@ -61,7 +62,9 @@ impl Marks {
             Ok::<_, Error>((counters, at, held.map(|it| it.revision)))
         };
         let mut both = try_join_all(key.with_twin().map(read)).await?;
-        both.sort_by_key(|(counters, ..)| std::cmp::Reverse(counters.0[place.index()]));
+        both.sort_by_key(|(counters, _, revision)| {
+            (Reverse(counters.0[place.index()]), revision.is_none())
+        });
         let counters = both[0].0.join(both[1].0);
         let revisions = both.into_iter().map(|(_, at, revision)| (at, revision)).collect();
         Ok(Self { place, key, counters, revisions })
@@ -82,13 +85,30 @@ impl Marks {
         self.revisions[0].1.is_some() != self.revisions[1].1.is_some()
     }
 
+    /// Makes sure that the twin exists, with no higher counter, and reads the marks again. Marks that
+    /// stayed absent could not show that the place is emptied once more.
+    pub async fn pin(&self, all: &[Self], version: u32) -> Result<Self> {
+        let ([_, twin], own) = (self.key.with_twin(), self.counters.0[self.place.index()]);
+        self.place.bucket().create_or_get(twin, &self.encode_with(own, all)).await?;
+        let pinned = Self::read(self.place.clone(), version).await?;
+        let gone = || Error::Unreachable(format!("{} is still being emptied", self.place.name()));
+        pinned.revisions[0].1.is_some().then_some(pinned).ok_or_else(gone)
+    }
+
+    /// The marks with this `own` counter, and the highest in `all` for the others.
+    fn encode_with(&self, own: u64, all: &[Self]) -> Bytes {
+        let mut next = all.iter().fold(self.counters, |next, it| next.join(it.counters));
+        next.0[self.place.index()] = own;
+        next.encode(self.key)
+    }
+
     /// Raises this place's counter above any in `all`, and records those of the others. Does nothing if
     /// the marks have changed since they were read, as when the place has gone back meanwhile.
     pub async fn advance(&self, all: &[Self]) -> Result<()> {
-        let mut next = all.iter().fold(self.counters, |next, it| next.join(it.counters));
-        next.0[self.place.index()] = last_round(all) + 1;
+        let own = self.counters.0[self.place.index()];
+        let next = self.encode_with(own.max(last_round(all)) + 1, all);
         for (at, old) in self.revisions.clone() {
-            if self.place.bucket().swap_or_create(at, next.encode(self.key), old).await?.is_none() {
+            if self.place.bucket().swap_or_create(at, next.clone(), old).await?.is_none() {
                 break;
             }
         }
@@ -97,6 +117,20 @@ impl Marks {
 }
 
 impl Quorum {
+    /// Gives each place of a new database its first marks. Returns whether any lacked them.
+    pub async fn begin_continuity(&self) -> Result<bool> {
+        let key = ObjectKey::Continuity(self.version);
+        let create = |place: &Place, at| {
+            let bucket = place.bucket().clone();
+            async move {
+                let is_lacking = bucket.head(at).await?.is_none();
+                bucket.create_or_get(at, &Continuity([1; 3]).encode(key)).await.map(|_| is_lacking)
+            }
+        };
+        let all = self.places().iter().flat_map(|it| key.with_twin().map(|at| create(it, at)));
+        Ok(try_join_all(Vec::from_iter(all)).await?.contains(&true))
+    }
+
     /// Fails unless the places other than the one at `index` may decide without it.
     pub async fn check_without(&self, index: usize) -> Result<()> {
         self.check_within(index, CHECK_TTL).await
@@ -115,7 +149,7 @@ impl Quorum {
     }
 
     /// As [`Self::check_without`], by a check that was sent at most `max_age` before this call.
-    async fn check_within(&self, index: usize, max_age: Duration) -> Result<()> {
+    pub(super) async fn check_within(&self, index: usize, max_age: Duration) -> Result<()> {
         let asked = Instant::now();
         let left_out = &self.places()[index];
         let LastCheck { passed, running } = left_out.last_check();

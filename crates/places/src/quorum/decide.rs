@@ -4,10 +4,13 @@
 //! The third place may be the only one that still has it. So it is left out only if it is *down*, and
 //! not just slow, and if neither of the two can be seen to have gone back.
 
+use std::time::Duration;
+
 use futures::future::OptionFuture;
 use tidemark_bucket::Result;
 use tokio::time::{Instant, sleep_until};
 
+use super::continuity::CHECK_TTL;
 use super::place::DOWN_AFTER;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
@@ -39,7 +42,9 @@ impl Quorum {
                 }
             };
             let slow_answer = OptionFuture::from(waits.then_some(slow_answer));
-            let (answer, checked) = futures::join!(slow_answer, self.check_without(index));
+            // A strong read relies on the end of a log at once, so that check must follow the answers.
+            let max_age = if kind == Kind::SegmentRead { Duration::ZERO } else { CHECK_TTL };
+            let (answer, checked) = futures::join!(slow_answer, self.check_within(index, max_age));
             match (answer.flatten(), checked) {
                 (Some(answer), _) => answers.replace(index, answer),
                 (None, Ok(())) => {}

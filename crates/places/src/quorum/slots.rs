@@ -112,16 +112,19 @@ impl Quorum {
         }
     }
 
-    /// Whether both places that have `taken` an entry of this `size` still have it.
+    /// Whether both places that have `taken` an entry of this `size` still have both its objects.
     async fn is_still_held(&self, key: ObjectKey, size: u64, taken: &Answers<Filled>) -> bool {
         let holders = taken.iter().filter(|it| *it.1 == Filled::Stored);
         let holders = Subset::from_iter(holders.map(|(index, _)| index));
-        let is_held = |sizes: &Answers<Option<u64>>| {
-            let held = sizes.iter().filter(|it| holders.contains(it.0) && *it.1 == Some(size));
-            held.count() >= Self::MAJORITY
+        let look = |place: Place| async move {
+            let sizes = try_join_all(key.with_twin().map(|at| place.bucket().head(at))).await?;
+            Ok(sizes == [Some(size); 2])
         };
-        let sizes = self.ask_first(Kind::read_of(key), holders, |it| it.slot_size(key), is_held);
-        sizes.await.is_ok_and(|it| is_held(&it))
+        let is_held = |answers: &Answers<bool>| {
+            answers.iter().filter(|it| holders.contains(it.0) && *it.1).count() >= Self::MAJORITY
+        };
+        let answers = self.ask_first(Kind::read_of(key), holders, look, is_held);
+        answers.await.is_ok_and(|it| is_held(&it))
     }
 
     /// Whether any place has a seal in the slot `key` or its twin. Retries until that is decided, and
