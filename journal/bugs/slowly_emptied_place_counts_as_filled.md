@@ -18,4 +18,7 @@ Rejected: distrusting a refilled place for some time. A pass can take any time, 
 While the other holder is down, that place and the third give the same answers as if the write had never been made. To wait for the other holder would end every failover.
 Both objects of a tide's copy still sort before the marks.
 
+**The fix made one case worse,** as an independent test found. A refill stores an entry only in its twin, so a second pass takes that before the marks: `losses/second_pass_takes_the_refilled_twins.py`, 4 of 4 runs against 0 of 3.
+That takes two passes while one write stays ungathered, and the outage. The old bug took one pass, so the fix stays. A further pair of marks before the twins might cover both, and was not built.
+
 **Found by** an independent test of the core.

@@ -51,3 +51,16 @@ async fn an_interrupted_command_is_completed_with_the_same_settings_only() {
     create(&stores, Settings::DEFAULT).await.unwrap();
     assert_eq!(manifest_in(&stores[2]).await.unwrap(), manifest_in(&stores[0]).await.unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_was_interrupted_before_the_marks_is_completed() {
+    let stores = [(); 3].map(|()| InMemory::new());
+    create(&stores, Settings::DEFAULT).await.unwrap();
+    let (last, marks) = (client(&stores[2]), ObjectKey::Continuity(0).with_twin());
+    last.manifest().await.unwrap();
+    last.delete(&marks).await.unwrap();
+    create(&stores, Settings::DEFAULT).await.unwrap();
+    for key in marks {
+        assert!(last.head(key).await.unwrap().is_some());
+    }
+}

@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{pending, try_join_all};
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tidemark_bucket::format::{PlaceInfo, Seal, Segment};
 use tidemark_bucket::{Error, Nonce, ObjectKey};
 use tidemark_crdt::Position;
@@ -14,9 +16,13 @@ const AT: Position = Position { log: 1, seq: 1 };
 const KEY: ObjectKey = ObjectKey::Segment(AT);
 
 fn new_quorum() -> (Quorum, bytes::Bytes) {
+    quorum_of(|_| Arc::new(InMemory::new()))
+}
+
+fn quorum_of(store: fn(&PlaceInfo) -> Arc<dyn ObjectStore>) -> (Quorum, bytes::Bytes) {
     let places = ["a=s3://a", "b=s3://b", "c=s3://c"].map(|it| it.parse().unwrap()).into();
     let manifest = Manifest::new(Nonce(1), Nonce(2), Default::default()).in_quorum(places);
-    let connect = |_: &PlaceInfo| Ok(Bucket::new(Arc::new(InMemory::new()), Env::system(0)));
+    let connect = |place: &PlaceInfo| Ok(Bucket::new(store(place), Env::system(0)));
     let segment = Segment::empty(manifest.header.id()).encode(AT);
     (Quorum::connect(&manifest, 0, connect).unwrap(), segment)
 }
@@ -191,4 +197,22 @@ async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
     quorum.keep_continuity().await.unwrap();
     quorum.check_without(2).await.unwrap();
     assert_eq!(emptied.get(KEY.with_twin()[1]).await.unwrap(), Some(segment));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile() {
+    for lost in KEY.with_twin() {
+        let (quorum, segment) = quorum_of(|place| {
+            let wait_put_per_call = Duration::from_secs(if place.name == "a" { 0 } else { 3 });
+            let config = ThrottleConfig { wait_put_per_call, ..Default::default() };
+            Arc::new(ThrottledStore::new(InMemory::new(), config))
+        });
+        let quick = quorum.own().bucket();
+        let deletion = async {
+            sleep(Duration::from_secs(1)).await;
+            quick.delete(&[lost]).await.unwrap();
+        };
+        futures::join!(quorum.fill_slot(KEY, segment.clone(), Subset::ALL, || ()), deletion);
+        assert_eq!(quick.get(lost).await.unwrap(), Some(segment));
+    }
 }
