@@ -67,8 +67,8 @@ def london_has(q: Quorum, part: str) -> list[str]:
 
 
 def lose_after_a_refill(lose: Callable[[Quorum, str], None]) -> None:
-    """Empties London while a saved write is ungathered, and calls `lose` with the name of its twin once
-    the refill has stored that."""
+    """Empties London while a saved write is ungathered, and calls `lose` with the name of its
+    twin once the refill has stored that."""
     q = Quorum("--retire-after=20s")
     for place in ("us-east", "sydney"):
         q.fault_at(place, "c", denied=1, only="writes", folder="tides")

@@ -1,7 +1,8 @@
 """A strong read misses no saved write just after a place was emptied (D6, Q8).
 
-The link between US-East and Sydney is cut, and Sydney gathers. A write is saved in US-East and London,
-its replica dies, and London is emptied. Sydney has checked London's marks under a second before.
+The link between US-East and Sydney is cut, and Sydney gathers. A write is saved in US-East and
+London, its replica dies, and London is emptied. Sydney has checked London's marks under a second
+before.
 
 CONTROL=1 leaves out the emptying.
 """

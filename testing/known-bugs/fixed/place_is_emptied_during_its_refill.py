@@ -3,7 +3,8 @@
 London is emptied near the end of up to four refills. US-East then goes down."""
 
 from _emptying import is_refilled, london_has, lose_after_a_refill
-from rig import premise, say, until
+from _quorum import say
+from rig import premise, until
 
 
 def empty_during_refills(q, twin):
