@@ -93,6 +93,31 @@ fn a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeo
     );
 }
 
+/// The compactor cannot learn of the rollback, so it neither stops nor undoes its swap (rule X4d).
+#[test]
+fn a_swap_from_before_a_rollback_fails_although_its_compactor_reads_no_tide_or_file() {
+    use ObjectKey::{File, FileTwin, Manifest, Tide, TideCopy};
+    run_scenario(one_slow_compactor(), async |world| {
+        let (london, compactor) = (&regions(world)[1], &world.compactors[0]);
+        let swaps = |it: &Request| matches!(it, Request::Put { key: Manifest, .. });
+        roll_back_during_pause(world, false, swaps).await?;
+        compactor.lose_requests(|it| match it {
+            Request::Get { key, .. } | Request::Put { key, .. } => {
+                matches!(key, File(_) | FileTwin(_) | Tide(..) | TideCopy(..))
+            }
+            _ => false,
+        });
+        compactor.resume();
+        sleep(secs(5)).await;
+        compactor.kill();
+        world.replicas.iter().for_each(Node::restart);
+        expect(world, secs(20), "all are ready", || world.replicas.iter().all(Node::is_ready))
+            .await?;
+        assert!(shows(world, london, "after").await && !shows(world, london, "undone").await);
+        Ok(())
+    });
+}
+
 /// Rule X6d: a replica that was away during the rollback must not gather without the swap.
 #[test]
 fn a_swap_from_before_a_rollback_fails_although_the_standbys_could_not_store_the_manifest() {
@@ -143,24 +168,38 @@ fn compactor_resumes_after_a_rollback(hinder: fn(&Node)) {
     );
 }
 
-/// The only compactor, which also gathers, is paused at `request` while the bucket is rolled back.
-fn compactor_resumes_at(is_sent: bool, request: fn(&Request) -> bool, hinder: fn(&Node)) {
+fn one_slow_compactor() -> Plan {
     let settings = Settings { snapshot_every: secs(20), ..short_timers().settings };
-    run_scenario(Plan { compactors: 1, settings, ..short_timers() }, async |world| {
-        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
-        all_ready(world).await?;
-        sleep(secs(2)).await;
-        let backup = world.back_up();
-        world.client().write(us_east, set("undone", "booked")).await.unwrap();
-        // It has folded tides that the backup lacks, and the manifest is still that of the backup.
-        compactor.pause_at(is_sent, request).await;
-        world.replicas.iter().for_each(Node::kill);
-        sleep(secs(1)).await;
-        world.restore_carelessly(&backup);
+    Plan { compactors: 1, settings, ..short_timers() }
+}
 
-        world.replicas.iter().for_each(Node::start);
-        all_ready(world).await?;
-        world.client().write(us_east, set("after", "booked")).await.unwrap();
+/// The only compactor, which also gathers, is paused at `request` while the bucket is rolled back.
+async fn roll_back_during_pause(
+    world: &World,
+    is_sent: bool,
+    request: fn(&Request) -> bool,
+) -> Result<(), Violation> {
+    let (us_east, compactor) = (&regions(world)[0], &world.compactors[0]);
+    all_ready(world).await?;
+    sleep(secs(2)).await;
+    let backup = world.back_up();
+    world.client().write(us_east, set("undone", "booked")).await.unwrap();
+    // It has folded tides that the backup lacks, and the manifest is still that of the backup.
+    compactor.pause_at(is_sent, request).await;
+    world.replicas.iter().for_each(Node::kill);
+    sleep(secs(1)).await;
+    world.restore_carelessly(&backup);
+
+    world.replicas.iter().for_each(Node::start);
+    all_ready(world).await?;
+    world.client().write(us_east, set("after", "booked")).await.unwrap();
+    Ok(())
+}
+
+fn compactor_resumes_at(is_sent: bool, request: fn(&Request) -> bool, hinder: fn(&Node)) {
+    run_scenario(one_slow_compactor(), async |world| {
+        let (london, compactor) = (&regions(world)[1], &world.compactors[0]);
+        roll_back_during_pause(world, is_sent, request).await?;
         hinder(compactor);
         compactor.resume();
         outdated_processes_stop(world).await?;
@@ -175,6 +214,26 @@ fn processes_that_start_on_an_old_manifest_stop_and_destroy_nothing() {
     restart_on_an_old_manifest(|_| ());
     restart_on_an_old_manifest(|world| world.lose(ObjectKey::NewestCopy));
     restart_on_an_old_manifest(|world| world.fail_requests(RequestKind::List, Failure::Hang));
+}
+
+/// Without the pointer to the newest copy it would only wait for LIST, and tell nobody why.
+#[test]
+fn a_replica_that_starts_on_an_old_manifest_names_it_and_stops_without_a_listing() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(15)).await;
+        let backup = world.back_up();
+        world.client().write(&world.replicas[0], set("later", "booked")).await.unwrap();
+        sleep(secs(30)).await;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.put_back_old_manifest(&backup);
+        world.fail_requests(RequestKind::List, Failure::Hang);
+        world.replicas[0].start();
+        expect(world, secs(10), "it has stopped", || world.tally().halts > 0).await?;
+        assert!(world.has_alarm_about(ObjectKey::Manifest));
+        Ok(())
+    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tidemark_sim::{Cut, Node, Plan, World};
 use tokio::time::sleep;
 
 use crate::early_tides::fill_tides;
-use crate::quorum_tides::{no_tides, quorum, settle};
+use crate::quorum_tides::{is_tide_or_twin, keep_losing, no_tides, quorum, settle};
 use crate::{all_ready, millis, regions, run_scenario, secs};
 
 /// The highest age that `replicas` report in five seconds.
@@ -27,22 +27,22 @@ async fn highest_age(world: &World, replicas: &[Node]) -> Duration {
 
 #[test]
 fn no_age_is_too_low_if_one_near_place_forgets_tides_that_the_other_has_not_got() {
+    read_ages_while_forgetting(|it| matches!(it, ObjectKey::Tide(..)));
+}
+
+#[test]
+fn no_age_is_too_low_if_only_the_far_place_keeps_tides_and_their_twins() {
+    read_ages_while_forgetting(is_tide_or_twin);
+}
+
+fn read_ages_while_forgetting(forgets: fn(&ObjectKey) -> bool) {
     for is_busy in [false, true] {
         run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
             settle(world).await?;
             let _writing = is_busy.then(|| fill_tides(world, &world.replicas[0]));
             sleep(secs(10)).await;
             world.bucket(London).link().impair(no_tides());
-            let shared = world.clone();
-            let forgetting = world.spawn(async move {
-                let bucket = shared.bucket(UsEast);
-                loop {
-                    let keys = bucket.objects().into_iter();
-                    keys.filter(|it| matches!(it, ObjectKey::Tide(..)))
-                        .for_each(|it| bucket.lose(it));
-                    sleep(millis(1)).await;
-                }
-            });
+            let forgetting = world.spawn(keep_losing(world.clone(), UsEast, forgets));
             highest_age(world, &world.replicas).await;
             drop(forgetting);
             world.heal();

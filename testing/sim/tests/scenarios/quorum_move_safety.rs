@@ -8,7 +8,7 @@ use tidemark_sim::{Cut, Node, Plan, Region, Request, Workload, World};
 use tokio::time::{sleep, timeout};
 
 use crate::quorum_moves::{mirrors, replace};
-use crate::quorum_segments::is_segment_put;
+use crate::quorum_segments::{is_segment_put, resume_without_london};
 use crate::quorum_takeovers::{quorum, settle};
 use crate::{expect, regions, run_scenario, secs, set};
 
@@ -30,6 +30,16 @@ fn patient(mut plan: Plan) -> Plan {
 
 #[test]
 fn a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_emptied() {
+    owner_resumes_after_a_move(async |owner| owner.resume());
+}
+
+/// After its pause the owner asks all three places, and London's seal alone would stop it.
+#[test]
+fn a_paused_owner_is_stopped_by_the_seal_that_a_move_has_copied() {
+    owner_resumes_after_a_move(resume_without_london);
+}
+
+fn owner_resumes_after_a_move(resume: impl AsyncFn(&Node) + Sync) {
     run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
         settle(world).await?;
         let (sydney, mut client) = (&regions(world)[2], world.client());
@@ -50,7 +60,7 @@ fn a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_e
         sydney.lose_requests(|it| {
             matches!(it, Request::Get { key: ObjectKey::Tide(..) | ObjectKey::Manifest, .. })
         });
-        sydney.resume();
+        resume(sydney).await;
         assert!(writing.await.is_err());
         world.quiesce().await
     });

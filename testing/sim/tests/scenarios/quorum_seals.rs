@@ -1,31 +1,42 @@
 //! A slot of a quorum in which some places have a seal, and another has the entry.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_crdt::Position;
-use tidemark_sim::Region::{Sydney, UsEast};
-use tidemark_sim::{Cut, Region, Request, World};
+use tidemark_crdt::{Op, Position};
+use tidemark_sim::Region::{London, Sydney, UsEast};
+use tidemark_sim::{Cut, Region, Request, World, large_write};
 use tokio::time::sleep;
 
 use crate::quorum_losses::lose_both;
-use crate::quorum_segments::{is_segment_put, quorum};
+use crate::quorum_segments::{holders, is_segment_put, quorum};
 use crate::quorum_tides::{self, leave_tide_in_sydney, no_tides, settle};
-use crate::{expect, regions, run_scenario, secs, set, shows};
+use crate::{expect, key, regions, run_scenario, secs, set, shows};
 
-/// Saves the row `a` while the gatherer is paused just before it seals that slot. Only Sydney's place
-/// remembers the segment, and its replica is dead.
-async fn save_just_before_seals(world: &World) -> Position {
+/// Saves the row `a`, and `more`, while the gatherer is paused just before it seals that slot. Only
+/// Sydney's place remembers the segment, and its replica is dead.
+async fn save_just_before_seals(world: &World, more: Vec<Op>) -> Position {
     let (sydney, mut client) = (&regions(world)[2], world.client());
     client.timeout = secs(60);
-    let (saved, ()) = futures::join!(client.write(sydney, set("a", "booked")), async {
+    let ops = [set("a", "booked"), more].concat();
+    let (saved, ()) = futures::join!(client.write(sydney, ops), async {
         // An idle replica may push an empty segment just before the write arrives.
-        let has_write = |it: &Request| matches!(it, Request::Put { bytes, .. } if bytes.windows(6).any(|it| it == b"booked"));
+        let has_write = |it: &Request| match it {
+            // A large segment is compressed.
+            Request::Put { bytes, .. } => {
+                bytes.len() > 10_000 || bytes.windows(6).any(|it| it == b"booked")
+            }
+            _ => false,
+        };
         sydney.pause_at(false, move |it| is_segment_put(it) && has_write(it)).await;
         world.compactors[0].pause_at(false, Request::is_seal).await;
+        // After so long a pause, it would send the segment to the third place too.
+        sydney.link_to(London).lose_requests(Request::is_write);
         sydney.resume();
     });
     sydney.kill();
+    sydney.reconnect();
     let at = saved.unwrap().position;
     lose_both(world, UsEast, ObjectKey::Segment(at));
+    assert_eq!(holders(world, at), [Sydney]);
     at
 }
 
@@ -33,7 +44,7 @@ async fn save_just_before_seals(world: &World) -> Position {
 fn a_saved_write_in_one_place_outweighs_two_seals() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
-        let at = save_just_before_seals(world).await;
+        let at = save_just_before_seals(world, Vec::new()).await;
         world.compactors[0].resume();
         let is_retired = || world.newest_tide().vector.is_retired(at.log);
         expect(world, secs(20), "the log is retired", is_retired).await?;
@@ -41,11 +52,38 @@ fn a_saved_write_in_one_place_outweighs_two_seals() {
     });
 }
 
+/// The gatherer has yet to begin that download, so its reader cannot finish before the seal does.
 #[test]
-fn the_sweeper_puts_no_seal_over_a_saved_write_that_no_tide_has_yet() {
+fn two_seals_wait_for_the_slow_download_of_the_segment_that_the_third_has_met() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
-        let at = save_just_before_seals(world).await;
+        let large = large_write(&key("b"), 900_000, world.rng());
+        let at = save_just_before_seals(world, large).await;
+        world.compactors[0].link_to(Sydney).set_download_bandwidth(150_000);
+        world.compactors[0].resume();
+        let is_retired = || world.newest_tide().vector.is_retired(at.log);
+        expect(world, secs(90), "the log is retired", is_retired).await?;
+        assert!(shows(world, &world.replicas[0], "a").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_sweeper_puts_no_seal_over_a_saved_write_that_no_tide_has_yet() {
+    sweep_beside_two_seals(|_, _| ());
+}
+
+/// An earlier release stored no twin.
+#[test]
+fn the_sweeper_puts_no_seal_over_a_saved_write_that_has_no_twin() {
+    sweep_beside_two_seals(|world, slot| world.bucket(Sydney).lose(slot.twin().unwrap()));
+}
+
+fn sweep_beside_two_seals(loss: fn(&World, ObjectKey)) {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let at = save_just_before_seals(world, Vec::new()).await;
+        loss(world, ObjectKey::Segment(at));
         Region::ALL.into_iter().for_each(|it| world.bucket(it).link().impair(no_tides()));
         world.compactors[0].resume();
         sleep(secs(20)).await;

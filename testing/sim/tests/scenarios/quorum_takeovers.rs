@@ -7,10 +7,12 @@ use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{
-    Cut, Latency, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
+    Cut, Latency, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Violation,
+    Workload, World,
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::quorum_tides::no_tides;
 use crate::{all_ready, expect, gatherer, key, millis, run_scenario, secs, set, short_timers};
 
 /// A compactor in US-East and one in London.
@@ -266,6 +268,26 @@ fn a_standby_that_dies_at_any_step_of_its_swap_is_replaced() {
     }
 }
 
+/// The replicas look for an abandoned swap only once in a silence, and here that look fails.
+#[test]
+fn a_standby_whose_swap_fails_publishes_the_term_of_a_dead_winner() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let ([old, winner], terms) = (world.compactors.first_chunk().unwrap(), world.tally().terms);
+        let no_votes = PartialFault::denying(RequestKind::Get, "copies/vote");
+        world.replicas.iter().for_each(|it| it.impair(no_votes));
+        winner.impair(PartialFault::denying(RequestKind::Put, "manifest"));
+        old.kill();
+        expect(world, secs(10), "a term is chosen", || world.tally().terms > terms).await?;
+        sleep(secs(1)).await;
+        winner.kill();
+        sleep(secs(5)).await;
+        world.replicas.iter().for_each(Node::reconnect);
+        expect(world, secs(10), "a replica takes over", || world.tally().terms > terms + 1).await?;
+        world.converge().await
+    });
+}
+
 /// The replicas learn of the silence and of the abandoned swap at the same time.
 #[test]
 fn an_abandoned_takeover_does_not_make_the_replicas_wait_twice() {
@@ -313,6 +335,35 @@ fn a_promise_waits_for_the_far_place_which_alone_remembers_the_last_manifest() {
         standby.resume();
         world.flows_within(secs(15)).await?;
         world.quiesce().await
+    });
+}
+
+/// Both pauses are too short for a request to time out, so the standby goes on from the votes it has read.
+#[test]
+fn a_promise_on_stale_votes_finds_the_manifest_that_only_the_far_place_remembers() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let [old, standby] = world.compactors.first_chunk().unwrap();
+        // The gatherer must also be the one that folds.
+        standby.kill();
+        let folds = || world.manifest().compactor == old.name();
+        expect(world, secs(90), "the gatherer has the epoch", folds).await?;
+        standby.start();
+        sleep(secs(5)).await;
+        old.pause_at(false, is_vote).await;
+        let (before, generation) = (world.bucket(UsEast).back_up(), world.manifest().generation);
+        standby.pause_at(false, |it| it.is_seal() || is_vote(it)).await;
+        old.link_to(London).cut_off(Cut { reads: false, writes: true, silent: false });
+        old.impair(no_tides());
+        old.resume();
+        let is_chosen = || world.manifest().generation > generation;
+        expect(world, secs(10), "a manifest is chosen", is_chosen).await?;
+        old.kill();
+        sleep(millis(200)).await;
+        world.bucket(UsEast).roll_back(&before);
+        standby.resume();
+        world.flows_within(secs(15)).await?;
+        world.converge().await
     });
 }
 

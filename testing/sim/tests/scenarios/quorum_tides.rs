@@ -277,6 +277,37 @@ fn a_reader_finds_tides_that_its_two_nearest_places_lack_or_have_damaged() {
     }
 }
 
+pub fn is_tide_or_twin(key: &ObjectKey) -> bool {
+    matches!(key.original(), ObjectKey::Tide(..))
+}
+
+/// Makes the place in `region` lose each object that `matches`, as soon as it has stored that.
+pub async fn keep_losing(world: World, region: Region, matches: fn(&ObjectKey) -> bool) {
+    let bucket = world.bucket(region);
+    loop {
+        bucket.objects().into_iter().filter(matches).for_each(|it| bucket.lose(it));
+        sleep(millis(1)).await;
+    }
+}
+
+/// No twin and no later tide in its two nearest places tells the reader that it is behind.
+#[test]
+fn a_reader_finds_tides_of_which_its_two_nearest_places_show_no_sign() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let [us_east, london, _] = regions(world);
+        // A takeover would find the tides too.
+        world.replicas.iter().for_each(|it| it.impair(no_tides()));
+        world.bucket(London).link().impair(no_tides());
+        let _forgetting = world.spawn(keep_losing(world.clone(), UsEast, is_tide_or_twin));
+        sleep(secs(1)).await;
+        let hidden = world.newest_tide().tide + 1;
+        world.client().write(us_east, set("a", "booked")).await.unwrap();
+        let has_it = || london.replica_status().unwrap().tide >= hidden;
+        expect(world, secs(8), "London has the tide", has_it).await
+    });
+}
+
 #[test]
 fn a_reader_whose_tides_were_swept_resyncs_although_its_own_place_has_an_old_manifest() {
     let mut plan = Plan { compactors: 1, ..quorum() };
@@ -341,11 +372,22 @@ fn a_reader_that_cannot_prove_the_last_tides_knows_its_age_and_takes_writes_with
 
 #[test]
 fn a_damaged_seal_does_not_prove_the_tide_that_one_place_has() {
+    damage_seals_beside_a_tide(|slot| vec![slot]);
+}
+
+#[test]
+fn a_damaged_seal_and_its_damaged_twin_do_not_prove_the_tide_that_one_place_has() {
+    damage_seals_beside_a_tide(|slot| slot.with_twin().into());
+}
+
+fn damage_seals_beside_a_tide(keys: fn(ObjectKey) -> Vec<ObjectKey>) {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
         let (unproven, standby) = leave_tide_in_sydney(world).await;
-        world.seal_slot(unproven.key());
-        world.bucket(UsEast).damage(unproven.key(), Damage::ZeroedBlock);
+        for key in keys(unproven.key()) {
+            world.seal_slot(key);
+            world.bucket(UsEast).damage(key, Damage::ZeroedBlock);
+        }
         sleep(millis(1500)).await;
         assert!(tide_at(world, &world.replicas[2]).await < unproven.tide);
         standby.resume();

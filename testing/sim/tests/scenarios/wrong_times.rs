@@ -58,6 +58,26 @@ fn single_dates_that_are_years_early_lower_no_timestamp() {
     });
 }
 
+/// A wall clock that agrees with the last tide would be used, whatever the dates say.
+#[test]
+fn single_dates_that_are_years_early_lower_no_timestamp_although_the_wall_clock_is_wrong() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        us_east.skew_clock(-55_000);
+        all_ready(world).await?;
+        for round in 0..40 {
+            sleep(secs(2)).await;
+            us_east.spoil_next_date(-TEN_YEARS_MS);
+            sleep(millis(10 * round)).await;
+            let sent_ms = world.true_time_ms();
+            world.client().write(us_east, set("S", "booked")).await.unwrap();
+            let error_ms = world.last_timestamp().abs_diff(sent_ms);
+            assert!(error_ms <= 2_000, "a timestamp is wrong by {error_ms} ms");
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_date_that_is_ahead_raises_no_timestamp_although_the_first_one_was_too_early() {
     for round in 0..10 {
