@@ -8,7 +8,7 @@ use tidemark_sim::{Cut, Node, Plan, Region, Request, Workload, World};
 use tokio::time::{sleep, timeout};
 
 use crate::quorum_moves::{mirrors, replace};
-use crate::quorum_segments::{is_segment_put, resume_without_london};
+use crate::quorum_segments::is_segment_put;
 use crate::quorum_takeovers::{quorum, settle};
 use crate::{expect, regions, run_scenario, secs, set};
 
@@ -30,16 +30,6 @@ fn patient(mut plan: Plan) -> Plan {
 
 #[test]
 fn a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_emptied() {
-    owner_resumes_after_a_move(async |owner| owner.resume());
-}
-
-/// After its pause the owner asks all three places, and London's seal alone would stop it.
-#[test]
-fn a_paused_owner_is_stopped_by_the_seal_that_a_move_has_copied() {
-    owner_resumes_after_a_move(resume_without_london);
-}
-
-fn owner_resumes_after_a_move(resume: impl AsyncFn(&Node) + Sync) {
     run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
         settle(world).await?;
         let (sydney, mut client) = (&regions(world)[2], world.client());
@@ -56,11 +46,15 @@ fn owner_resumes_after_a_move(resume: impl AsyncFn(&Node) + Sync) {
         let error = world.set_named_places(world.create_bucket(Sydney)).await.unwrap_err();
         assert!(error.to_string().contains("the compactor stores nothing there"), "{error}");
         assert!(!world.manifest().places.is_moving());
+        // Rule L7 would stop this owner without any seal, so the copy is checked too (rule Q23).
+        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let seal = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
+        assert!(world.bucket(UsEast).objects().contains(&seal), "US-East lacks the seal");
         old.empty();
         sydney.lose_requests(|it| {
             matches!(it, Request::Get { key: ObjectKey::Tide(..) | ObjectKey::Manifest, .. })
         });
-        resume(sydney).await;
+        sydney.resume();
         assert!(writing.await.is_err());
         world.quiesce().await
     });

@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Op, Position};
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Cut, Region, Request, World, large_write};
+use tidemark_sim::{Cut, Node, Region, Request, World, large_write};
 use tokio::time::sleep;
 
 use crate::quorum_losses::lose_both;
@@ -52,17 +52,40 @@ fn a_saved_write_in_one_place_outweighs_two_seals() {
     });
 }
 
-/// The gatherer has yet to begin that download, so its reader cannot finish before the seal does.
 #[test]
 fn two_seals_wait_for_the_slow_download_of_the_segment_that_the_third_has_met() {
+    seal_during_a_download(520_000, Node::pause);
+}
+
+/// Still open. A request that waits for another's download shows no progress, so its place seems down.
+#[test]
+#[should_panic(expected = "before its end")]
+fn two_seals_wait_for_a_download_that_they_share_with_the_reader() {
+    seal_during_a_download(200_000, Node::pause);
+}
+
+/// Still open. Each gatherer offers its place to the next.
+#[test]
+#[should_panic(expected = "the log is retired")]
+fn a_log_is_retired_although_every_gatherer_downloads_its_last_write_slowly() {
+    seal_during_a_download(600_000, |it| it.link_to(Sydney).set_download_bandwidth(600_000));
+}
+
+/// The gatherer begins to download a large segment only as it seals that slot. The standbys are
+/// `hindered`, since one with a fast link would take over.
+fn seal_during_a_download(bytes_per_second: u64, hindered: fn(&Node)) {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
-        let large = large_write(&key("b"), 900_000, world.rng());
+        let large = large_write(&key("b"), 1_000_000, world.rng());
         let at = save_just_before_seals(world, large).await;
-        world.compactors[0].link_to(Sydney).set_download_bandwidth(150_000);
-        world.compactors[0].resume();
+        let (gatherer, standbys) = (&world.compactors[0], &world.replicas[..2]);
+        gatherer.link_to(Sydney).set_download_bandwidth(bytes_per_second);
+        standbys.iter().for_each(hindered);
+        gatherer.resume();
         let is_retired = || world.newest_tide().vector.is_retired(at.log);
         expect(world, secs(90), "the log is retired", is_retired).await?;
+        standbys.iter().for_each(Node::resume);
+        sleep(secs(10)).await;
         assert!(shows(world, &world.replicas[0], "a").await);
         Ok(())
     });

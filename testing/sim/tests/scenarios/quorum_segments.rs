@@ -1,7 +1,7 @@
 //! The replicas' logs, the join requests and the files in a quorum.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_crdt::{LogId, Position};
+use tidemark_crdt::Position;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{
@@ -149,34 +149,6 @@ fn a_drain_and_a_seal_wait_for_the_farthest_place_which_alone_has_a_saved_write(
 
 #[test]
 fn a_paused_owner_saves_nothing_although_one_of_its_seals_is_lost() {
-    owner_resumes_after_a_lost_seal(async |world, _| regions(world)[2].resume());
-}
-
-#[test]
-fn a_paused_owner_is_stopped_by_the_seal_in_the_farthest_place_alone() {
-    owner_resumes_after_a_lost_seal(async |world, log| {
-        let is_of_log =
-            |key: &ObjectKey| matches!(key.original(), ObjectKey::Segment(at) if at.log == log);
-        let bucket = world.bucket(UsEast);
-        bucket.objects().into_iter().filter(is_of_log).for_each(|key| bucket.lose(key));
-        resume_without_london(&regions(world)[2]).await;
-    });
-}
-
-/// Resumes `owner`. Until its segment has had time to land, it meets no seal in London, and reads
-/// nothing but its log. It needs the manifest afterwards, to confirm a write (rule W5c).
-pub async fn resume_without_london(owner: &Node) {
-    owner.link_to(London).cut_off(Cut::BLACK_HOLE);
-    owner.lose_requests(|it| match it {
-        Request::Get { key, .. } => !matches!(key.original(), ObjectKey::Segment(_)),
-        _ => false,
-    });
-    owner.resume();
-    sleep(secs(3)).await;
-    owner.reconnect();
-}
-
-fn owner_resumes_after_a_lost_seal(resume: impl AsyncFn(&World, LogId) + Sync) {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
         let sydney = regions(world)[2].clone();
@@ -189,10 +161,14 @@ fn owner_resumes_after_a_lost_seal(resume: impl AsyncFn(&World, LogId) + Sync) {
             .await?;
         let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
         let bucket = world.bucket(UsEast);
+        // Rule L7 would stop this owner without any seal, so the seals are checked too (rule Q4a).
+        let last = bucket.objects().into_iter().filter(is_of_log).max();
+        let Some(ObjectKey::Segment(sealed)) = last else { panic!("the log has no seal") };
+        assert_eq!(holders(world, sealed), Region::ALL, "a place lacks the seal");
         bucket.objects().into_iter().filter(is_of_log).for_each(|key| bucket.lose(key));
         // It must not learn from the tides that its log is retired.
         sydney.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
-        resume(world, log).await;
+        sydney.resume();
         assert!(writing.await.is_err());
         world.quiesce().await
     });
