@@ -153,6 +153,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [handover_waits_out_long_gaps](handover_waits_out_long_gaps.md) | A handover just after throttling stopped the tides for 1.5 s |
 | [hangup_kills_replica](hangup_kills_replica.md) | SIGHUP killed a server |
 | [healed_copy_replaces_a_seal](healed_copy_replaces_a_seal.md) | A damaged copy became readable again before the winner of its slot had replaced it |
+| [heartbeat_of_the_dead_looks_newer](heartbeat_of_the_dead_looks_newer.md) | A dead gatherer's last heartbeat looked newer than it was |
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
 | [hole_search_floods_throttled_store](hole_search_floods_throttled_store.md) | The search for holes flooded a throttled store |
 | [httpx_loses_answer_at_shutdown](httpx_loses_answer_at_shutdown.md) | `httpx` over HTTP/2 lost an answer at a graceful shutdown |
@@ -227,6 +228,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [mirror_deletes_the_only_newer_copy](mirror_deletes_the_only_newer_copy.md) | Mirrors deleted the only newer copy after a rollback of the home |
 | [mirror_lost_during_promotion_stops_the_database](mirror_lost_during_promotion_stops_the_database.md) | A mirror that was lost during a promotion stopped the database for good |
 | [move_calls_a_slower_place_unused](move_calls_a_slower_place_unused.md) | A move called a slower place unused |
+| [new_replica_is_stale_after_a_stall](new_replica_is_stale_after_a_stall.md) | A replica that started while the tides stalled marked healthy answers `stale` |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
 | [new_terms_backlog_shows_late](new_terms_backlog_shows_late.md) | At the peak, the loss of US-East took 8 s to show writes, and refused some |
 | [no_promotion_after_the_new_home_went_back](no_promotion_after_the_new_home_went_back.md) | No mirror could be promoted after the new home had gone back to a mirror |
@@ -251,7 +253,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_places_404_keeps_answers_fresh](one_places_404_keeps_answers_fresh.md) | One place's 404 kept a quorum's answers fresh |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
-| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delays later takeovers (open) |
+| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delayed later takeovers |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [one_token_keeps_the_turn_for_huge_answers](one_token_keeps_the_turn_for_huge_answers.md) | One token could keep the turn for huge answers |
@@ -304,8 +306,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_drops_writes_that_share_a_receipts_copy](repair_drops_writes_that_share_a_receipts_copy.md) | `repair` dropped keyed writes that shared a copy of a receipt |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
 | [repair_ends_before_retiring_tide](repair_ends_before_retiring_tide.md) | `repair` calls segments repaired just before a tide retires their log without them |
+| [repair_ends_the_history_at_a_lost_takeover](repair_ends_the_history_at_a_lost_takeover.md) | `repair` gave up intact tides if a takeover's seal was lost |
 | [repair_gives_up_segments_of_mending_replica](repair_gives_up_segments_of_mending_replica.md) | `repair` saw a returned replica mend one segment, and at once gave up the next |
 | [repair_gives_up_snapshot_unnamed](repair_gives_up_snapshot_unnamed.md) | `repair` gave up an intact snapshot, and named none of its rows |
+| [repair_guesses_for_a_terms_last_tides](repair_guesses_for_a_terms_last_tides.md) | `repair` had to guess for a gatherer's last tides |
 | [repair_guesses_the_gatherers_verdicts](repair_guesses_the_gatherers_verdicts.md) | `repair` had to guess which proposals lost tides had accepted |
 | [repair_ignores_mark_of_emptied_log](repair_ignores_mark_of_emptied_log.md) | `repair` said "Lost: nothing", and deleted a mark that showed lost segments |
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
@@ -313,6 +317,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_keeps_a_second_history_of_equal_generation](repair_keeps_a_second_history_of_equal_generation.md) | `repair` kept a second history that had reached the first one's generation |
 | [repair_leaves_a_report_of_no_loss](repair_leaves_a_report_of_no_loss.md) | `repair` left a report of a loss that never happened |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
+| [repair_lets_an_add_outlive_its_remove](repair_lets_an_add_outlive_its_remove.md) | After `repair`, a removed member was back |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
 | [repair_misplaces_deletes](repair_misplaces_deletes.md) | `repair` gave a lost delete the wrong tide |
 | [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Nonce;
-use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader};
+use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader, Verdicts};
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
 
@@ -29,6 +29,8 @@ pub struct Progress {
     pub term: Nonce,
     /// The send timing of the last tide. It is not steady once that tide's term is sealed.
     pub send_timing: SendTiming,
+    /// When the reader got the last tide, until its term is sealed.
+    pub received_at: Option<Instant>,
     /// The latest time at which the last tide is known to have been the newest.
     pub current_at: Option<Instant>,
     /// Present if the reader has pulled without a break since before the last tide was cut, so that
@@ -43,6 +45,8 @@ pub struct Progress {
     pub distance: Duration,
     /// Its [link's delay](tidemark_bucket::format::Announcements::link_delay_ms).
     pub link_delay: Duration,
+    /// The verdicts that the last tide repeats. The next term goes on repeating them.
+    pub verdicts: Option<Arc<Verdicts>>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
     /// About when that seal was found in its copy, if its slot was still free then.
@@ -56,12 +60,14 @@ impl Progress {
             term: header.term,
             header,
             send_timing,
+            received_at: None,
             current_at: None,
             watched_until: None,
             silence: None,
             offer: None,
             distance: Duration::ZERO,
             link_delay: Duration::ZERO,
+            verdicts: None,
             sealed_term: None,
             seal_begun_at: None,
         }
