@@ -46,10 +46,6 @@ fn a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_e
         let error = world.set_named_places(world.create_bucket(Sydney)).await.unwrap_err();
         assert!(error.to_string().contains("the compactor stores nothing there"), "{error}");
         assert!(!world.manifest().places.is_moving());
-        // Rule L7 would stop this owner without any seal, so the copy is checked too (rule Q23).
-        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
-        let seal = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
-        assert!(world.bucket(UsEast).objects().contains(&seal), "US-East lacks the seal");
         old.empty();
         sydney.lose_requests(|it| {
             matches!(it, Request::Get { key: ObjectKey::Tide(..) | ObjectKey::Manifest, .. })
@@ -57,6 +53,27 @@ fn a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_e
         sydney.resume();
         assert!(writing.await.is_err());
         world.quiesce().await
+    });
+}
+
+/// Rule Q23. Rule L7 stops the owner above even if no seal is left.
+#[test]
+fn a_move_copies_an_old_seal_to_the_place_that_stays_and_lacks_it() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let sydney = &regions(world)[2];
+        let log = sydney.home().unwrap();
+        sydney.kill();
+        world.compactors[0].link_to(UsEast).cut_off(Cut::BLACK_HOLE);
+        expect(world, secs(40), "it is retired", || world.newest_tide().vector.is_retired(log))
+            .await?;
+
+        let error = world.set_named_places(world.create_bucket(Sydney)).await.unwrap_err();
+        assert!(error.to_string().contains("the compactor stores nothing there"), "{error}");
+        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let seal = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
+        assert!(world.bucket(UsEast).objects().contains(&seal), "US-East lacks the seal");
+        Ok(())
     });
 }
 
