@@ -26,7 +26,7 @@ The second readings here are by someone who wrote neither form.
 | The oracle: starting replicas, and snapshots | Any pair of faults ended the check for the run. | **Restored.** A pair excuses only the writes behind it, and outside the logs it must be a tide and its copy. Garbled answers still end the check. |
 | The oracle: any earlier tide's time excuses an expiry | | Second reading: right. With only the write's own tide, `keyed` 38 fails: clocks are set back there, and the time of expiry may fall. The true time is checked too. |
 | The oracle: strong reads without LIST, slow clocks, timestamps after a wrong clock, seals that stay | Excused | **Open,** each with its own test |
-| The oracle: a quorum's entry in the slot of a lost seal | It counted as stored, although the twin still had the seal. | It was wrong by rule Q26 (`quorum-losses` 299 and 590). That place is now no holder, so a run fails if anyone is shown such a tide. No second reader yet. |
+| The oracle: a quorum's entry in the slot of a lost seal | It counted as stored, although the twin still had the seal. | It was wrong by rule Q26 (`quorum-losses` 299 and 590). That place is now no holder, so a run fails if anyone is shown such a tide. Second reading: right. `fill_slot` reports a seal there, so nobody was told that the entry is stored. A takeover may now cut that tide off, but showing it, or confirming such a segment, now fails unless two other places or a decision have it. It applies only where the slot itself had a seal. Both seeds pass, and the planted bug `seal_proves_tide` still fails `…past_a_lost_seal_or_twin` on 6 of 6. |
 | The oracle: `scratch/` | It may stay. | Second reading: right. Only an interrupted command leaves it, as the manual says. |
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
 | `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. Second reader: not as strict. Nothing that must pass holds 16 s any more, and the case of a destroyed place has no strict form at all. |

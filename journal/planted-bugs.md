@@ -184,11 +184,30 @@ Of the 162 scenarios that failed, 87 were seen to pass in the same build with no
 - Two had recipes that no longer did what they say, and now fail on 12 of 12 seeds. `ignore_store` now also leaves the store's clock out of the first value of the minimum.
   `keep_ended_logs` kept a reading with no time left, which counts as a note and not as a clock.
 - `two_answers_show_absence` fails another scenario, but on only 2 of 12 seeds.
-- **For these 16, no test is known to fail.** The table still names the scenario that aims at each. No random run was tried on them, and the causes were not traced.
-  - In the quorum: `promised_by_two`, `dead_winner_blocks`, `old_seals_not_copied`, `two_seals_end_a_log`, `seals_outvote`, `heal_any_seal`, `slow_download_is_silence`,
-    `damaged_seal_proves_tide`, `two_404s_are_all`, `one_404_is_absence` and `two_404s_give_the_age`.
-  - Elsewhere: `stamp_by_store`, `one_early_date_is_believed`, `takeover_keeps_manifest`, `swap_again_unchecked` and `newest_copy_needs_list`.
-  - All but the first three and the last were also seen to pass on seeds 6 to 29. The last fails on seed 9, which its scenario does not run.
+- **The other 16 now each fail a scenario.** Each scenario passes seeds 0 to 119 with no bug on. With its bug, it was tried on seeds 0 to 47.
+
+| Bug | Why it escaped | How it fails now | Seeds of 48 |
+|---|---|---|--:|
+| `promised_by_two` | The standby's requests timed out in its long pause, so it read the votes again. The new pause is short. | A manifest is chosen out of order. | 47 |
+| `dead_winner_blocks` | A second defence: each standby looks once for an abandoned swap. That look now fails. | Nobody takes over. | 48 |
+| `old_seals_not_copied` | The owner also met London's seal, and rule L7 stops it without any. | By the rule: a place lacks the seal. | 47 |
+| `two_seals_end_a_log` | The same, and the lost seal's twin was left. | By the rule: a place lacks the seal. | 48 |
+| `seals_outvote` | After its pause the owner sent the segment to all three places, so there were never two seals. | A log is retired before its end. | 48 |
+| `heal_any_seal` | The same, and the twin kept the segment. | A log is retired before its end. | 48 |
+| `slow_download_is_silence` | The download must outlast the seal, and no standby with a fast link may take over. | A log is retired before its end. | 48 |
+| `damaged_seal_proves_tide` | A proof needs the twin too. Both are now damaged. | A read shows a tide that does not count. | 48 |
+| `two_404s_are_all` | The near place kept the twins and the later tides. | A replica never gets the tide. | 46 |
+| `one_404_is_absence` | The near place kept the twins. | An age is too low. | 48 |
+| `two_404s_give_the_age` | The same. | An age is too low. | 48 |
+| `stamp_by_store` | **The recipe did nothing.** Beside that of `trust_wall_clock`, its `&&` bound only that bug's switch. It now returns early. | A timestamp is not the time of arrival. | 48 |
+| `one_early_date_is_believed` | A second defence: a wall clock that agrees with the last tide is used. It is now wrong. | A timestamp is ten years early. | 48 |
+| `takeover_keeps_manifest` | A second defence: the compactor undoes its swap (X4d). It now cannot read files or tides. | The replicas do not become ready. | 48 |
+| `swap_again_unchecked` | The same scenario. The compactor's other checks could stop it or undo the swap. | The replicas do not become ready. | 48 |
+| `newest_copy_needs_list` | A second defence: without LIST the process waits (X5d). It must now stop and name the manifest. | It does not stop. | 48 |
+
+The catch of `slow_download_is_silence` has little room. Its link has 520 kB/s. At 600 the bug escapes on half of the seeds, and at 450 [an open bug](bugs/slow_download_makes_a_place_seem_down.md) begins to fail the scenario.
+
+The earlier scenario of `old_seals_not_copied` misses its last deadline on seed 98 of 120, with no bug on. The owner needs 5.7 s to learn of its new log, which is then retired, since `retire-after` is 5 s there.
 
 These notes are on the run at `adef7ef8`:
 
@@ -223,8 +242,8 @@ These notes are on the run at `adef7ef8`:
 | `uptime_by_timer` | `plain_keys::a_timer_that_runs_fast_or_jumps_does_not_use_up_a_key` |
 | `uptime_by_store` | `expiry::one_correct_replica_keeps_all_else_that_runs_fast_from_rejecting_a_key_early` |
 | `trust_wall_clock` | clocks seed 1, Order |
-| `stamp_by_store` | `clocks::a_replica_stamps_by_its_wall_clock_after_a_pause_in_which_the_stores_clock_has_jumped` |
-| `one_early_date_is_believed` | `wrong_times::single_dates_that_are_years_early_lower_no_timestamp` |
+| `stamp_by_store` | `wrong_times::single_dates_that_are_years_early_lower_no_timestamp` |
+| `one_early_date_is_believed` | `wrong_times::single_dates_that_are_years_early_lower_no_timestamp_although_the_wall_clock_is_wrong` |
 | `tide_confirms_any_date` | `wrong_times::a_date_that_is_ahead_raises_no_timestamp_although_the_first_one_was_too_early` |
 | `old_lead_returns` | `wrong_times::a_timestamp_that_was_far_ahead_is_not_given_again_when_the_true_time_comes_near_it` |
 | `lead_lasts` | `clocks::a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_order_of_writes` |
@@ -412,8 +431,8 @@ These notes are on the run at `adef7ef8`:
 | `log_end_ignored` | `lost_segments::an_owner_who_saved_behind_two_lost_seals_raises_an_alarm_although_its_log_is_sealed_again` |
 | `follow_replaced_seal` | `histories::a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops` |
 | `ended_log_not_mended` | `lost_segments::a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log` |
-| `takeover_keeps_manifest` | `histories::a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover` |
-| `swap_again_unchecked` | `histories::a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover` |
+| `takeover_keeps_manifest` | `histories::a_swap_from_before_a_rollback_fails_although_its_compactor_reads_no_tide_or_file` |
+| `swap_again_unchecked` | `histories::a_swap_from_before_a_rollback_fails_although_its_compactor_reads_no_tide_or_file` |
 | `overdue_404_counts` | `lost_tides::a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh` |
 | `no_twin` | `twins::a_twin_that_is_restored_after_its_file_was_swept_is_swept_too` |
 | `twin_not_read` | `twins::only_a_few_of_many_replicas_upload_a_file_that_all_find_lost` |
@@ -421,15 +440,15 @@ These notes are on the run at `adef7ef8`:
 | `twins_not_listed` | `twins::the_sweeper_restores_a_file_or_a_twin_that_nobody_reads` |
 | `twin_not_swept` | `twins::a_twin_that_is_restored_after_its_file_was_swept_is_swept_too` |
 | `old_manifest_believed` | `histories::processes_that_start_on_an_old_manifest_stop_and_destroy_nothing` |
-| `newest_copy_needs_list` | `churn::rows_expire_while_every_process_keeps_failing` |
+| `newest_copy_needs_list` | `histories::a_replica_that_starts_on_an_old_manifest_names_it_and_stops_without_a_listing` |
 | `generation_marks_ignored` | `rollbacks::processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_history` |
 | `all_restore_together` | `twins::only_a_few_of_many_replicas_upload_a_file_that_all_find_lost` |
-| `promised_by_two` | `quorum_takeovers::a_promise_waits_for_the_far_place_which_alone_remembers_the_last_manifest` |
+| `promised_by_two` | `quorum_takeovers::a_promise_on_stale_votes_finds_the_manifest_that_only_the_far_place_remembers` |
 | `chosen_by_one` | quorum seed 1, Manifest |
 | `no_promise` | `quorum::register::tests::a_swap_chooses_nothing_once_a_higher_ballot_is_promised` |
 | `any_generation_follows` | `quorum::register::tests::a_swap_whose_condition_fails_publishes_what_a_dead_winner_has_chosen` |
 | `snapshot_drops_terms` | quorum seed 0, Manifest |
-| `dead_winner_blocks` | `quorum_takeovers::a_standby_that_dies_at_any_step_of_its_swap_is_replaced` |
+| `dead_winner_blocks` | `quorum_takeovers::a_standby_whose_swap_fails_publishes_the_term_of_a_dead_winner` |
 | `publish_backwards` | `quorum_takeovers::a_standby_that_was_paused_before_its_seal_begins_no_second_history` |
 | `no_term_check` | `quorum::register::tests::only_the_first_takeover_ends_a_term` |
 | `no_snapshot_check` | `quorum_takeovers::a_standby_that_was_paused_before_its_seal_begins_no_second_history` |
@@ -444,7 +463,7 @@ These notes are on the run at `adef7ef8`:
 | `old_votes_go_on` | `quorum::register::tests::the_old_votes_choose_nothing_after_a_move` |
 | `move_not_announced` | `quorum::register::tests::the_old_places_publish_a_move_before_the_new_ones_choose_anything` |
 | `old_votes_not_closed` | `quorum::register::tests::closed_votes_stop_a_stale_swap_although_the_place_that_left_has_forgotten` |
-| `old_seals_not_copied` | `quorum_move_safety::a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_emptied` |
+| `old_seals_not_copied` | `quorum_move_safety::a_move_copies_an_old_seal_to_the_place_that_stays_and_lacks_it` |
 | `old_files_not_copied` | `quorum_move_safety::the_command_fills_the_new_place_although_the_compactor_copies_no_file` |
 | `move_ends_before_logs` | `quorum_move_safety::a_move_waits_for_a_log_that_has_not_followed_and_leaves_every_file_in_every_place` |
 | `old_term_sealed_in_new_places` | `quorum_move_safety::a_paused_gatherer_is_fenced_in_the_places_of_its_own_term` |
@@ -527,24 +546,24 @@ These notes are on the run at `adef7ef8`:
 | `third_only_read` | quorum-takeovers seed 7, Saved |
 | `seals_outvote` | `quorum_seals::a_saved_write_in_one_place_outweighs_two_seals` |
 | `damage_is_seal` | `quorum_segments::a_log_does_not_end_at_a_damaged_segment_while_its_other_place_is_silent` |
-| `slow_download_is_silence` | `quorum_segments::a_seal_waits_for_a_slow_download_from_the_place_that_alone_has_a_saved_write` |
+| `slow_download_is_silence` | `quorum_seals::two_seals_wait_for_the_slow_download_of_the_segment_that_the_third_has_met` |
 | `old_silence_skips_seal` | `quorum::tests::a_seal_asks_a_place_that_was_silent_a_moment_ago` |
 | `seal_is_evidence` | `quorum_seals::a_seal_behind_a_free_slot_shows_no_hole` |
 | `silent_only_if_all_fail` | `quorum::tests::a_place_is_silent_for_one_kind_of_request_although_it_answers_others` |
 | `drain_keeps_old_end` | `quorum_drains::the_absent_slot_that_one_drain_has_found_does_not_end_the_next` |
 | `one_place_proves_tide` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
 | `seal_proves_tide` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
-| `damaged_seal_proves_tide` | `quorum_tides::a_damaged_seal_does_not_prove_the_tide_that_one_place_has` |
+| `damaged_seal_proves_tide` | `quorum_tides::a_damaged_seal_and_its_damaged_twin_do_not_prove_the_tide_that_one_place_has` |
 | `any_later_tide_proves` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
 | `any_later_term_proves` | `quorum_tides::a_tide_that_one_place_has_is_not_shown_and_is_discarded_after_a_takeover_without_it` |
 | `adopted_copy_not_read` | `quorum_tides::an_adopted_tide_is_read_from_its_copy_once_its_only_place_is_gone` |
 | `own_manifest_verifies_404` | `quorum_tides::a_reader_whose_tides_were_swept_resyncs_although_its_own_place_has_an_old_manifest` |
-| `two_404s_are_all` | `quorum_tides::a_reader_finds_tides_that_its_two_nearest_places_lack_or_have_damaged` |
+| `two_404s_are_all` | `quorum_tides::a_reader_finds_tides_of_which_its_two_nearest_places_show_no_sign` |
 | `tide_stored_in_one` | `quorum_tides::nothing_shows_while_only_the_home_stores_tides` |
 | `seal_is_absence` | quorum-takeovers seed 17, Age |
-| `one_404_is_absence` | `quorum_ages::no_age_is_too_low_if_one_near_place_forgets_tides_that_the_other_has_not_got` |
-| `two_404s_give_the_age` | `quorum_ages::no_age_is_too_low_if_one_near_place_forgets_tides_that_the_other_has_not_got` |
+| `one_404_is_absence` | `quorum_ages::no_age_is_too_low_if_only_the_far_place_keeps_tides_and_their_twins` |
+| `two_404s_give_the_age` | `quorum_ages::no_age_is_too_low_if_only_the_far_place_keeps_tides_and_their_twins` |
 | `slow_place_is_far` | `quorum_segments::a_replica_that_starts_beside_a_slow_place_does_not_take_it_for_a_far_one` |
 | `adopt_over_seal` | `quorum_seals::a_standby_that_adopts_a_tide_too_late_leaves_the_seals_of_the_winner` |
 | `newest_by_generation` | `quorum::register::tests::a_later_generation_that_was_never_chosen_does_not_undo_a_takeover` |
-| `heal_any_seal` | `quorum_seals::the_sweeper_puts_no_seal_over_a_saved_write_that_no_tide_has_yet` |
+| `heal_any_seal` | `quorum_seals::the_sweeper_puts_no_seal_over_a_saved_write_that_has_no_twin` |

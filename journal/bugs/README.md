@@ -405,6 +405,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_credentials_never_start](slow_credentials_never_start.md) | A replica never started if its credentials took 5 s |
 | [slow_download_finds_no_copy](slow_download_finds_no_copy.md) | Open: a replica that holds all gives up its copy if the new snapshot comes slowly |
 | [slow_download_is_taken_for_silence](slow_download_is_taken_for_silence.md) | A quorum sealed a log while a place was still sending its last segment |
+| [slow_download_makes_a_place_seem_down](slow_download_makes_a_place_seem_down.md) | A quorum ends a log without a saved write, while its last holder is sending it slowly |
 | [slow_fold_refuses_writes](slow_fold_refuses_writes.md) | A replica refused writes while it waited for its own disk |
 | [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_holder_loses_saved_write](slow_holder_loses_saved_write.md) | A quorum lost a saved write to one lost object and a slow place |
