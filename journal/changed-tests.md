@@ -1438,9 +1438,10 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `strong_reads_on_a_throttled_store_search_busy_logs_less` | It allows 35 listings again, and replaces the expected failure. | Stricter. |
 | The expected failures of a restart, dead compactors and a return on a throttled store | They search 1,000 seeds for a late one, and not 200, since those are now rare. New tests allow three late seeds of 60. | Stricter. |
 | The two rows on stores that queue, above | Their fix [was mostly undone](bugs/queueing_store_gets_writes_refused.md), and those tests are as they were. | As before. |
-| `gatherers_die_during_a_long_upload`, again | It also waits 12 s between rounds, after a seed failed while a merge shared the link. | Narrower. |
+| `gatherers_die_during_a_long_upload`, again | For a while it also waited 12 s between rounds, after a seed failed while a merge shared the link. | As before: the wait is gone. |
 | `replicas_whose_start_makes_the_store_throttle…` | Its first late seed is now 1,731, after 11 minutes. It runs 100 seeds, which must pass. | The bug has no expected failure now. No second reader. |
 | `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
+| `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | Stricter than with the wait: the former client fails 12 runs of 12. It leaves out [a race after a shorter pause](bugs/client_skips_a_replica_that_has_just_recovered.md). |
 | `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | Stricter. |

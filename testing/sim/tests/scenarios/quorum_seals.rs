@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Op, Position};
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Cut, Node, Region, Request, World, large_write};
+use tidemark_sim::{Cut, Level, Node, Region, Request, Violation, World, large_write, simulate};
 use tokio::time::sleep;
 
 use crate::quorum_losses::lose_both;
@@ -54,41 +54,48 @@ fn a_saved_write_in_one_place_outweighs_two_seals() {
 
 #[test]
 fn two_seals_wait_for_the_slow_download_of_the_segment_that_the_third_has_met() {
-    seal_during_a_download(520_000, Node::pause);
+    run_scenario(quorum(), async |world| seal_during_a_download(world, 520_000, Node::pause).await);
 }
 
 /// Still open. A request that waits for another's download shows no progress, so its place seems down.
 #[test]
 #[should_panic(expected = "before its end")]
 fn two_seals_wait_for_a_download_that_they_share_with_the_reader() {
-    seal_during_a_download(200_000, Node::pause);
+    let scenario = async |world: &World| {
+        // Only the oracle's verdict counts here. The next test shows a log that is not retired.
+        seal_during_a_download(world, 200_000, Node::pause).await.or(Ok(()))
+    };
+    crate::check_each(0..24, |seed| simulate(seed, quorum(), Level::INFO, scenario));
 }
 
 /// Still open. Each gatherer offers its place to the next.
 #[test]
 #[should_panic(expected = "the log is retired")]
 fn a_log_is_retired_although_every_gatherer_downloads_its_last_write_slowly() {
-    seal_during_a_download(600_000, |it| it.link_to(Sydney).set_download_bandwidth(600_000));
+    let slow = |it: &Node| it.link_to(Sydney).set_download_bandwidth(600_000);
+    run_scenario(quorum(), async |world| seal_during_a_download(world, 600_000, slow).await);
 }
 
 /// The gatherer begins to download a large segment only as it seals that slot. The standbys are
 /// `hindered`, since one with a fast link would take over.
-fn seal_during_a_download(bytes_per_second: u64, hindered: fn(&Node)) {
-    run_scenario(quorum(), async |world| {
-        settle(world).await?;
-        let large = large_write(&key("b"), 1_000_000, world.rng());
-        let at = save_just_before_seals(world, large).await;
-        let (gatherer, standbys) = (&world.compactors[0], &world.replicas[..2]);
-        gatherer.link_to(Sydney).set_download_bandwidth(bytes_per_second);
-        standbys.iter().for_each(hindered);
-        gatherer.resume();
-        let is_retired = || world.newest_tide().vector.is_retired(at.log);
-        expect(world, secs(90), "the log is retired", is_retired).await?;
-        standbys.iter().for_each(Node::resume);
-        sleep(secs(10)).await;
-        assert!(shows(world, &world.replicas[0], "a").await);
-        Ok(())
-    });
+async fn seal_during_a_download(
+    world: &World,
+    bytes_per_second: u64,
+    hindered: fn(&Node),
+) -> Result<(), Violation> {
+    settle(world).await?;
+    let large = large_write(&key("b"), 1_000_000, world.rng());
+    let at = save_just_before_seals(world, large).await;
+    let (gatherer, standbys) = (&world.compactors[0], &world.replicas[..2]);
+    gatherer.link_to(Sydney).set_download_bandwidth(bytes_per_second);
+    standbys.iter().for_each(hindered);
+    gatherer.resume();
+    let is_retired = || world.newest_tide().vector.is_retired(at.log);
+    expect(world, secs(90), "the log is retired", is_retired).await?;
+    standbys.iter().for_each(Node::resume);
+    sleep(secs(10)).await;
+    assert!(shows(world, &world.replicas[0], "a").await);
+    Ok(())
 }
 
 #[test]
