@@ -15,4 +15,7 @@ also to a field that `--field` has left out. A later `revert` would take the row
 | Delete and write again, after a strong read | A replica saves a plain write without asking anyone, so one can always come between the read and the delete's tide. |
 | Leave such a row alone, and name it | The bad count stays, which is further from the earlier row than 0 is. |
 
+**Tried** on real processes, through the API: a strong read, a delete with `unchanged_since`, and the earlier fields again. Another replica set another field of each row 0 to 190 ms after the read.
+Of those 20 saved writes, 19 were gone. With the increment that `revert` uses, none was.
+
 **Found by** a review of the documented limits, which gave each a script.

@@ -12,6 +12,9 @@
 
 `changes`, `export --at` and `restore` now read both lists too (`fixed/history_refuses_during_an_interrupted_move.py`).
 
-**Left.** `repair` and `snapshot create` still refuse: `tools/repair_refuses_during_an_interrupted_move.py`. `repair` would have to write each slot in its own list, and begin a term while the new votes are empty. That was not tried.
+**Left.** `repair` and `snapshot create` still refuse: `tools/repair_refuses_during_an_interrupted_move.py`. `repair` would have to write each slot in its own list, and begin a term while the new votes are empty.
+
+**Tried, and taken out.** `repair` read both lists as `verify` does, and wrote only to the new one. On real processes, five tides were lost in every place, once before the new list had a term and once after.
+Both times the rows were right afterwards. But `repair` reported ten objects as deleted that the leaving place still had, and `verify` then failed. Writing to both lists was not tried, nor was a home that becomes a quorum.
 
 **Found by** an independent test.

@@ -211,10 +211,8 @@ async fn a_tide_that_is_lost_with_its_copy_is_rebuilt_even_if_it_began_a_term() 
     assert!(db.export().await.unwrap() == db.expected());
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
-    let mut db = TestDb::in_use().await;
-    let after = db.header.tide;
+/// Loses a term's last two tides and its seal, and returns the two tides of the next term.
+async fn lose_end_of_term(db: &mut TestDb) -> [ObjectKey; 2] {
     db.push(1, vec![incr("a", 1)]).await;
     let joined = db.admit("london-3");
     let mut lost = vec![db.tide().await];
@@ -222,12 +220,30 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     lost.push(db.tide().await);
     let seal = db.take_over().await;
     db.push(2, vec![incr("a", 4)]).await;
-    db.tide().await;
+    let first = db.tide().await;
     db.push(1, vec![incr("a", 8)]).await;
-    db.tide().await;
+    let second = db.tide().await;
     db.lose(&lost).await;
     db.lose(&[seal]).await;
     assert_eq!(db.named().await, lost);
+    [first, second]
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tides_after_lost_ones_are_kept_although_the_seal_between_is_lost() {
+    let mut db = TestDb::in_use().await;
+    lose_end_of_term(&mut db).await;
+    let last = db.header.tide;
+    assert!(matches!(db.repaired().await[0], Remedy::Replay { kept, .. } if kept == last));
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
+    let mut db = TestDb::in_use().await;
+    let after = db.header.tide;
+    let later = lose_end_of_term(&mut db).await;
+    db.bucket.delete(&later).await.unwrap();
 
     let remedies = db.repaired().await;
     let rows = [row("a")].into();
@@ -857,8 +873,9 @@ async fn writes_from_a_lost_history_give_one_value_in_any_order_of_joins() {
     let third = push_set(&mut db, 2, 200, after + 1, Some(second)).await;
     db.push(joined, vec![incr("b", 1)]).await;
     lost.extend([db.tide().await, db.take_over().await]);
-    db.tide().await;
+    let later = db.tide().await;
     db.lose(&lost).await;
+    db.bucket.delete(&[later]).await.unwrap();
     assert!(matches!(db.repaired().await[0], Remedy::Truncate { .. }));
 
     let mut layers = Vec::new();
