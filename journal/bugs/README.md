@@ -146,6 +146,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [gateway_page_passes_for_a_users_file](gateway_page_passes_for_a_users_file.md) | A gateway's page passed for a file in a bucket |
 | [gatherer_stops_before_it_can_go_home](gatherer_stops_before_it_can_go_home.md) | A gatherer that changed its home stopped before it had its promise |
 | [gatherer_with_most_reads_denied_offers_late](gatherer_with_most_reads_denied_offers_late.md) | A gatherer with a few lucky reads made offers too rarely for a far standby |
+| [gatherer_with_throttled_reads_stays](gatherer_with_throttled_reads_stays.md) | A gatherer whose reads alone get 503s keeps its role (open) |
 | [gatherers_on_slow_links_replace_each_other](gatherers_on_slow_links_replace_each_other.md) | On slow links, gatherers replaced each other for minutes |
 | [google_keeps_old_generation](google_keeps_old_generation.md) | On Google's store, a process could become unable to swap the manifest |
 | [half_a_seal_costs_two_timeouts](half_a_seal_costs_two_timeouts.md) | Half a seal costs a far replica two timeouts |
@@ -154,6 +155,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [handover_waits_out_long_gaps](handover_waits_out_long_gaps.md) | A handover just after throttling stopped the tides for 1.5 s |
 | [hangup_kills_replica](hangup_kills_replica.md) | SIGHUP killed a server |
 | [healed_copy_replaces_a_seal](healed_copy_replaces_a_seal.md) | A damaged copy became readable again before the winner of its slot had replaced it |
+| [heartbeat_of_the_dead_looks_newer](heartbeat_of_the_dead_looks_newer.md) | A dead gatherer's last heartbeat looked newer than it was |
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
 | [hole_search_floods_throttled_store](hole_search_floods_throttled_store.md) | The search for holes flooded a throttled store |
 | [httpx_loses_answer_at_shutdown](httpx_loses_answer_at_shutdown.md) | `httpx` over HTTP/2 lost an answer at a graceful shutdown |
@@ -228,6 +230,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [mirror_deletes_the_only_newer_copy](mirror_deletes_the_only_newer_copy.md) | Mirrors deleted the only newer copy after a rollback of the home |
 | [mirror_lost_during_promotion_stops_the_database](mirror_lost_during_promotion_stops_the_database.md) | A mirror that was lost during a promotion stopped the database for good |
 | [move_calls_a_slower_place_unused](move_calls_a_slower_place_unused.md) | A move called a slower place unused |
+| [new_replica_is_stale_after_a_stall](new_replica_is_stale_after_a_stall.md) | A replica that started while the tides stalled marked healthy answers `stale` |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
 | [new_terms_backlog_shows_late](new_terms_backlog_shows_late.md) | At the peak, the loss of US-East took 8 s to show writes, and refused some |
 | [no_promotion_after_the_new_home_went_back](no_promotion_after_the_new_home_went_back.md) | No mirror could be promoted after the new home had gone back to a mirror |
@@ -252,7 +255,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_places_404_keeps_answers_fresh](one_places_404_keeps_answers_fresh.md) | One place's 404 kept a quorum's answers fresh |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
-| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delays later takeovers (open) |
+| [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delayed later takeovers |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [one_token_keeps_the_turn_for_huge_answers](one_token_keeps_the_turn_for_huge_answers.md) | One token could keep the turn for huge answers |
