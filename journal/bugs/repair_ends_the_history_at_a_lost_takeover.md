@@ -9,8 +9,12 @@ That tide [repeats the verdicts of the earlier terms](repair_guesses_for_a_terms
 
 **Test.** `fixed/repair_ends_the_history_at_a_lost_takeover.py`.
 
-**Cost.** None outside `repair`.
+An independent test of this fix found the same loss if that seal survived between lost tides, and behind a second run of lost tides. `repair` now looks beyond every gap, and merges the intact tides between two gaps with the lost ones, unless that puts more verdicts in doubt
+(`fixed/intact_seal_between_lost_tides_ends_the_history.py`, `fixed/second_run_of_lost_tides_ends_the_history.py`).
 
-**Left.** The history still ends there if the later tides show two histories, or the places changed among the lost tides.
+**Cost.** None outside `repair`. The tides between two gaps are no longer versions of their own, and their deletes count towards [the limit](repair_misplaces_deletes.md).
+
+**Left.** The history still ends there if the later tides show two histories, or the places changed among the lost tides, or a log both began and ended in them.
+So it does if a replica was stopped during them (`losses/stopped_replica_in_lost_tides_ends_the_history.py`, from the same test). That deletes its seals, so a proposal that nobody has judged may have landed in their place, and would pass for accepted. No fix was tried. Tides could repeat where each log ended.
 
 **Found by** a review of the documented limits.

@@ -23,9 +23,13 @@ use crate::{Result, Store};
 /// Writes with their logs. Those of one log are in order.
 type Writes<'a> = Vec<(LogId, &'a Write)>;
 
-/// The verdicts that `next` repeats, if they reach back to the end of `walk`.
-fn repeated<'a>(walk: &Walk, next: &'a Tide) -> Option<&'a Verdicts> {
-    next.announcements.verdicts.as_deref().filter(|it| it.after <= walk.head.tide)
+/// The verdicts that `next` repeats, if they reach back to the first tide after `walk` that can have
+/// judged `proposal`.
+fn repeated<'a>(walk: &Walk, next: &'a Tide, proposal: &Write) -> Option<&'a Verdicts> {
+    next.announcements
+        .verdicts
+        .as_deref()
+        .filter(|it| it.after <= walk.head.tide.max(proposal.checked))
 }
 
 /// Every proposal that `tide` lists as dropped.
@@ -46,7 +50,7 @@ pub(super) async fn retain_accepted<'a>(
     let before = Before::read(store, walk, next, writes).await?;
     // `writes` lacks the proposals that the next tide lists as dropped.
     let is_shown = |&(log, it): &(LogId, &Write)| {
-        repeated(walk, next).is_some_and(|all| all.covers(Position { log, seq: it.seq }))
+        repeated(walk, next, it).is_some_and(|all| all.covers(Position { log, seq: it.seq }))
             || shows_accepted(walk, next) && it.checked + 2 == next.header.tide
     };
     let accepted = named_as_accepted(history, next, writes);
