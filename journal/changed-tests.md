@@ -1443,8 +1443,9 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
 | `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
-| `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | Stricter than with the wait: the former client fails 12 runs of 12. It leaves out [a race after a shorter pause](bugs/client_skips_a_replica_that_has_just_recovered.md). |
-| `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | Stricter. |
+| `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | A second reader: "stricter than the form that waited 0.6 s, but not as strict as the first, since it leaves out the race after a short pause". [The former client](bugs/client_skips_a_replica_that_has_just_recovered.md) fails 12 runs of 12. |
+| `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | The same reader found the changes of `test_failover.py` as strict. |
+| `…was_stale_before`, again | Its fix [was undone](bugs/every_read_of_an_outage_visits_every_region.md), so its case without a wait is an expected failure again. `test_one_read_at_a_time_asks_a_replica_that_has_just_been_stale` is gone with the rule that it tested. | As before that fix. No second reader. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |
 | `a_replica_that_starts_while_the_tides_stall…`, again | [Its 40 seeds must pass again](bugs/new_replica_is_stale_after_a_stall.md). A new expected failure searches later seeds. | Restored. |

@@ -256,7 +256,9 @@ def stale_pair() -> Iterator[tuple[StandIn, StandIn]]:
         yield near, far
 
 
-@pytest.mark.parametrize("after", [1.1, 0])
+@pytest.mark.parametrize(
+    "after", [1.1, pytest.param(0, marks=pytest.mark.xfail(reason="it is left out for a second"))]
+)
 def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(
     connect: type[Client], stale_pair: tuple[StandIn, StandIn], after: float
 ) -> None:
@@ -267,6 +269,15 @@ def test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before(
     far.age = 0
     time.sleep(after)
     assert not db.get(S1).stale
+
+
+def test_sequential_reads_in_an_outage_do_not_each_visit_every_replica(
+    connect: type[Client], stale_pair: tuple[StandIn, StandIn]
+) -> None:
+    near, far = stale_pair
+    db, began = connect([near.url, far.url]), time.monotonic()
+    assert all(db.get(S1).stale for _ in range(50))
+    assert 1 <= far.reads.count(far.age) <= 1 + time.monotonic() - began
 
 
 def test_a_replica_that_fails_reads_is_not_asked_by_every_stale_one(

@@ -9,19 +9,16 @@ A short probe within each read was rejected: while a region is down with its buc
 
 At first that request was for `/readyz`, which is about writes. After a pause of over 2 s, a replica was fresh in 0.4 s, and the client saw it ready after 0.75 s.
 
-**Fix, for a stale replica.** It is asked again as soon as it has answered. Only one read at a time does so within the second.
-If all did, replicas that are stale because they are overloaded would each get every read.
+**Undone, for a stale replica.** Asking it again at once [made every read of an outage visit every region](every_read_of_an_outage_visits_every_region.md).
 
-**Tests.** For every library: `test_a_silent_replica_delays_one_stale_read…`, `…was_stale_before` and `…before_it_takes_writes`.
-The script of this name failed 12 runs of 12 with `/readyz`, and none of 120 with `/readyz?for=reads`.
+**Tests.** For every library: `test_a_silent_replica_delays_one_stale_read…` and `…before_it_takes_writes`.
+The script of this name failed 12 runs of 12 with `/readyz`, and none of 120 with `/readyz?for=reads`. After the undoing, it passed 40 runs of 40.
 
 **Cost.** One more timer. While answers are stale, a client sends a dead replica four probes a second. The blocking Python client uses a thread for that.
-While all replicas are stale, a program that makes one read at a time waits for a round trip to each replica in every read. It used to do so once a second.
 
 **Left.**
 
-- A replica that failed a repeated read is left out for a second, since such a failure can be slow. `…failed_one_before` shows it.
-- Concurrent reads do not wait for the one that is asking a stale replica.
+- A replica that was stale, or failed a read, is left out for a second. `…was_stale_before` and `…failed_one_before` show it, as expected failures.
 - No read waits for the background request, since it would then wait for a dead replica too. With a pause of only 1.6 s, and a read just after it,
   the script failed 3 runs of 96 on an overloaded machine. That race is the likely cause, but none of 270 traced runs failed.
 

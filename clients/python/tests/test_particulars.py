@@ -49,14 +49,6 @@ def test_concurrent_stale_reads_all_ask_a_replica_that_was_stale_before() -> Non
     assert [health.take_alternative({0}) for _ in range(3)] == [1, 1, 1]
 
 
-def test_one_read_at_a_time_asks_a_replica_that_has_just_been_stale() -> None:
-    health = Health(2)
-    for _ in range(2):
-        health.set(1, Condition.DEGRADED)
-        health.note_stale_answer(1)
-        assert [health.take_alternative({0}) for _ in range(3)] == [1, None, None]
-
-
 def test_a_cancelled_wait_loses_no_event(cluster: Cluster) -> None:
     async def main(urls: list[str]) -> None:
         async with AsyncClient(urls) as db, db.watch("shipments") as watch:

@@ -251,7 +251,6 @@ export class Fleet {
     if (!call.isSlow) replica.noteLatency(performance.now() - began);
     if (result.envelope.session !== undefined && !call.isBatch) {
       replica.setHealth(result.envelope.stale ? "degraded" : "working");
-      replica.owesAnswer = false;
     }
     return result;
   }

@@ -27,8 +27,6 @@ export class Replica {
   health: Health = "working";
   /** When a call last showed the health, or set out to. */
   triedAt = 0;
-  /** Whether a stale read was repeated here since the replica's last answer. */
-  owesAnswer = false;
   /** Until when a task waits for the silent replica to be ready again. */
   #awaitedUntil = 0;
   #probedAt = 0;
@@ -50,7 +48,7 @@ export class Replica {
       [this.#probedAt, this.#probeIntervalMs] = [this.triedAt, MIN_PROBE_INTERVAL_MS];
     }
     this.health = health;
-    if (health === "working") [this.#awaitedUntil, this.owesAnswer] = [0, false];
+    if (health === "working") this.#awaitedUntil = 0;
     else this.home.forget();
   }
 
@@ -112,15 +110,12 @@ export class Replicas {
 
   /**
    * The best replica, besides those `asked`, that may give a fresher answer than they did. One that
-   * is silent or owes an answer is left out for a moment, so that an outage does not multiply the
-   * reads in flight.
+   * failed a moment ago is left out, so that an outage does not multiply every read.
    */
   takeAlternative(asked: ReadonlySet<Replica>): Replica | undefined {
     const now = performance.now();
-    const answers = (it: Replica) => it.health === "degraded" && !it.owesAnswer;
-    const isDue = (it: Replica) => answers(it) || now >= it.triedAt + ASK_AGAIN_AFTER_MS[it.health];
+    const isDue = (it: Replica) => now >= it.triedAt + ASK_AGAIN_AFTER_MS[it.health];
     const found = this.order().find((replica) => !asked.has(replica) && isDue(replica));
-    if (found) found.owesAnswer = true;
     // Only one call waits for a replica that probably does not answer.
     if (found?.health === "unresponsive") found.triedAt = now;
     return found;

@@ -233,11 +233,9 @@ impl Fleet {
 
     /// Records whether an answer of `replica` was `stale`.
     pub fn record_freshness(&self, replica: usize, stale: bool) {
-        if stale {
-            self.demote(replica, Condition::Degraded);
-            self.retries.health.record_stale_answer(replica);
-        } else {
-            self.retries.health.set(replica, Condition::Healthy);
+        match stale {
+            true => self.demote(replica, Condition::Degraded),
+            false => self.retries.health.set(replica, Condition::Healthy),
         }
     }
 

@@ -30,8 +30,6 @@ struct Replica {
     condition: Condition,
     /// When a call last showed the condition, or set out to.
     tried_at: Option<Instant>,
-    /// Whether a stale read was repeated here since the replica's last answer.
-    owes_answer: bool,
     /// While the replica is not healthy: the time of the last health check, and the wait until the
     /// next.
     last_check: Option<(Instant, Duration)>,
@@ -68,22 +66,19 @@ impl Health {
     }
 
     /// The best replica, besides those `asked`, that may give a fresher answer than they did. One
-    /// that is silent or owes an answer is left out for a moment, so that an outage does not
-    /// multiply the reads in flight.
+    /// that failed a moment ago is left out, so that an outage does not multiply every read.
     pub fn take_alternative(&self, asked: &[usize]) -> Option<usize> {
         let order = self.order();
         let mut replicas = self.replicas();
         let is_due = |replica: &Replica| {
             let wait = match replica.condition {
                 Condition::Healthy => Duration::ZERO,
-                Condition::Degraded if !replica.owes_answer => Duration::ZERO,
                 Condition::Degraded => MIN_HEALTH_CHECK_INTERVAL,
                 Condition::Unresponsive => MAX_HEALTH_CHECK_INTERVAL,
             };
             replica.tried_at.is_none_or(|at| at.elapsed() >= wait)
         };
         let found = order.into_iter().find(|it| !asked.contains(it) && is_due(&replicas[*it]))?;
-        replicas[found].owes_answer = true;
         // Only one call waits for a replica that probably does not answer.
         if replicas[found].condition == Condition::Unresponsive {
             replicas[found].tried_at = Some(Instant::now());
@@ -110,13 +105,7 @@ impl Health {
         let last_check = replica.last_check.unwrap_or((Instant::now(), MIN_HEALTH_CHECK_INTERVAL));
         replica.last_check = (condition != Condition::Healthy).then_some(last_check);
         replica.awaited_until.take_if(|_| condition == Condition::Healthy);
-        replica.owes_answer &= condition != Condition::Healthy;
         replica.condition = condition;
-    }
-
-    /// Lets the next stale read ask this replica again.
-    pub fn record_stale_answer(&self, replica: usize) {
-        self.replicas()[replica].owes_answer = false;
     }
 
     /// A replica that is nearer than the first healthy one and due for a health check. Schedules

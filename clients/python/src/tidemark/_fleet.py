@@ -316,7 +316,6 @@ class Fleet:
         """Notes what `result` shows of its replica."""
         if isinstance(result, Answer) and result.stale:
             self._avoid(index, Condition.DEGRADED)
-            self._health.note_stale_answer(index)
         elif isinstance(result, Answer | Saved):
             self._health.set(index, Condition.WORKING)
 

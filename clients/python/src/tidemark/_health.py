@@ -35,8 +35,6 @@ class _Replica:
     condition: Condition = Condition.WORKING
     tried_at: float = 0.0
     """When a call last showed the condition, or set out to."""
-    owes_answer: bool = False
-    """Whether a stale read was repeated here since the replica's last answer."""
     probed_at: float = 0.0
     probe_interval: float = MIN_PROBE_INTERVAL
     awaited_until: float = 0.0
@@ -64,16 +62,12 @@ class Health:
     def take_alternative(self, asked: Collection[int]) -> int | None:
         """The best replica, besides those `asked`, that may give a fresher answer than they did.
 
-        One that is silent or owes an answer is left out for a moment, so that an outage does not
-        multiply the reads in flight.
+        One that failed a moment ago is left out, so that an outage does not multiply every read.
         """
         now = time.monotonic()
         for index in self.order():
             replica = self._replicas[index]
-            answers = replica.condition == Condition.DEGRADED and not replica.owes_answer
-            is_due = now >= replica.tried_at + ASK_AGAIN_AFTER[replica.condition]
-            if index not in asked and (answers or is_due):
-                replica.owes_answer = True
+            if index not in asked and now >= replica.tried_at + ASK_AGAIN_AFTER[replica.condition]:
                 # Only one call waits for a replica that probably does not answer.
                 if replica.condition == Condition.UNRESPONSIVE:
                     replica.tried_at = now
@@ -94,12 +88,8 @@ class Health:
         if replica.condition == Condition.WORKING:
             replica.probed_at, replica.probe_interval = time.monotonic(), MIN_PROBE_INTERVAL
         if condition == Condition.WORKING:
-            replica.awaited_until, replica.owes_answer = 0.0, False
+            replica.awaited_until = 0.0
         replica.condition = condition
-
-    def note_stale_answer(self, index: int) -> None:
-        """Lets the next stale read ask this replica again."""
-        self._replicas[index].owes_answer = False
 
     def take_probe(self) -> int | None:
         """A replica that is nearer than the first working one, and due to be probed."""
