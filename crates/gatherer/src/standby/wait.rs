@@ -133,6 +133,12 @@ impl Standby {
                     if standing.is_in_quorum {
                         return Some(Takeover::without_waiting(self.moving_end()));
                     }
+                    // A new term would begin the drain again, and strong reads are waiting for it.
+                    let newest = self.progress.borrow().header.clone();
+                    let can_wait = nearer_since.is_some_and(|since| since.elapsed() < 2 * delay);
+                    if newest.drained < newest.drain_asked && can_wait {
+                        continue;
+                    }
                     self.ask_for_handover(at.term, watch).await;
                     // The gatherer is about to stop, and further checks would hold up this loop.
                     next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
