@@ -14,7 +14,20 @@ If the standbys' links are slow too, at 600 kB/s, each gatherer offers its place
 - Such a GET fails if the other download is dropped, and that counts as a failure of the place.
 - The reader and the seal sent over 30 GETs for the two objects in 3 s. Each downloads for a while before it shares, and small answers wait behind those.
 
-**Tried.** Counting 16 kB for each sign that the shared download is running. At 200 kB/s, 26 of 48 seeds still lost the write, so the first suspect alone is not the cause.
+**Tried.** Counting 16 kB for each sign that the shared download is running. At 200 kB/s, 26 of 48 seeds still failed, so the first suspect alone is not the cause.
+
+**A second attempt** also failed, and is not in the product. Of the 37 seeds that fail at 200 kB/s, 26 lose the write. On 11 the log is not retired within 90 s.
+
+| Change, each added to the last | kB/s | Lost, of 48 | Not retired |
+|---|--:|--:|--:|
+| A place is not down while any body comes from it. If it has begun to answer and then fails, the decision fails. | 200 | 26 | 14 |
+| A quorum's read of a slot shares a running download at once, and shares that of the twin too. | 450 | 0 | 0 |
+| | 200 and 300 | 0 | 48 |
+| | 100 | 20 | 28 |
+| | 30 and 60 | 26 | 22 |
+
+So the repeated GETs are a main cause. Each probe leaves two downloads running, and a twin's is never shared. In the simulator each takes 64 kB of the link even if it is dropped,
+so 30 of them can keep every byte back for seconds. The log probably stays open after the second change because a probe that only shares shows no progress, and so never returns the segment.
 
 **Tests.** `two_seals_wait_for_a_download_that_they_share_with_the_reader` and `a_log_is_retired_although_every_gatherer_downloads_its_last_write_slowly` are expected to fail.
 
