@@ -194,7 +194,8 @@ These stay, because they show why a design was given up.
 | [quorum-review](quorum-review.md) | A second reading of the quorum, 4,800 random runs, and its planted bugs. |
 | [checking-quorum](checking-quorum.md) | Independent checks of the quorum, promotion, conditional writes and the history. |
 | [checking-moves](checking-moves.md) | Independent checks of moves, a quorum's tools and rollbacks, and overload. |
-| [checking-every-promise](checking-every-promise.md) | The latest independent check: every mix, with one bucket and with three. |
+| [checking-every-promise](checking-every-promise.md) | An independent check: every mix, with one bucket and with three. |
+| [checks-of-bfa1fc27](checks-of-bfa1fc27.md) | Later independent checks of the core, the clients and the tools, and the number of timers. |
 | [size](size.md) | Lines, timers and adaptive rules before and after, and what became of seven simplifications. |
 | [checking-format-4](checking-format-4.md) | Independent checks of the new rules, the upgrade, mirrors, queries and access. |
 | [checking-the-manual](checking-the-manual.md) | The manual's commands, run as a new user would. |

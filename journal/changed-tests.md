@@ -1441,7 +1441,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `gatherers_die_during_a_long_upload`, again | For a while it also waited 12 s between rounds, after a seed failed while a merge shared the link. | As before: the wait is gone. |
 | `replicas_whose_start_makes_the_store_throttle…` | Its first late seed is now 1,731, after 11 minutes. It runs 100 seeds, which must pass. | The bug has no expected failure now. No second reader. |
 | `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
-| `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. No second reader. |
+| `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. Second reader: what must pass is unchanged, but this now shows lateness only on a smaller store than before. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | A second reader: "stricter than the form that waited 0.6 s, but not as strict as the first, since it leaves out the race after a short pause". [The former client](bugs/client_skips_a_replica_that_has_just_recovered.md) fails 12 runs of 12. |
 | `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | The same reader found the changes of `test_failover.py` as strict. |
@@ -1454,4 +1454,5 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It was an expected failure for a while. | As before: [the bug is fixed](bugs/lucky_gatherer_stops_late.md#it-could-still-stay-for-15-s), and every seed must pass. |
 | Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They were expected failures for a while. | As before: [the bug is fixed](bugs/heartbeat_of_the_dead_looks_newer.md), and every seed must pass. |
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
-| `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | As strict: every assertion is unchanged. |
+| `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
+| `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |

@@ -345,3 +345,19 @@ There were 2,000 seeds of each kind from 2060000000 on, and 250 more of `quorum`
 | `quorum` 2060000532 and 2060000572 | A write took over 3 s to show. Both logs end as the gatherer moves to a better home. |
 | `quorum` 2060000600 | A strong read timed out. Not traced. |
 | The rest | More of the same deadlines, and three quorums in which a replica was late to take writes again |
+
+## 27,500 seeds on `bfa1fc27`
+
+The seeds began at 5109000000: 1,000 of `moves`, and 1,500 or 2,000 of each other kind. 55 runs failed, and none by a lost write or a wrong answer.
+To run 10,000 of each kind would take about 47 hours of one core, and was not done.
+
+| Runs | Failure | Cause |
+|--:|---|---|
+| 14 | A replica was late to take writes, as in `promotion` 5109000146 and 5109000299 | In those two, every replica had restarted, and no compactor ran. |
+| 10 | The same in `quorum-losses`, such as 5109000145 | Probably [colliding takeovers](bugs/takeovers_collide_after_a_place_forgot.md) |
+| 14 | A strong read or a digest timed out | In the three of `partial` that were read, the gatherer's reads got 503s. The others were not traced. |
+| 6 | A file still held metadata, as in `moves` 5109000254 and `quorum` 5109000857 | In three that were read, merges were still going on, at one tiny file for each swap of about 1.5 s. A place was down. |
+| 3 | The snapshot still had deleted rows: `conditions` 5109000797, `keyed-mixed` 5109001329 and 5109001375 | Not traced |
+| 3 | A false alarm: `promotion` 5109000345 and 5109001791, `moves` 5109000244 | In the first, two downloads in a row were garbled. |
+| 3 | A write was late to spread while a mirror failed, as in `mirrors` 5109000682 | Not traced |
+| 2 | A row expired late: `clocks` 5109000095 and 5109001301 | Not traced |

@@ -32,6 +32,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [benchmark_checker_blames_waiting_write](benchmark_checker_blames_waiting_write.md) | The benchmark's checker called right answers wrong |
 | [board_shows_another_depot_or_driver](board_shows_another_depot_or_driver.md) | The board showed another depot's loads, and another driver |
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
+| [changelog_lacks_changes_of_values](changelog_lacks_changes_of_values.md) | The changelog lacked three changes to the libraries' values |
 | [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
 | [changes_refuses_a_snapshot_among_replaced_tides](changes_refuses_a_snapshot_among_replaced_tides.md) | `changes --from` refuses a snapshot whose tides `repair` has replaced (open) |
 | [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
@@ -95,6 +96,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [earlier_client_revives_deleted_row](earlier_client_revives_deleted_row.md) | An earlier client brought back a row that was deleted during its strong write |
 | [early_sighup_kills_a_server](early_sighup_kills_a_server.md) | A SIGHUP just after the start killed a server |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
+| [emptied_place_counts_before_any_compactor_ran](emptied_place_counts_before_any_compactor_ran.md) | An emptied place counted until a compactor had run |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
 | [escaped_members_pass_the_limits_of_answers](escaped_members_pass_the_limits_of_answers.md) | Escaped members took answers past their limit |
@@ -136,6 +138,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [forced_promotion_drops_the_imported_rows](forced_promotion_drops_the_imported_rows.md) | A forced promotion dropped the imported rows |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
 | [forked_client_hangs_for_ever](forked_client_hangs_for_ever.md) | The Python client hung for ever in a forked child |
+| [forked_rust_clients_make_the_same_keys](forked_rust_clients_make_the_same_keys.md) | Forked copies of a Rust client made the same keys |
 | [free_slot_beyond_seal_lowers_age](free_slot_beyond_seal_lowers_age.md) | A replica that caught up across a takeover called old answers fresh |
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
 | [fresh_answer_lacks_old_write](fresh_answer_lacks_old_write.md) | An answer was fresh although nobody had gathered for seconds |
@@ -231,6 +234,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [mirror_deletes_the_only_newer_copy](mirror_deletes_the_only_newer_copy.md) | Mirrors deleted the only newer copy after a rollback of the home |
 | [mirror_lost_during_promotion_stops_the_database](mirror_lost_during_promotion_stops_the_database.md) | A mirror that was lost during a promotion stopped the database for good |
 | [move_calls_a_slower_place_unused](move_calls_a_slower_place_unused.md) | A move called a slower place unused |
+| [nearer_standby_is_late_for_its_handover](nearer_standby_is_late_for_its_handover.md) | A nearer standby was late for the handover that it had asked for |
 | [new_replica_is_stale_after_a_stall](new_replica_is_stale_after_a_stall.md) | A replica that started while the tides stalled marked healthy answers `stale` |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
 | [new_terms_backlog_shows_late](new_terms_backlog_shows_late.md) | At the peak, the loss of US-East took 8 s to show writes, and refused some |
@@ -238,6 +242,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [no_such_row_is_forgotten](no_such_row_is_forgotten.md) | After `no_such_row`, the same session read that row on another replica |
 | [no_takeover_without_the_manifest](no_takeover_without_the_manifest.md) | If nobody could store the manifest, nobody replaced a dead gatherer |
 | [null_key_ends_as_unknown](null_key_ends_as_unknown.md) | TypeScript's null key ended as an unknown write |
+| [old_check_vouches_for_an_emptied_place](old_check_vouches_for_an_emptied_place.md) | A check from before a place was emptied vouched for its "absent" |
 | [old_disk_replays_every_tide](old_disk_replays_every_tide.md) | A replica on a disk that was a minute old needed over 10 s to answer |
 | [old_join_request_lowers_timestamps](old_join_request_lowers_timestamps.md) | After an outage, a slow replica's later write lost to an earlier one |
 | [old_joins_lock_out_new_replicas](old_joins_lock_out_new_replicas.md) | While DELETE failed, 2,000 old join requests kept new replicas out |
@@ -276,9 +281,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [paused_replica_saves_into_an_emptied_former_home](paused_replica_saves_into_an_emptied_former_home.md) | A paused replica saved into an emptied former home |
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
+| [place_is_emptied_during_its_refill](place_is_emptied_during_its_refill.md) | A place that was emptied again during its refill was trusted |
 | [place_that_takes_no_writes_counts_as_spare](place_that_takes_no_writes_counts_as_spare.md) | A place that refused writes counted as spare |
 | [plain_key_counts_twice_after_an_import_of_rows](plain_key_counts_twice_after_an_import_of_rows.md) | A plain key counts again after an import of plain rows (open) |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
+| [plain_write_waits_for_the_gatherer](plain_write_waits_for_the_gatherer.md) | A plain write can wait for a takeover (open) |
 | [plain_writes_wait_for_a_long_takeover](plain_writes_wait_for_a_long_takeover.md) | Plain writes waited for a long takeover |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
@@ -296,6 +303,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [reads_fetch_from_every_tide](reads_fetch_from_every_tide.md) | With little memory and no compactor, a read fetched from every tide |
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
 | [redirect_counts_as_saved](redirect_counts_as_saved.md) | Writes were reported saved while a gateway redirected to its maintenance page |
+| [refill_misses_a_write_in_flight](refill_misses_a_write_in_flight.md) | A write was saved on the word of a place that had been emptied since |
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [refused_writes_fill_the_audit_log](refused_writes_fill_the_audit_log.md) | A limited token could fill the audit log, and so stop every write |
 | [reload_accepts_an_expired_certificate](reload_accepts_an_expired_certificate.md) | A reload accepted an expired certificate |
@@ -424,6 +432,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
 | [slowest_clock_is_ahead](slowest_clock_is_ahead.md) | The time by which rows and keys expire was later than the one clock that should have held it back |
+| [slowly_emptied_place_counts_as_filled](slowly_emptied_place_counts_as_filled.md) | A place that was emptied key by key cost a saved write |
 | [small_batch_is_called_too_large](small_batch_is_called_too_large.md) | A batch read of 3.6 MB was called too large |
 | [small_scans_exhaust_memory](small_scans_exhaust_memory.md) | Small scans over many tides exhausted the memory |
 | [small_scans_get_429_over_many_tides](small_scans_get_429_over_many_tides.md) | Small scans over many tides got 429 |
