@@ -272,3 +272,74 @@ The same command with `--seconds 12`, against `eddaba0b`, in three alternating r
 
 With one bucket, US-East saves as before. The far regions probably wait for [the recheck beside each PUT](bugs/writes_are_saved_after_a_rollback.md), which was not measured by itself.
 A quorum's further GETs are those of [the twins](quorum-twins.md).
+
+## The fixes up to `bfa1fc27`
+
+The same command, against `e38dd6f2`, in three alternating runs.
+
+| | One bucket, before | After | A quorum, before | After |
+|---|---|---|---|---|
+| Visible p99, in ms | 672, 672, 664 | 672, 651, 668 | 598, 590, 635 | 582, 582, 610 |
+| Saved p99: us-east / London / Sydney | 328 / 463 / 639 | Unchanged | 295 / 297 / 393 | Unchanged |
+| Dollars for a million writes | 1.10 | 1.12 | 3.16, 3.16, 3.15 | 3.14, 3.19, 3.17 |
+
+The next runs compare it with the release `9cd28e54`, with 300 replicas and no LTO:
+`ROWS=20000000 scripts/place-on-cores 9 23 scripts/scenarios peak --latency cloud --warm-up 25s --seconds 20 --allow-failures --read-back-one-in 200`.
+**All six were marked "not a result",** with 30.5 to 31.8 cores busy. None had a wrong answer or lost a write.
+
+| Commit | Visible p99 | Refused attempts | Failed reads | Takeovers | Waited for the host, s |
+|---|--:|--:|--:|--:|--:|
+| Before | 2,294 | 0 | 0 | 0 | 66 |
+| After | 24,904 | 582,935 | 1,949,583 | 0 | 160 |
+| Before | 41,419 | 1,008,783 | 1,750,125 | 7 | 136 |
+| After | 1,090 | 0 | 0 | 0 | 2 |
+| Before | 1,352 | 0 | 0 | 0 | 4 |
+| After | 10,682 | 115,993 | 362,114 | 0 | 45 |
+
+Both commits collapsed on a busy host. These are the two quiet runs:
+
+| Commit | Visible p50 | Saved p99: us-east / London / Sydney | $ a million | A replica's MiB | Its cores |
+|---|--:|---|--:|--:|--:|
+| Before | 754 | 618 / 684 / 770 | 1.04 | 124 | 0.074 |
+| After | 807 | 528 / 639 / 836 | 1.02 | 128 | 0.074 |
+
+## All the fixes since `9cd28e54`, at the peak's load
+
+This compares that release with `13c529d1`, in turn, on 32 virtual AMD EPYC cores. Each was built with 16 codegen units and no LTO, and ran under its own benchmark and store.
+Every run is listed, in order. Times are in ms. *Failed* is refused writes / writes of unknown outcome / reads. No run lost a write, or had a wrong answer among about 336,000.
+
+```sh
+scripts/place-on-cores 10 22 target/release/tidemark-lab bench --latency cloud --replicas 150 --rows 20000000 \
+    --rate 30000 --reads 60000 --warm-up 20s --seconds 20 --hold hot --memory 256MiB --disk 64MiB \
+    --read-back-one-in 200 --allow-failures
+```
+
+### One bucket
+
+| Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Warm read p99 | $ a million | PUTs / GETs a second | A replica's cores | Its MiB | Waited for the host, s |
+|---|---|---|--:|--:|---|--:|--:|--:|
+| Before | 522 / 631 / 773 | 332 / 406 / 465 | 19.5 | 0.602 | 1,759 / 14,488 | 0.130 | 122 | 9 |
+| After | 516 / 627 / 754 | 332 / 465 / 647 | 11.5 | 0.610 | 1,766 / 14,578 | 0.129 | 127 | 13 |
+| Before | 510 / 614 / 755 | 328 / 401 / 461 | 7.1 | 0.605 | 1,765 / 14,540 | 0.126 | 121 | 2 |
+| After | 506 / 618 / 816 | 330 / 463 / 643 | 7.4 | 0.611 | 1,761 / 14,601 | 0.130 | 126 | 1 |
+| Before | 516 / 623 / 883 | 330 / 401 / 461 | 7.6 | 0.605 | 1,766 / 14,549 | 0.127 | 122 | 3 |
+| After | 516 / 623 / 875 | 330 / 467 / 647 | 10.1 | 0.610 | 1,763 / 14,581 | 0.130 | 126 | 6 |
+
+Nothing failed, and writes show as soon as before. **At the p99, London saves about 60 ms later, and Sydney 180 ms.** That came with [the fixes up to `e38dd6f2`](#the-fixes-up-to-e38dd6f2).
+Writes cost 1% more, and a replica takes 4% more memory.
+
+### A quorum
+
+With `--quorum`, **all six runs were marked "not a result",** because the load was late.
+
+| Commit | Visible p50 / p99 / worst | The load added at most | Saved p99: us-east / London / Sydney | Failed | $ a million | PUTs / GETs a second | Between regions, MB/s | A replica's MiB | Waited for the host, s |
+|---|---|--:|---|---|--:|---|--:|--:|--:|
+| Before | 578 / 1,950 / 2,341 | 1,313 | 1,647 / 1,655 / 1,769 | None | 0.829 | 3,353 / 17,909 | 16 | 126 | 32 |
+| After | 1,458 / 6,586 / 8,696 | 1,719 | 2,818 / 2,949 / 3,342 | **1,989 / 24 / 75** | 1.702 | 5,779 / 31,687 | 208 | 145 | 38 |
+| Before | 500 / 647 / 869 | 90 | 303 / 301 / 399 | None | 0.823 | 3,409 / 17,971 | 15 | 122 | 1 |
+| After | 733 / 2,834 / 3,308 | 1,892 | 2,392 / 2,392 / 2,507 | None | 1.295 | 5,569 / 24,308 | 27 | 132 | 1 |
+| Before | 496 / 688 / 918 | 150 | 354 / 352 / 465 | None | 0.824 | 3,410 / 18,044 | 15 | 120 | 2 |
+| After | 631 / 1,278 / 1,660 | 629 | 717 / 729 / 827 | None | 1.526 | 6,808 / 28,182 | 30 | 131 | 1 |
+
+**The later commit is much slower in each pair, and costs 57 to 105% more.** The store took 3.5 to 3.8 cores in place of 3.0, and shares ten with the load generator.
+So the requests for [the twins](quorum-twins.md) probably starved the generator. These runs cannot tell that from a slower product.
