@@ -26,7 +26,7 @@ The second readings here are by someone who wrote neither form.
 | The oracle: starting replicas, and snapshots | Any pair of faults ended the check for the run. | **Restored.** A pair excuses only the writes behind it, and outside the logs it must be a tide and its copy. Garbled answers still end the check. |
 | The oracle: any earlier tide's time excuses an expiry | | Second reading: right. With only the write's own tide, `keyed` 38 fails: clocks are set back there, and the time of expiry may fall. The true time is checked too. |
 | The oracle: strong reads without LIST, slow clocks, timestamps after a wrong clock, seals that stay | Excused | **Open,** each with its own test |
-| The oracle: a quorum's entry in the slot of a lost seal | It counted as stored, although the twin still had the seal. | It was wrong by rule Q26 (`quorum-losses` 299 and 590). That place is now no holder, so a run fails if anyone is shown such a tide. No second reader yet. |
+| The oracle: a quorum's entry in the slot of a lost seal | It counted as stored, although the twin still had the seal. | It was wrong by rule Q26 (`quorum-losses` 299 and 590). That place is now no holder, so a run fails if anyone is shown such a tide. Second reading: right. `fill_slot` reports a seal there, so nobody was told that the entry is stored. A takeover may now cut that tide off, but showing it, or confirming such a segment, now fails unless two other places or a decision have it. It applies only where the slot itself had a seal. Both seeds pass, and the planted bug `seal_proves_tide` still fails `…past_a_lost_seal_or_twin` on 6 of 6. |
 | The oracle: `scratch/` | It may stay. | Second reading: right. Only an interrupted command leaves it, as the manual says. |
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
 | `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. Second reader: not as strict. Nothing that must pass holds 16 s any more, and the case of a destroyed place has no strict form at all. |
@@ -1443,8 +1443,9 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `replicas_whose_start_makes_a_smaller_store_throttle…` | New: the scenario above with 120 reads a second, and not 165. It is late in 4 seeds of 24. | The bug has an expected failure again. The test above is unchanged. |
 | `a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time` | None of its 1,000 seeds is late [any more](bugs/new_replica_is_stale_after_a_stall.md). This expected failure now also tries stores with fewer reads. | Stricter. Of 24 seeds only the six with 180 reads a second are late, perhaps for another cause. No second reader. |
 | `client_skips_a_replica_that_has_just_recovered` | It failed once on a busy machine, and waits 0.6 s for the client's next probe. | Looser. The bug lasted 4 s. No second reader. |
-| `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | Stricter than with the wait: the former client fails 12 runs of 12. It leaves out [a race after a shorter pause](bugs/client_skips_a_replica_that_has_just_recovered.md). |
-| `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | Stricter. |
+| `client_skips_a_replica_that_has_just_recovered`, again | It reads at once again, and pauses the replica 2.5 s longer, so that the replica notices the pause. | A second reader: "stricter than the form that waited 0.6 s, but not as strict as the first, since it leaves out the race after a short pause". [The former client](bugs/client_skips_a_replica_that_has_just_recovered.md) fails 12 runs of 12. |
+| `test_a_stale_read_is_repeated_at_a_replica_that_was_stale_before` | Its case without a wait must pass. Its stand-ins are a fixture. | The same reader found the changes of `test_failover.py` as strict. |
+| `…was_stale_before`, again | Its fix [was undone](bugs/every_read_of_an_outage_visits_every_region.md), so its case without a wait is an expected failure again. `test_one_read_at_a_time_asks_a_replica_that_has_just_been_stale` is gone with the rule that it tested. | As before that fix. No second reader. |
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |
 | `a_replica_that_starts_while_the_tides_stall…`, again | [Its 40 seeds must pass again](bugs/new_replica_is_stale_after_a_stall.md). A new expected failure searches later seeds. | Restored. |
@@ -1453,3 +1454,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It was an expected failure for a while. | As before: [the bug is fixed](bugs/lucky_gatherer_stops_late.md#it-could-still-stay-for-15-s), and every seed must pass. |
 | Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They were expected failures for a while. | As before: [the bug is fixed](bugs/heartbeat_of_the_dead_looks_newer.md), and every seed must pass. |
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
+| `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | As strict: every assertion is unchanged. |

@@ -56,6 +56,27 @@ fn a_paused_owner_saves_nothing_once_a_place_that_had_its_seal_has_left_and_is_e
     });
 }
 
+/// Rule Q23. Rule L7 stops the owner above even if no seal is left.
+#[test]
+fn a_move_copies_an_old_seal_to_the_place_that_stays_and_lacks_it() {
+    run_scenario(Plan { compactors: 1, ..quorum() }, async |world| {
+        settle(world).await?;
+        let sydney = &regions(world)[2];
+        let log = sydney.home().unwrap();
+        sydney.kill();
+        world.compactors[0].link_to(UsEast).cut_off(Cut::BLACK_HOLE);
+        expect(world, secs(40), "it is retired", || world.newest_tide().vector.is_retired(log))
+            .await?;
+
+        let error = world.set_named_places(world.create_bucket(Sydney)).await.unwrap_err();
+        assert!(error.to_string().contains("the compactor stores nothing there"), "{error}");
+        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let seal = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
+        assert!(world.bucket(UsEast).objects().contains(&seal), "US-East lacks the seal");
+        Ok(())
+    });
+}
+
 #[test]
 fn what_only_a_leaving_place_has_is_kept_although_another_is_destroyed_during_the_move() {
     run_scenario(patient(quorum()), async |world| {

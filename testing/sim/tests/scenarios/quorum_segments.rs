@@ -22,7 +22,7 @@ pub fn quorum() -> Plan {
     Plan { quorum: true, compactors: 1, ..short_timers() }
 }
 
-fn holders(world: &World, at: Position) -> Vec<Region> {
+pub fn holders(world: &World, at: Position) -> Vec<Region> {
     let has = |&region: &Region| world.bucket(region).objects().contains(&ObjectKey::Segment(at));
     Region::ALL.into_iter().filter(has).collect()
 }
@@ -161,6 +161,10 @@ fn a_paused_owner_saves_nothing_although_one_of_its_seals_is_lost() {
             .await?;
         let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
         let bucket = world.bucket(UsEast);
+        // Rule L7 would stop this owner without any seal, so the seals are checked too (rule Q4a).
+        let last = bucket.objects().into_iter().filter(is_of_log).max();
+        let Some(ObjectKey::Segment(sealed)) = last else { panic!("the log has no seal") };
+        assert_eq!(holders(world, sealed), Region::ALL, "a place lacks the seal");
         bucket.objects().into_iter().filter(is_of_log).for_each(|key| bucket.lose(key));
         // It must not learn from the tides that its log is retired.
         sydney.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
