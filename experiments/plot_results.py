@@ -27,10 +27,10 @@ def read_runs() -> Runs:
 
 def draw(axes: Axes, runs: Runs, column: str, title: str, label: str) -> None:
     """Draws a bar for each layout's median, and a dot for each run."""
-    for name, group in runs.items():
+    for row, (name, group) in enumerate(runs.items()):
         values = [float(run[column]) for run in group]
-        bar = axes.barh(name, median(values), height=0.6, color="#a9cce8")
-        axes.bar_label(bar, fmt=label, label_type="center")
+        axes.barh(name, median(values), height=0.6, color="#a9cce8")
+        axes.text(max(values), row, "  " + label.format(median(values)), va="center")
         axes.plot(values, [name] * len(values), "o", markersize=4, color="#17456b")
     axes.set_title(title, loc="left", fontsize=11)
     axes.spines[["top", "right"]].set_visible(False)

@@ -343,3 +343,33 @@ With `--quorum`, **all six runs were marked "not a result",** because the load w
 
 **The later commit is much slower in each pair, and costs 57 to 105% more.** The store took 3.5 to 3.8 cores in place of 3.0, and shares ten with the load generator.
 So the requests for [the twins](quorum-twins.md) probably starved the generator. These runs cannot tell that from a slower product.
+
+So the next runs had `place-on-cores 12 20` and `--replicas 90`. The later commit is now `0354d4a7`. Nothing failed.
+
+| Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Warm read p99 | $ a million | PUTs / GETs a second | Between regions, MB/s | All replicas' cores |
+|---|---|---|--:|--:|---|--:|--:|
+| Before | 467 / 606 / 796 | 287 / 289 / 383 | 10.2 | 0.540 | 2,198 / 11,908 | 16 | 17.4 |
+| After; no result | 487 / 717 / 1,080 | 403 / 401 / 512 | 182.3 | 0.996 | 4,390 / 17,599 | 30 | 18.1 |
+| Before | 461 / 569 / 846 | 289 / 289 / 385 | 23.6 | 0.542 | 2,197 / 11,925 | 19 | 17.0 |
+| After | 475 / 602 / 832 | 309 / 311 / 406 | 45.6 | 0.995 | 4,391 / 17,583 | 30 | 18.0 |
+| Before | 467 / 602 / 788 | 289 / 287 / 383 | 7.8 | 0.542 | 2,199 / 11,922 | 19 | 17.2 |
+| After | 479 / 598 / 806 | 299 / 299 / 395 | 22.8 | 0.997 | 4,394 / 17,631 | 30 | 18.1 |
+
+**A quorum costs 84% more,** and its replicas take 5% more CPU. Where the load kept up, the visible p99 is within the earlier range, and the saved p99 is 10 to 22 ms later.
+
+### A quorum loses US-East
+
+Each of those six runs was followed by one with `--reads 30000 --seconds 50 --fault kill:site:us-east@4s+17s`. About 557,000 answers were checked in each.
+*Failed* counts healthy replicas only. The wait for the host covers both runs.
+
+| Commit | While away: visible p99 / worst | Saved p99: London / Sydney | Afterwards: visible p99 | Current / normal after, s | Failed | Writes given up | The load added at most | $ a million | Between regions, MB/s | Waited for the host, s |
+|---|---|---|--:|---|---|--:|--:|--:|--:|--:|
+| Before; no result | 5,997 / 6,223 | 590 / 827 | 2,023 | 4.6 / 21 | 1,310 / 3 / 1,515 | 95,352 | 615 | 0.517 | 46 | 3 |
+| After; no result | 6,423 / 8,909 | 791 / 1,262 | 3,752 | 6.8 / 21 | 1,171 / 152 / 3,976 | 113,658 | 735 | 1.008 | 122 | 23 |
+| Before | 6,783 / 7,026 | 541 / 799 | 3,129 | 5.1 / 21 | 1,494 / 45 / 1,232 | 85,533 | 516 | 0.517 | 54 | 12 |
+| After; no result | 6,947 / 10,334 | 786 / 1,319 | 3,129 | 7.4 / 22 | 2,168 / 184 / 5,295 | 110,462 | 1,206 | 1.069 | 125 | 2 |
+| Before | 6,849 / 7,281 | 541 / 565 | 3,244 | 4.6 / 18 | 52 / 89 / 877 | 87,322 | 499 | 0.538 | 74 | 2 |
+| After; no result | 7,176 / 10,091 | 770 / 1,229 | 2,802 | 7.5 / 23 | 230 / 170 / 2,568 | 107,120 | 1,339 | 1.085 | 128 | 3 |
+
+**The failover is worse in each pair.** The slowest write shows about 3 s later, and the region is current 2 to 3 s later. Healthy replicas fail two to three times as many requests.
+Every run had two takeovers. The load was late in all three runs of the later commit, so the machine may cause part of this. The cause was not traced.
