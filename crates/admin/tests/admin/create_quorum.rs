@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use object_store::memory::InMemory;
 use tidemark_admin::places::create_quorum;
-use tidemark_bucket::format::{PlaceInfo, Settings};
+use tidemark_bucket::format::{Manifest, PlaceInfo, Settings};
 use tidemark_bucket::{Bucket, Env, Error, ObjectKey};
 use tidemark_places::Places;
 
@@ -56,8 +56,9 @@ async fn an_interrupted_command_is_completed_with_the_same_settings_only() {
 async fn a_command_that_was_interrupted_before_the_marks_is_completed() {
     let stores = [(); 3].map(|()| InMemory::new());
     create(&stores, Settings::DEFAULT).await.unwrap();
-    let (last, marks) = (client(&stores[2]), ObjectKey::Continuity(0).with_twin());
-    last.manifest().await.unwrap();
+    let first = Manifest::decode(&manifest_in(&stores[2]).await.unwrap()).unwrap();
+    let last = client(&stores[2]).for_database(first.database);
+    let marks = ObjectKey::Continuity(0).with_twin();
     last.delete(&marks).await.unwrap();
     create(&stores, Settings::DEFAULT).await.unwrap();
     for key in marks {
