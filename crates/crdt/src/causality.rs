@@ -78,10 +78,11 @@ pub(crate) struct LowerLayer<'a> {
 }
 
 impl LowerLayer<'_> {
-    /// Whether an operation has seen every delete in this layer, and so still counts.
+    /// Whether an operation still counts, because no delete in this layer overrules it.
     pub fn survives_deletes(self, context: &CausalContext) -> bool {
         let (Some(past), Some(tombstone)) = (&context.0, self.tombstone) else { return true };
-        past.seen >= tombstone.tide || tombstone.unseen_by(past).next().is_none()
+        let needs_row = past.plus().first() == Some(&Past::NEEDS_ROW);
+        past.seen >= tombstone.tide || !tombstone.unseen_by(past).any(|it| it.overrules(needs_row))
     }
 
     /// The causal context that an operation still needs in the joined layer.

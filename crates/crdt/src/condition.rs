@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use crate::key::check_length;
-use crate::{ElementKey, FieldKind, Invalid, Json, Op, RowKey, Text, TideNo, check_name, limits};
+use crate::{
+    Change, ElementKey, FieldKind, Invalid, Json, Op, RowKey, Tested, Text, TideNo, check_name,
+    limits,
+};
 
 /// What a write requires of the database.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,6 +91,21 @@ impl Precondition {
         let tests_deletes = |it: &Condition| matches!(it.test, Test::NotDeleted { .. });
         let needs_none = rows.len() == 1 && self.conditions().iter().all(tests_deletes);
         if needs_none { BTreeSet::new() } else { rows }
+    }
+
+    /// What a write with `ops` has tested, as far as that matters to a checked delete.
+    pub fn tested(&self, ops: &[Op]) -> Tested {
+        let is_deleted = |row| ops.iter().any(|op| op.change == Change::Delete && &op.row == row);
+        let mut unchanged =
+            self.conditions().iter().filter(|it| matches!(it.test, Test::Unchanged { .. }));
+        if unchanged.any(|it| is_deleted(&it.row)) {
+            Tested::Unchanged
+        } else if matches!(self, Self::None) || !self.guards(ops).is_empty() {
+            // The gatherer drops a write with guards if a delete comes first.
+            Tested::Nothing
+        } else {
+            Tested::NotDeleted
+        }
     }
 
     /// The conditions, which only a conditional write has.

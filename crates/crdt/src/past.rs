@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 
-use crate::{LogId, Position, Seq, TideNo};
+use crate::{GATHERER_LOG, LogId, Position, Seq, TideNo};
 
 /// What a write has seen: the tides up to `seen`, and a few logs, each up to a segment.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,6 +15,10 @@ pub struct Past {
 }
 
 impl Past {
+    /// In a row, this entry of `plus` marks a write that [needs it](crate::Write::needs_its_rows).
+    /// It names no segment.
+    pub(crate) const NEEDS_ROW: Position = Position { log: GATHERER_LOG, seq: 0 };
+
     /// The tides up to `seen`, and nothing else.
     pub fn of_tides(seen: TideNo) -> Self {
         Self { plus: ThinVec::new(), seen }

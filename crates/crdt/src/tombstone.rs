@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thin_vec::{ThinVec, thin_vec};
 
-use crate::{Past, Position, TideNo, Timestamp};
+use crate::{LogId, Past, Position, TideNo, Timestamp};
 
 /// All the deletes of one row in one layer (rule D2 in `docs/protocol.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,8 @@ pub struct Tombstone {
 /// One log's newest delete of a row. Whoever has seen it has seen that log's older ones too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delete {
-    /// The delete's segment. For a proposal this is segment 0 of the gatherer's log.
+    /// The delete's segment. For a proposal this is segment 0 of the gatherer's log. A checked
+    /// delete has a position that no log has.
     pub position: Position,
     /// The tide that has the delete.
     pub tide: TideNo,
@@ -26,6 +27,15 @@ pub struct Delete {
     /// The highest timestamp of the log's deletes. The join ignores this too. A strong write is
     /// refused by it (rule W8 in `docs/protocol.md`).
     pub timestamp: Timestamp,
+}
+
+impl Delete {
+    pub(crate) const CHECKED: Position = Position { log: LogId::MAX, seq: 0 };
+
+    /// Whether this overrules a write that has not seen it. See [`Tested`](crate::Tested).
+    pub fn overrules(&self, write_needs_row: bool) -> bool {
+        write_needs_row || self.position != Self::CHECKED
+    }
 }
 
 impl From<Delete> for Tombstone {

@@ -36,6 +36,7 @@ async fn propose(db: &mut TestDb, it: Proposal) {
         is_proposal: true,
         receipt: Some((receipt_row, receipt)),
         guards: it.is_conditional.then(|| row(it.of)).into_iter().collect(),
+        ..CommitMode::default()
     };
     let write = Write::new(db.header.tide - it.behind, 1, vec![incr(it.of, 1)]);
     let segment = Segment::decode(key, db.bytes(key).await).unwrap();

@@ -42,6 +42,7 @@ fn keyed_write(key: &str, is_proposal: bool) -> Write {
         is_proposal,
         receipt: Some((row, Receipt { proposal, ..RECEIPT })),
         guards: RowKey::new("loads", "L1").into_iter().filter(|_| is_proposal).collect(),
+        ..CommitMode::default()
     };
     Write { commit_mode, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
 }

@@ -33,9 +33,9 @@ fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
     let row = prop_oneof![4 => Just(0), 1 => Just(1)];
     let token = prop::option::weighted(0.3, 0..3usize);
     prop_oneof![
-        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals), token, any::<bool>()).prop_map(
-            |(replica, row, change, is_proposal, token_from, waits)| {
-                Step::Write { replica, row, change, is_proposal, token_from, waits }
+        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals), token, any::<[bool; 2]>()).prop_map(
+            |(replica, row, change, is_proposal, token_from, [waits, has_test])| {
+                Step::Write { replica, row, change, is_proposal, has_test, token_from, waits }
             }
         ),
         25 => (0..3usize, 0..3usize).prop_map(|(replica, first)| Step::Stamp { replica, first }),

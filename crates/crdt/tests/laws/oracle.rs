@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_crdt::{Change, LogId, RowKey, RowValue, Text, Write};
+use tidemark_crdt::{Change, LogId, RowKey, RowValue, Tested, Text, Write};
 
 /// A write of one operation, and all that the oracle knows of it.
 #[derive(Clone, Debug)]
@@ -23,6 +23,14 @@ impl Event {
         self.past.contains(&other.id)
     }
 
+    /// Whether this delete takes out `other`.
+    fn overrules(&self, other: &Event) -> bool {
+        let spares = self.write.commit_mode.tested == Tested::Unchanged
+            && other.write.commit_mode.tested != Tested::NotDeleted
+            && !self.saw(other);
+        !other.saw(self) && !spares
+    }
+
     fn register(&self) -> Option<&Text> {
         match self.change() {
             Change::Set { field, .. } | Change::Unset { field } => Some(field),
@@ -34,16 +42,18 @@ impl Event {
 pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option<RowValue> {
     let all: Vec<_> = events.filter(|event| event.write.ops[0].row == *key).collect();
     let deletes = || all.iter().filter(|event| *event.change() == Change::Delete);
-    let surviving: Vec<_> = all.iter().filter(|event| deletes().all(|d| event.saw(d))).collect();
+    let surviving: Vec<_> =
+        all.iter().filter(|event| !deletes().any(|d| d.overrules(event))).collect();
 
     let (mut registers, mut counters) = (BTreeMap::new(), BTreeMap::new());
     let mut sets: BTreeMap<Text, BTreeSet<Text>> = BTreeMap::new();
     for event in &surviving {
         match event.change() {
             Change::Set { field, value } => {
-                let same_register =
-                    || surviving.iter().filter(|other| other.register() == Some(field));
-                let concurrent = same_register().filter(|a| !same_register().any(|b| b.saw(a)));
+                // Even an overruled write replaces what it has seen.
+                let is_rival = |other: &Event| other.register() == Some(field);
+                let is_replaced = |a: &Event| all.iter().any(|b| is_rival(b) && b.saw(a));
+                let concurrent = surviving.iter().filter(|a| is_rival(a) && !is_replaced(a));
                 let winner =
                     concurrent.max_by_key(|event| (event.write.timestamp, event.log, event.id));
                 if winner.is_some_and(|winner| winner.id == event.id) {
@@ -55,7 +65,7 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
             }
             Change::Add { field, member } => {
                 let remove = Change::Remove { field: field.clone(), member: member.clone() };
-                if !surviving.iter().any(|other| *other.change() == remove && other.saw(event)) {
+                if !all.iter().any(|other| *other.change() == remove && other.saw(event)) {
                     sets.entry(field.clone()).or_default().insert(member.clone());
                 }
             }

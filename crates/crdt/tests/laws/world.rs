@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_crdt::{Batch, Change, LogId, Op, Position, Row, RowKey, Seq, Span, TideNo, gather};
+use tidemark_crdt::{
+    Batch, Change, LogId, Op, Position, Row, RowKey, Seq, Span, Tested, TideNo, gather,
+};
 
 use crate::oracle::{self, Event};
 
@@ -58,6 +60,8 @@ pub enum Step {
         change: Change,
         /// The gatherer accepts every proposal here.
         is_proposal: bool,
+        /// A delete is then a checked one, if it is a proposal. Another write needs its row.
+        has_test: bool,
         /// The write has the token of a read that is made now at this replica.
         token_from: Option<usize>,
         /// Otherwise it is stamped at once, if its replica has all that the token covers.
@@ -173,9 +177,15 @@ impl World {
     pub fn step(&mut self, step: &Step) {
         self.now += 1;
         match *step {
-            Step::Write { replica, row, ref change, is_proposal, token_from, waits } => {
+            Step::Write { replica, row, ref change, is_proposal, has_test, token_from, waits } => {
                 let op = Op { row: keys()[row].clone(), change: change.clone() };
                 self.arrive(replica, op, is_proposal, token_from);
+                let arrived = self.replicas[replica].waiting.last_mut().unwrap();
+                arrived.write.commit_mode.tested = match change {
+                    Change::Delete if has_test && is_proposal => Tested::Unchanged,
+                    _ if has_test => Tested::NotDeleted,
+                    _ => Tested::Nothing,
+                };
                 if !waits {
                     self.stamp(replica, self.replicas[replica].waiting.len() - 1);
                 }
@@ -259,8 +269,24 @@ impl World {
             let seen = left.into_iter().chain(&replica.waiting).map(|event| event.write.past.seen);
             tidemark = seen.fold(tidemark.min(replica.cache.span.upto), TideNo::min);
         }
+        self.uncheck_changed(&mut events);
         let layer = Layer::of(self.newest() + 1, events.iter());
         self.tides.push(Tide { layer, events, tidemark });
+    }
+
+    /// Makes a checked delete an ordinary one if it has not seen all that comes before it in its row.
+    /// The real gatherer would drop it.
+    fn uncheck_changed(&self, events: &mut [Event]) {
+        for at in 0..events.len() {
+            let ([earlier @ .., event], _) = events.split_at_mut(at + 1) else { unreachable!() };
+            let before = self.tides.iter().flat_map(|tide| &tide.events).chain(&*earlier);
+            let mut of_row = before.filter(|it| it.write.ops[0].row == event.write.ops[0].row);
+            if event.write.commit_mode.tested == Tested::Unchanged
+                && of_row.any(|it| !event.past.contains(&it.id))
+            {
+                event.write.commit_mode.tested = Tested::Nothing;
+            }
+        }
     }
 
     /// Every replica reads every row, from its cache and from the snapshot, as the oracle does.

@@ -1,7 +1,7 @@
 //! What came in the tides while a write was waiting, or since the read from which it was computed.
 
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Delete, ElementRange, Op, Past, RowKey, TideNo, changed_rows};
+use tidemark_crdt::{Delete, ElementRange, Past, RowKey, TideNo, Write, changed_rows};
 
 use super::Layers;
 
@@ -29,12 +29,14 @@ impl Layers {
         Some(unseen)
     }
 
-    /// A row in which `ops` are overruled, because `past` lacks a delete in a tide in memory.
-    pub fn first_deleted_unseen(&self, ops: &[Op], past: &Past) -> Option<RowKey> {
+    /// A row in which a delete in a tide in memory overrules `write`.
+    pub fn first_overruled(&self, write: &Write) -> Option<RowKey> {
         // Nearly every write is stamped before the next tide comes.
-        self.tides_after(past.seen)?.next()?;
-        let is_deleted =
-            |row: &&RowKey| self.unseen_deletes(row, past).is_some_and(|it| !it.is_empty());
-        changed_rows(ops).into_iter().find(is_deleted).cloned()
+        self.tides_after(write.past.seen)?.next()?;
+        let is_deleted = |row: &&RowKey| {
+            let mut unseen = self.unseen_deletes(row, &write.past).into_iter().flatten();
+            unseen.any(|it| it.overrules(write.needs_its_rows()))
+        };
+        changed_rows(&write.ops).into_iter().find(is_deleted).cloned()
     }
 }

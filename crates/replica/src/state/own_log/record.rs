@@ -44,6 +44,7 @@ pub(super) struct Entry {
     pub own_seen: Seq,
     pub is_proposal: bool,
     pub is_delete: bool,
+    pub needs_row: bool,
     /// Whether this or an earlier entry of its row in its segment is a delete.
     has_delete: bool,
     /// The same for any other change.
@@ -92,6 +93,7 @@ impl Record {
                 own_seen: write.past.plus_of(self.log),
                 is_proposal: write.is_proposal(),
                 is_delete,
+                needs_row: write.needs_its_rows(),
                 has_delete: is_delete || in_segment.is_some_and(|it| it.has_delete),
                 has_change: !is_delete || in_segment.is_some_and(|it| it.has_change),
                 previous: distance(previous),

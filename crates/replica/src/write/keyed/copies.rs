@@ -70,7 +70,8 @@ impl KeyedAttempt<'_> {
             let receipt = Some((rows[0].clone(), receipt_at(dot)));
             let guards =
                 self.guards.rows.iter().chain(aliases).filter(|_| !is_copy).cloned().collect();
-            CommitMode { is_proposal: !is_fast, receipt, guards }.with_copies(&rows[1..], &notices)
+            CommitMode { is_proposal: !is_fast, receipt, guards, ..CommitMode::default() }
+                .with_copies(&rows[1..], &notices)
         })?;
         if is_fast {
             rows.extend(notices);
