@@ -26,6 +26,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [strong-reads](strong-reads.md) | The drain, a read barrier over all logs. **Partly superseded** by [positive-facts](positive-facts.md). |
 | [sweeping](sweeping.md) | Garbage collection that is safe when a DELETE takes effect late. |
 | [keyed-writes](keyed-writes.md) | Writes that take effect once: receipts, proposals and homes. **Partly superseded** by [no-clock](no-clock.md). |
+| [checked-deletes](checked-deletes.md) | Why an expiry, or a delete of an unchanged row, spares a write that it has not seen. |
 | [conditional-writes](conditional-writes.md) | Linearizable conditions on top of proposals, and how slow one row is. |
 | [bulk-writes](bulk-writes.md) | Tying the writes of `revert`, `load` and `delete --prefix` to their reads. |
 | [typescript-client](typescript-client.md) | A client for browsers, one set of tests for all clients, and the budget for retries. |

@@ -19,6 +19,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [async_client_in_threads_raises](async_client_in_threads_raises.md) | An `AsyncClient` that the event loops of several threads shared raised `RuntimeError` |
 | [asynchronous_watch_fails_in_a_child](asynchronous_watch_fails_in_a_child.md) | An asynchronous watch failed in a forked child |
+| [azures_lasting_409s_are_called_a_race](azures_lasting_409s_are_called_a_race.md) | Every 409 was called a race |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
 | [backup_of_one_table_drops_replayed_writes](backup_of_one_table_drops_replayed_writes.md) | A backup of one table confirmed replayed writes to the others |
 | [balancer_hides_a_disconnection](balancer_hides_a_disconnection.md) | The balancer hid that a client had left |
@@ -68,6 +69,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
 | [corrected_clock_gets_expire_refused](corrected_clock_gets_expire_refused.md) | `expire` was refused after a clock had been corrected |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
+| [csv_first_row_is_taken_for_a_header](csv_first_row_is_taken_for_a_header.md) | A CSV file's first row was taken for a header |
+| [csv_plain_numbers_become_text](csv_plain_numbers_become_text.md) | Plain numbers in a CSV file became text |
 | [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
 | [csv_values_of_several_lines_are_refused](csv_values_of_several_lines_are_refused.md) | Valid CSV values of several lines were refused |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
@@ -105,6 +108,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [expire_sets_early_deadline](expire_sets_early_deadline.md) | `expire` set an early deadline although one clock was right |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
 | [export_fails_at_a_damaged_tide_with_a_copy](export_fails_at_a_damaged_tide_with_a_copy.md) | `export` failed at a damaged tide whose copy was intact |
+| [export_gives_up_on_one_request_timeout](export_gives_up_on_one_request_timeout.md) | One `RequestTimeout` ended an export to a bucket |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
 | [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
@@ -172,6 +176,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [idle_quorum_is_stale](idle_quorum_is_stale.md) | An idle quorum marked healthy answers as stale |
 | [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
 | [import_accepts_blank_input](import_accepts_blank_input.md) | `import` accepted input that had only blank lines |
+| [import_cannot_read_googles_gzip_encoding](import_cannot_read_googles_gzip_encoding.md) | `import` could not read Google's gzip encoding |
 | [import_collides_with_itself](import_collides_with_itself.md) | `import` always failed on a store with quick rejections |
 | [import_drops_data_silently](import_drops_data_silently.md) | `import` dropped rows and values without a word |
 | [imported_counter_wraps](imported_counter_wraps.md) | An imported counter could wrap |
@@ -283,9 +288,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [place_is_emptied_during_its_refill](place_is_emptied_during_its_refill.md) | A place that was emptied again during its refill was trusted |
 | [place_that_takes_no_writes_counts_as_spare](place_that_takes_no_writes_counts_as_spare.md) | A place that refused writes counted as spare |
-| [plain_key_counts_twice_after_an_import_of_rows](plain_key_counts_twice_after_an_import_of_rows.md) | A plain key counts again after an import of plain rows (open) |
+| [plain_key_counts_twice_after_an_import_of_rows](plain_key_counts_twice_after_an_import_of_rows.md) | A plain key counted again after an import of plain rows |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
-| [plain_write_waits_for_the_gatherer](plain_write_waits_for_the_gatherer.md) | A plain write can wait for a takeover (open) |
+| [plain_write_waits_for_the_gatherer](plain_write_waits_for_the_gatherer.md) | A plain write waited for a takeover |
 | [plain_writes_wait_for_a_long_takeover](plain_writes_wait_for_a_long_takeover.md) | Plain writes waited for a long takeover |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
@@ -346,6 +351,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
 | [repair_takes_late_mend_of_retired_log_for_a_repair](repair_takes_late_mend_of_retired_log_for_a_repair.md) | `repair` called segments repaired that were stored again after their log had been retired |
 | [repair_takes_retirement_for_a_mend](repair_takes_retirement_for_a_mend.md) | `repair` said that lost segments were back, because their log had been retired |
+| [replayed_changes_give_another_state](replayed_changes_give_another_state.md) | Replaying `changes` gave other rows than the database had |
 | [replayed_key_counts_again_after_limits_change](replayed_key_counts_again_after_limits_change.md) | A replayed key counted again after its new token's limits changed |
 | [replica_starts_on_a_quorum_that_was_given_up](replica_starts_on_a_quorum_that_was_given_up.md) | A replica started on a quorum that was given up |
 | [replicas_credentials_can_destroy_the_database](replicas_credentials_can_destroy_the_database.md) | A replica's credentials can destroy the database |
@@ -366,6 +372,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
+| [revert_deletes_a_row_written_after_it_began](revert_deletes_a_row_written_after_it_began.md) | `revert --delete-new` erased writes that came after it began |
 | [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` sets a counter that did not exist to 0 (open) |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
@@ -467,6 +474,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stray_key_stops_backups](stray_key_stops_backups.md) | One foreign object stopped every export and sweep |
 | [stray_quote_and_foreign_sets_are_misread](stray_quote_and_foreign_sets_are_misread.md) | A stray quote still swallowed rows, and `{a,b}` gave wrong members |
 | [stray_quote_swallows_rows_with_unquoted_commas](stray_quote_swallows_rows_with_unquoted_commas.md) | A stray quote swallowed rows that had too many cells |
+| [stray_quotes_pass_for_one_value](stray_quotes_pass_for_one_value.md) | Two stray quotes passed for one value |
 | [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [strong_read_misses_behind_long_hole](strong_read_misses_behind_long_hole.md) | A strong read missed the saved writes behind several lost segments |
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
@@ -514,6 +522,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [token_file_is_misread](token_file_is_misread.md) | A token file was misread |
 | [token_of_short_lived_log_is_doubted](token_of_short_lived_log_is_doubted.md) | A waiting write saw later writes, after the replica of its token had stopped |
 | [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
+| [two_items_share_one_joined_key](two_items_share_one_joined_key.md) | Two items got one joined key |
 | [two_reverts_correct_a_counter_twice](two_reverts_correct_a_counter_twice.md) | Two reverts corrected each counter twice |
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |

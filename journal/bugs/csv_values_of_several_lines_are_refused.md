@@ -10,7 +10,7 @@
 
 **Cost.** Two stray quotes pass for a value if at most one line from the first to the second has enough cells and a delimiter without a space, and that line or the last is malformed. An address looks the same.
 
-**Why no rule ends that** (`tools/stray_quotes_pass_for_one_value.py`). Under a header of two columns, the lines `1,"pipe` and `2,nail,5"` are valid CSV by RFC 4180, and are what every writer of CSV makes of that one value.
+**Why no rule ends that** (so [every such value now needs the flag](stray_quotes_pass_for_one_value.md)). Under a header of two columns, the lines `1,"pipe` and `2,nail,5"` are valid CSV by RFC 4180, and are what every writer of CSV makes of that one value.
 So the good file and the bad one have the same bytes, and whatever refuses one refuses the other. `1,"Sizes:` and `1,2,3"` have the same shape, and the test above requires that they are taken. The stricter rule was tried, and was this bug.
 
 **Found by** a review of that fix.

@@ -24,5 +24,5 @@ A complete backup has its receipt.
 
 ## Plain keys (open)
 
-`engine/plain_key_counts_twice_after_an_import_of_rows.py` shows the same for a key without a date. No importer can fix it. An increment under the key `a` and one under the key `b` give the same plain rows,
+[Another entry](plain_key_counts_twice_after_an_import_of_rows.md) shows the same for a key without a date. No importer can fix it. An increment under the key `a` and one under the key `b` give the same plain rows,
 so the new database cannot tell whether `a` has counted. To reject every plain key for `remember` would refuse all new writes under such keys too. To add receipts to the plain output would break every program that reads it as rows. A backup has them.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::{Json, Row, Text};
+use crate::{Json, Row, Text, TideNo};
 
-/// What the writes of one layer asked of one row. A delete in an older layer may overrule them.
+/// Changes to one row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct RowChanges {
     /// Whether the row was deleted. The other changes then came after that.
@@ -30,20 +30,24 @@ pub struct RowChanges {
 }
 
 impl Row {
-    /// The delta without its metadata.
+    /// The tide that all the delta's operations have seen, unless they have seen all lower layers.
+    pub fn oldest_seen(&self) -> Option<TideNo> {
+        let registers = self.registers.values().flat_map(|it| it.contexts());
+        let counters = self.counters.values().flat_map(|it| it.contexts());
+        let all = registers.chain(counters).chain(self.sets.values().flat_map(|it| it.contexts()));
+        all.filter_map(|it| Some(it.0.as_ref()?.seen)).min()
+    }
+
+    /// What the delta's writes asked for. They may lose to those of a lower layer.
     pub fn into_changes(self) -> RowChanges {
         let mut changes = RowChanges { deleted: self.tombstone.is_some(), ..RowChanges::default() };
         changes.incr = self.counters.visible(|counter| counter.value()).collect();
         for (field, register) in self.registers.into_sorted() {
-            match register.value() {
-                Some(value) => drop(changes.set.insert(field, value.clone())),
-                None => changes.unset.push(field),
-            }
+            changes.note_register(&field, register.value().cloned());
         }
         for (field, set) in self.sets.into_sorted() {
             for (member, state) in set.into_members() {
-                let sets = if state.exists() { &mut changes.add } else { &mut changes.remove };
-                sets.entry(field.clone()).or_default().push(member);
+                changes.note_member(&field, &member, state.exists());
             }
         }
         changes
@@ -51,6 +55,67 @@ impl Row {
 }
 
 impl RowChanges {
+    /// Splits what some writes asked for into the changes that lead from the row `before` them to the
+    /// row `after` them, and those that lost. Both rows need only what those writes had not seen.
+    pub fn split(self, before: &Row, after: &Row) -> (Self, Self) {
+        let (mut made, mut lost) =
+            (Self { deleted: self.deleted, ..Self::default() }, Self::default());
+        let before = if self.deleted { &Row::default() } else { before };
+        let unset = self.unset.into_iter().map(|field| (field, None));
+        for (field, asked) in self.set.into_iter().map(|it| (it.0, Some(it.1))).chain(unset) {
+            let now = after.register(&field);
+            // A write that loses still replaces what it has seen, which may uncover another value.
+            if now == asked.as_ref() || now != before.register(&field) {
+                made.note_register(&field, now.cloned());
+            }
+            if now != asked.as_ref() {
+                lost.note_register(&field, asked);
+            }
+        }
+        for (field, asked) in self.incr {
+            let old = before.counter(&field).unwrap_or(0);
+            let by = after.counter(&field).map(|now| now.wrapping_sub(old));
+            let is_new = before.counter(&field).is_none();
+            made.incr.extend(
+                by.filter(|&by| by != 0 || asked == 0 || is_new).map(|by| (field.clone(), by)),
+            );
+            if by != Some(asked) {
+                lost.incr.insert(field, asked.wrapping_sub(by.unwrap_or(0)));
+            }
+        }
+        for (sets, is_add) in [(self.add, true), (self.remove, false)] {
+            for (field, members) in sets {
+                for member in members {
+                    let now = after.has_member(&field, &member);
+                    if now == is_add || now != before.has_member(&field, &member) {
+                        made.note_member(&field, &member, now);
+                    }
+                    if now != is_add {
+                        lost.note_member(&field, &member, is_add);
+                    }
+                }
+            }
+        }
+        (made, lost)
+    }
+
+    /// Whether nothing is changed.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn note_register(&mut self, field: &Text, value: Option<Json>) {
+        match value {
+            Some(value) => drop(self.set.insert(field.clone(), value)),
+            None => self.unset.push(field.clone()),
+        }
+    }
+
+    fn note_member(&mut self, field: &Text, member: &Text, is_added: bool) {
+        let sets = if is_added { &mut self.add } else { &mut self.remove };
+        sets.entry(field.clone()).or_default().push(member.clone());
+    }
+
     /// What these changes add to `part`, which are those of some of their writes.
     pub fn without(mut self, part: &Self) -> Self {
         if self == *part {

@@ -83,6 +83,10 @@ impl<F: Field> Fields<F> {
     }
 
     /// The fields in order of name.
+    pub fn values(&self) -> impl Iterator<Item = &F> {
+        self.0.iter().map(|(_, field)| field)
+    }
+
     pub fn into_sorted(self) -> impl Iterator<Item = (Text, F)> {
         self.0.into_vec().into_iter()
     }

@@ -32,6 +32,7 @@ struct Columns {
     layout: Layout,
     /// Whether the spaces around a cell without quotes are no part of it.
     is_padded: bool,
+    notes: Notes,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +53,7 @@ impl Csv {
         let mut input = Recorded::new(Cursor::new(head).chain(rest), temp)?;
         let first_pass = BufReader::with_capacity(BUFFER_SIZE, &mut input);
         let survey = Survey::of(Table::new(first_pass, header.clone(), layout.clone()), &header)?;
-        let columns = survey.into_columns(&header, layout.clone(), &mut notes)?;
+        let columns = survey.into_columns(&header, layout.clone(), notes)?;
         Ok(Self { table: Table::new(Box::new(input.replay()?), header, layout), columns })
     }
 }
@@ -93,7 +94,7 @@ impl Survey {
         self,
         header: &Header,
         layout: Layout,
-        notes: &mut Notes,
+        mut notes: Notes,
     ) -> io::Result<Columns> {
         let is_padded = header.is_padded || self.is_padded == Some(true);
         let is_value =
@@ -109,7 +110,7 @@ impl Survey {
                 FieldKind::Set => Type::Set,
                 FieldKind::Register if layout.key.contains(name) => Type::Key,
                 FieldKind::Register => {
-                    evidence.verdict(name, file, notes)?.map_or(Type::Text, Type::Number)
+                    evidence.verdict(name, file, &mut notes)?.map_or(Type::Text, Type::Number)
                 }
             };
             if let Some(line) = quoted.or(plain.filter(|_| !is_padded && kind == Type::Text))
@@ -122,7 +123,7 @@ impl Survey {
             types.push(kind);
         }
         let separators = vec![None; types.len()];
-        Ok(Columns { names: header.names.clone(), types, separators, layout, is_padded })
+        Ok(Columns { names: header.names.clone(), types, separators, layout, is_padded, notes })
     }
 }
 
@@ -148,7 +149,9 @@ impl Columns {
                     ));
                 }
                 Type::Key => json_string(text).into(),
-                Type::Number(mark) => mark.parse(text).expect("the first pass has read this cell"),
+                Type::Number(mark) => {
+                    mark.parse(text).expect("the first pass has read this cell").into()
+                }
                 Type::Counter if is_count(trimmed) => json_string(trimmed).into(),
                 Type::Counter => {
                     return Err(format!(
@@ -162,7 +165,7 @@ impl Columns {
             };
             fields.push(Field { name: name.into(), json, is_set: false });
         }
-        self.layout.row(&fields)
+        self.layout.row(&fields, &mut self.notes)
     }
 }
 

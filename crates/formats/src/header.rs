@@ -27,6 +27,8 @@ pub(crate) struct Header {
     pub has_quotes: bool,
     /// The records above it.
     pub titles: Vec<Vec<String>>,
+    /// The next line, if that names the key too, and other columns.
+    rival: Option<u64>,
 }
 
 impl Header {
@@ -38,23 +40,32 @@ impl Header {
         }
         // The key's name alone may be a title.
         found.sort_by_key(|it| (it.names.len() == 1, it.line));
-        let mut found = found.into_iter();
-        let Some(header) = found.next() else {
-            let why = format!("no header in the first {LAST_LINE} lines has `{}`", layout.key[0]);
+        found.retain(|it| layout.header_line.is_none_or(|line| it.line == line));
+        let Some((header, others)) = found.split_first_mut() else {
+            let (line, why) = match (layout.header_line, &layout.key[0]) {
+                (Some(line), key) => (line, format!("it is no header with `{key}`")),
+                (None, key) => (1, format!("no header in the first {LAST_LINE} lines has `{key}`")),
+            };
             let unreadable = errors.into_iter().collect::<Option<Vec<_>>>();
-            return Err(unreadable.map_or_else(|| bad_line(1, why), |mut it| it.remove(0)));
+            return Err(unreadable.map_or_else(|| bad_line(line, why), |mut it| it.remove(0)));
         };
-        if let Some(other) = found
+        if let Some(other) = others
+            .iter()
             .find(|it| it.line == header.line && it.names.len() > 1 && it.names != header.names)
         {
-            let [one, other] = [&header, &other].map(|it| char::from(it.delimiter));
+            let [one, other] = [&*header, other].map(|it| char::from(it.delimiter));
             return Err(bad_line(
                 header.line,
                 format!("the delimiter may be {one:?} or {other:?}"),
             ));
         }
         header.check(layout).map_err(|why| bad_line(header.line, why))?;
-        Ok(header)
+        let is_rival = |it: &&Self| {
+            it.titles.len() == header.titles.len() + 1
+                && it.names.iter().any(|name| !header.names.contains(name))
+        };
+        header.rival = others.iter().find(is_rival).map(|it| it.line);
+        Ok(header.clone())
     }
 
     /// Adds to `found` the first records that name the key.
@@ -65,13 +76,23 @@ impl Header {
         found: &mut Vec<Self>,
     ) -> io::Result<()> {
         let (mut records, mut titles) = (Records::new(head, delimiter), Vec::new());
-        while let Some(record) = records.next()?.filter(|it| it.line <= LAST_LINE) {
+        let last_line = layout.header_line.unwrap_or(LAST_LINE);
+        while let Some(record) = records.next()?.filter(|it| it.line <= last_line) {
             let (names, cells) = (names_in(&record, layout), trimmed(&record));
             if names.contains(&layout.key[0]) {
                 let (line, is_padded) = (record.line, record.is_padded() == Some(true));
                 let (cells, titles) = (cells.clone(), titles.clone());
                 let has_quotes = record.cells.iter().any(|it| it.is_quoted);
-                found.push(Self { line, delimiter, names, cells, is_padded, has_quotes, titles });
+                found.push(Self {
+                    line,
+                    delimiter,
+                    names,
+                    cells,
+                    is_padded,
+                    has_quotes,
+                    titles,
+                    rival: None,
+                });
             }
             titles.push(cells);
         }
@@ -101,6 +122,9 @@ impl Header {
             .chain(
                 changed.map(|(cell, name)| format!("The column `{cell}` is the field `{name}`.")),
             )
+            .chain(self.rival.map(|line| {
+                format!("Line {line} names the key too. If that is the header, add --header-line {line}.")
+            }))
     }
 }
 

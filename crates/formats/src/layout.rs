@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use tidemark_crdt::{FieldKind, Invalid, check_name};
 
-use crate::json_string;
 use crate::names::field_name;
+use crate::{Notes, json_string};
 
 /// Which values of a record are the row's key, its counters and its sets. All others are registers,
 /// and so are those of the key: a row without a field would not exist.
@@ -16,6 +16,8 @@ pub struct Layout {
     counters: Vec<String>,
     sets: Vec<String>,
     pub(crate) trusts_quotes: bool,
+    pub(crate) header_line: Option<u64>,
+    has_noted_escape: bool,
 }
 
 /// One named value of a record.
@@ -27,7 +29,7 @@ pub(crate) struct Field<'a> {
 }
 
 impl Layout {
-    /// The values of several `key` fields are joined with `/`.
+    /// The values of several `key` fields are joined with `/`, which is escaped in all but the last.
     pub fn new(
         table: String,
         key: Vec<String>,
@@ -41,7 +43,15 @@ impl Layout {
         };
         let [key, counters, sets] =
             [key, counters, sets].map(|it| it.into_iter().map(as_field).collect());
-        let layout = Self { table, key, counters, sets, trusts_quotes: false };
+        let layout = Self {
+            table,
+            key,
+            counters,
+            sets,
+            trusts_quotes: false,
+            header_line: None,
+            has_noted_escape: false,
+        };
         for (index, name) in layout.named().enumerate() {
             check_name("field", name)?;
             if layout.named().take(index).any(|earlier| earlier == name) {
@@ -51,10 +61,16 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Whether a quoted cell of a CSV file is one value even if its lines look like rows.
+    /// Whether a quoted cell of a CSV file may have several lines.
     #[must_use]
     pub fn trusting_quotes(self, trusts_quotes: bool) -> Self {
         Self { trusts_quotes, ..self }
+    }
+
+    /// The line of a CSV file's header, which is otherwise searched for.
+    #[must_use]
+    pub fn with_header_line(self, header_line: Option<u64>) -> Self {
+        Self { header_line, ..self }
     }
 
     pub(crate) fn named(&self) -> impl Iterator<Item = &str> {
@@ -71,9 +87,13 @@ impl Layout {
     }
 
     /// The line of the row with these `fields`.
-    pub(crate) fn row(&self, fields: &[Field<'_>]) -> Result<String, String> {
+    pub(crate) fn row(
+        &mut self,
+        fields: &[Field<'_>],
+        notes: &mut Notes,
+    ) -> Result<String, String> {
         let mut line = String::with_capacity(512);
-        let key = json_string(&self.key_of(fields)?);
+        let key = json_string(&self.key_of(fields, notes)?);
         line.extend([r#"{"table":""#, &self.table, r#"","key":"#, &key]);
         for (kind, start) in [
             (FieldKind::Register, r#","registers":{"#),
@@ -100,7 +120,7 @@ impl Layout {
         Ok(line)
     }
 
-    fn key_of(&self, fields: &[Field<'_>]) -> Result<String, String> {
+    fn key_of(&mut self, fields: &[Field<'_>], notes: &mut Notes) -> Result<String, String> {
         let part = |name: &String| {
             let field = fields.iter().find(|field| field.name == *name);
             let json = &*field.ok_or_else(|| format!("it has no value for the key `{name}`"))?.json;
@@ -110,6 +130,22 @@ impl Layout {
                     .map_err(|_| format!("the key `{name}` must be a string or a number")),
             }
         };
-        Ok(self.key.iter().map(part).collect::<Result<Vec<String>, _>>()?.join("/"))
+        let mut parts = self.key.iter().map(part).collect::<Result<Vec<String>, _>>()?;
+        for (part, name) in parts.iter_mut().zip(&self.key).rev().skip(1) {
+            let escaped = escape(part);
+            if escaped != *part && !std::mem::replace(&mut self.has_noted_escape, true) {
+                notes(format!(
+                    "In a row's key, `{part:.50}` from `{name}` is written `{escaped:.60}`, since `/` \
+                     separates the key's parts. So are other such values."
+                ));
+            }
+            *part = escaped;
+        }
+        Ok(parts.join("/"))
     }
+}
+
+/// `part` without a `/`. Different parts stay different, and any other `%` is left as it is.
+fn escape(part: &str) -> String {
+    part.replace("%25", "%2525").replace("%2F", "%252F").replace('/', "%2F")
 }

@@ -2,7 +2,6 @@
 //!
 //! Types go by column. One cell such as `00123` makes its whole column text, so that `10123` is text too.
 
-use std::borrow::Cow;
 use std::io;
 
 use crate::{Notes, bad_line};
@@ -12,6 +11,8 @@ const MAX_WHOLE_DIGITS: usize = 15;
 /// The room around a number for its sign and a unit, such as ` EUR`.
 const MAX_UNIT_BYTES: usize = 6;
 const MAX_QUOTED_CHARS: usize = 40;
+const SIGNS: [char; 3] = ['+', '-', '\u{2212}'];
+const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
 
 /// What separates a number's fraction.
 #[derive(Clone, Copy, PartialEq)]
@@ -22,32 +23,43 @@ pub(crate) enum DecimalMark {
 
 impl DecimalMark {
     /// The JSON of `cell`, if that is a number with this mark.
-    pub fn parse(self, cell: &str) -> Option<Cow<'_, str>> {
-        let json: Cow<'_, str> = match self {
-            Self::Point => cell.trim().into(),
-            Self::Comma if cell.contains('.') => return None,
-            Self::Comma => cell.trim().replace(',', ".").into(),
-        };
-        is_number(&json).then_some(json)
+    pub fn parse(self, cell: &str) -> Option<String> {
+        let (mark, cell) = (if self == Self::Point { '.' } else { ',' }, cell.trim());
+        let are_digits = |part: &str| part.bytes().all(|it| it.is_ascii_digit());
+        let unsigned = cell.strip_prefix(SIGNS).unwrap_or(cell);
+        let (mantissa, exponent) =
+            unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
+        let (whole, fraction) = mantissa.split_once(mark).unwrap_or((mantissa, ""));
+        let is_number = are_digits(whole)
+            && are_digits(fraction)
+            && whole.len() + fraction.len() > 0
+            && (whole == "0" || !whole.starts_with('0'))
+            && whole.len() <= MAX_WHOLE_DIGITS
+            && (exponent.is_empty() || exponent[1..].parse::<i16>().is_ok());
+        is_number.then(|| {
+            let sign = if cell.starts_with(MINUS_SIGNS) { "-" } else { "" };
+            let whole = if whole.is_empty() { "0" } else { whole };
+            let point = if fraction.is_empty() { "" } else { "." };
+            [sign, whole, point, fraction, exponent].concat()
+        })
     }
 }
 
-/// An exponent needs its sign, as spreadsheets write it, since `12E34` may be an id.
-fn is_number(text: &str) -> bool {
-    let are_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "+0"));
-    let mantissa = mantissa.strip_prefix('-').unwrap_or(mantissa);
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, "0"));
-    are_digits(whole)
-        && (whole == "0" || !whole.starts_with('0'))
-        && whole.len() <= MAX_WHOLE_DIGITS
-        && are_digits(fraction)
-        && exponent.strip_prefix(['+', '-']).is_some_and(are_digits)
+/// Whether the number `cell` may be something else: `12E34` an id, `+4930123` a telephone number, and
+/// `3.` a rank.
+fn may_be_text(cell: &str) -> bool {
+    cell.starts_with('+') || cell.ends_with(['.', ',']) || cell.contains(['e', 'E'])
+}
+
+/// Whether the number `cell` has a minus, a fraction or a signed exponent, which none of those has.
+fn is_surely_number(cell: &str) -> bool {
+    let has_fraction = cell.trim_end_matches(['.', ',']).contains(['.', ',']);
+    has_fraction || cell.trim_start_matches('+').contains(SIGNS)
 }
 
 /// Whether `cell` is as `1.250`, which is 1250 where the decimal mark is a comma.
 pub(crate) fn may_have_thousands_point(cell: &str) -> bool {
-    let Some((whole, fraction)) = cell.trim_start_matches(['-', '+']).split_once('.') else {
+    let Some((whole, fraction)) = cell.trim_start_matches(SIGNS).split_once('.') else {
         return false;
     };
     (1..=3).contains(&whole.len())
@@ -85,6 +97,9 @@ fn is_of_comma_notation(cell: &str) -> bool {
 #[derive(Clone, Default)]
 pub(crate) struct Evidence {
     has_number: bool,
+    /// A number that may be text makes its column text, unless another cell is surely a number.
+    may_be_text: Option<String>,
+    has_sure_number: bool,
     not_with_point: Option<String>,
     not_with_comma: Option<String>,
     /// A mark before three digits may also separate thousands, and so shows nothing.
@@ -102,15 +117,19 @@ pub(crate) struct FileEvidence {
     /// Whether the file comes from where a point may separate thousands.
     doubts_points: bool,
     has_semicolons: bool,
+    /// Whether some column has decimal commas, and none has decimal points.
+    has_only_commas: bool,
 }
 
 impl FileEvidence {
     pub fn of<'a>(columns: impl Iterator<Item = &'a Evidence> + Clone, delimiter: u8) -> Self {
         let has_comma = columns.clone().any(|it| it.has_comma_notation || it.has_decimal_commas());
+        let has_comma_column = columns.clone().any(Evidence::has_decimal_commas);
         let has_point =
             columns.into_iter().any(|it| it.not_with_point.is_none() && it.has_sure_point);
         Self {
             has_semicolons: delimiter == b';',
+            has_only_commas: has_comma_column && !has_point,
             allows_comma: delimiter != b',',
             doubts_points: has_comma || delimiter == b';' && !has_point,
         }
@@ -130,13 +149,17 @@ impl Evidence {
             }
         }
         let cell = cell.trim();
+        if may_be_text(cell) {
+            self.may_be_text.get_or_insert_with(example);
+        }
+        self.has_sure_number |= is_surely_number(cell);
         self.has_comma_notation |= is_of_comma_notation(cell);
-        self.has_sure_comma |=
-            cell.split_once(',').is_some_and(|(_, fraction)| fraction.len() != 3);
+        self.has_sure_comma |= cell.trim_end_matches(',').contains(',')
+            && !may_have_thousands_point(&cell.replace(',', "."));
         if may_have_thousands_point(cell) {
             self.unsure_point.get_or_insert_with(|| (line, cell.into()));
         } else {
-            self.has_sure_point |= cell.contains('.');
+            self.has_sure_point |= cell.trim_end_matches('.').contains('.');
         }
     }
 
@@ -151,7 +174,8 @@ impl Evidence {
         file: FileEvidence,
         notes: &mut Notes,
     ) -> io::Result<Option<DecimalMark>> {
-        let Some(example) = &self.not_with_point else {
+        let doubt = self.may_be_text.as_ref().filter(|_| !self.has_sure_number);
+        let Some(example) = self.not_with_point.as_ref().or(doubt) else {
             return match self.unsure_point.filter(|_| !self.has_sure_point) {
                 Some((line, cell)) if file.doubts_points => Err(bad_line(
                     line,
@@ -170,7 +194,8 @@ impl Evidence {
                 _ => Ok(Some(DecimalMark::Point)),
             };
         };
-        if file.allows_comma && self.has_decimal_commas() {
+        let fits_commas = self.not_with_comma.is_none() && doubt.is_none();
+        if file.allows_comma && fits_commas && (self.has_sure_comma || file.has_only_commas) {
             notes(format!("The column `{name}` is read with a decimal comma: {example}."));
             return Ok(Some(DecimalMark::Comma));
         }

@@ -47,7 +47,7 @@ impl Objects {
                 ));
             }
         }
-        self.layout.row(&fields)
+        self.layout.row(&fields, &mut self.notes)
     }
 
     /// Makes the name of a `property` that of its field.

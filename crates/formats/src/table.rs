@@ -53,10 +53,11 @@ impl<R: BufRead> Table<R> {
 impl Columns {
     fn is_row(&mut self, record: &Record<'_>) -> Result<bool, String> {
         self.check_line_breaks(record)?;
-        if record.line < self.header.line && self.may_be_row(record) {
+        let is_header_sure = self.layout.header_line.is_some();
+        if record.line < self.header.line && !is_header_sure && self.may_be_row(record) {
             return Err(format!(
                 "it may be a row, but the header is only on line {}, which is the first to name \
-                 `{}`; put the header first, or remove this line if it is a title",
+                 `{}`; put the header first, or add --header-line {0} if this line is a title",
                 self.header.line, self.layout.key[0]
             ));
         }
@@ -105,13 +106,19 @@ impl Columns {
                 (found.iter().filter_map(column).collect(), record.cells.len());
             return Ok(true);
         }
-        if self.may_follow_title(record, index, cell, written) {
-            return Err(format!(
-                "it looks like a second header, so line {} may be a title; remove that line. If this \
-                 is a row, put only its `{}` in quotes, and the header in none",
-                self.header.line,
-                cell.text.trim()
-            ));
+        let is_first = self.has_numbers.iter().all(Option::is_none);
+        match self.layout.header_line {
+            Some(_) if is_first => return Ok(false),
+            None if self.may_follow_title(record, index, cell, written) => {
+                return Err(format!(
+                    "it looks like a second header, since it has `{}` too. Say which is the header: \
+                     add --header-line {} if this is a row, or --header-line {} if that line is a title",
+                    cell.text.trim(),
+                    self.header.line,
+                    record.line
+                ));
+            }
+            _ => {}
         }
         // A cell may be the key's name by chance, as `ID` is for Indonesia.
         let filled = Vec::from_iter(record.filled_cells().map(|(index, cell)| (index, cell.text)));
@@ -127,7 +134,6 @@ impl Columns {
             .filter_map(|it| column(it.0))
             .any(|it| self.has_numbers[it] == Some(true));
         let known = filled.iter().filter(|it| names.contains(&found[it.0])).count();
-        let is_first = self.has_numbers.iter().all(Option::is_none);
         let is_own_key = column(index).is_some_and(|it| names[it] == *key)
             && (cell.text.trim() == written || is_first);
         if replaces_number || known >= 2.max(filled.len().div_ceil(2)) || is_own_key {
@@ -159,12 +165,20 @@ impl Columns {
             return false;
         }
         let is_first = self.has_numbers.iter().all(Option::is_none);
-        let has_label = names[0] != self.layout.key[0];
-        match names.len() {
-            1 => false,
-            2 => has_label || is_first && index > 0,
-            _ => is_first && (has_label || is_spelt_alike && index > 0),
-        }
+        let (title, is_narrow) = (&self.header.cells, names.len() == 2);
+        let has_label = title[..names.len()]
+            .windows(2)
+            .last()
+            .is_some_and(|pair| pair[0].contains([' ', ':']) && pair[1] == written);
+        let has_only = |is_allowed: fn(char) -> bool| {
+            let is_in_name = |it: char| is_allowed(it) || " _-()".contains(it);
+            record.filled_cells().all(|it| it.1.text.chars().all(is_in_name))
+        };
+        // Most headers begin with the key, and have only words.
+        let is_like_header = index == 0 && is_spelt_alike && has_only(char::is_alphanumeric)
+            || is_narrow && has_only(char::is_alphabetic);
+        let is_in_key_column = names.get(index) == Some(&self.layout.key[0]);
+        has_label && (is_first || is_narrow) || is_first && is_like_header && !is_in_key_column
     }
 
     fn check_cells(&self, record: &Record<'_>) -> Result<(), String> {
@@ -184,48 +198,17 @@ impl Columns {
         Ok(())
     }
 
-    /// Fails if a cell of several lines may be several rows. A stray quote makes such a cell, if a later
-    /// one ends with a quote, as `5"` does.
+    /// Fails at a cell of several lines. A stray quote makes such a cell out of several rows, if a later
+    /// one ends with a quote, as `5"` does. Nothing in the file tells the two apart.
     fn check_line_breaks(&self, record: &Record<'_>) -> Result<(), String> {
-        if self.layout.trusts_quotes {
-            return Ok(());
-        }
-        let mut long = record.filled_cells().filter(|it| it.1.text.contains(LINE_ENDS));
-        match long.find(|&(index, _)| self.may_hold_rows(record, index)) {
-            Some((index, _)) => Err(format!(
-                "the quote of cell {} is closed only on a later line, and its lines may be rows; \
-                 close it, or if that is one value, add --multiline",
+        match record.filled_cells().find(|it| it.1.text.contains(LINE_ENDS)) {
+            Some((index, _)) if !self.layout.trusts_quotes => Err(format!(
+                "the quote of cell {} is closed only on a later line. If it is a stray one, remove \
+                 it. If the file has values of several lines, add --multiline",
                 index + 1
             )),
-            None => Ok(()),
+            _ => Ok(()),
         }
-    }
-
-    /// Whether the lines would be rows if the cell `index` had no quotes.
-    fn may_hold_rows(&self, record: &Record<'_>, index: usize) -> bool {
-        let (delimiter, columns) = (char::from(self.header.delimiter), self.order.len());
-        // In ordinary text, a space or a line end follows a comma. Rows show a delimiter that has neither
-        // before the closing quote, unless they are padded or that is in their first cell.
-        let is_padded = self.header.is_padded || record.is_padded() == Some(true);
-        let is_text =
-            |rest: &str| !is_padded && (rest.starts_with(' ') || index > 0 && rest.is_empty());
-        let lines = Vec::from_iter(record.cells[index].text.split(LINE_ENDS));
-        let (mut rows, mut full_lines, mut is_full, mut has_exact_row) = (0, 0, false, false);
-        for (number, line) in lines.iter().enumerate() {
-            let is_last = number + 1 == lines.len();
-            let before = record.cells[..index].iter().filter(|_| number == 0).map(|it| it.text);
-            let after = record.cells[index + 1..].iter().filter(|_| is_last).map(|it| it.text);
-            let mut cells = before.chain(line.split(delimiter)).chain(after);
-            is_full = cells.nth(columns - 1).is_some();
-            full_lines += usize::from(is_full);
-            let is_prose = line.split(delimiter).skip(1).all(is_text)
-                && !(is_last && line.ends_with(delimiter));
-            let may_be_row = is_full && !is_prose;
-            rows += usize::from(may_be_row);
-            has_exact_row |= may_be_row && cells.all(|it| it.trim().is_empty() || is_text(it));
-        }
-        // The quote that closes a stray one is in a row.
-        columns == 1 || rows > 1 || has_exact_row && is_full && full_lines > 1
     }
 }
 

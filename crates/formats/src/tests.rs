@@ -17,6 +17,10 @@ fn csv() -> Format {
     Format::Csv(layout(&["id"], &[], &[]))
 }
 
+fn multiline_csv() -> Format {
+    Format::Csv(layout(&["id"], &[], &[]).trusting_quotes(true))
+}
+
 fn convert_stream(input: Input, format: &Format) -> Result<String, String> {
     let lines = open(input, format, &temp_dir(), Box::new(drop))
         .and_then(|it| io::read_to_string(it.lines));
@@ -48,7 +52,7 @@ fn gzip(text: &str) -> Vec<u8> {
 
 #[test]
 fn a_csv_as_people_save_it_gives_the_rows_of_a_clean_one() {
-    let format = Format::Csv(layout(&["id"], &["scans"], &["tags"]));
+    let format = Format::Csv(layout(&["id"], &["scans"], &["tags"]).trusting_quotes(true));
     let clean = "id,zip_code,kg,scans,tags\n00123,02134,6.5,3,\"a,b\"\n7,10001,,,\n";
     let expected = [
         json!({"table": "t", "key": "00123", "counters": {"scans": "3"}, "sets": {"tags": ["a", "b"]},
@@ -100,10 +104,11 @@ fn padding_titles_and_repeated_headers_are_no_data() {
 #[test]
 fn what_only_resembles_padding_a_header_or_a_stray_quote_is_kept() {
     let text = "id,a,b\nS1,5\" pipe,x\nID, y,z\n3,\"two, or\nthree\",z\n";
-    let cells = Vec::from_iter(rows(text, &csv()).iter().map(|it| it["registers"]["a"].clone()));
+    let cells =
+        Vec::from_iter(rows(text, &multiline_csv()).iter().map(|it| it["registers"]["a"].clone()));
     assert_eq!(cells, ["5\" pipe", " y", "two, or\nthree"]);
     assert_eq!(
-        notes(text, &csv()),
+        notes(text, &multiline_csv()),
         "The column `a` keeps the spaces around its cells, as on line 3."
     );
 }
@@ -118,7 +123,7 @@ fn a_row_with_the_names_of_columns_or_an_address_of_two_lines_is_a_row() {
         "id,,state\n1,,WA\n2,,ID\n",
         "id,name,city,state\nS1,Jo,Kent,WA\nS2,Al,Boise,ID\n",
     ] {
-        assert_eq!(rows(text, &csv()).len(), 2, "{text:?}");
+        assert_eq!(rows(text, &multiline_csv()).len(), 2, "{text:?}");
     }
 }
 
@@ -137,6 +142,53 @@ fn a_title_that_names_the_key_is_not_taken_for_the_header() {
         assert!(said.starts_with(&format!("line {line}: it looks like a second header")), "{said}");
     }
     assert_eq!(rows("state,id\n\"ID\",a\n", &csv()).len(), 1);
+}
+
+#[test]
+fn a_first_row_may_have_the_name_of_the_key() {
+    for (key, text) in [
+        ("email", "email,name,provider\nann@example.test,Ann,email\n"),
+        ("email", "provider,email\nemail,ann@example.test\n"),
+        ("id", "user,id,language\nann,17,id\n"),
+        ("id", "user,language,id\nann,id,a\n"),
+        ("id", "name,id,state\nAnn,C1,ID\n"),
+        ("id", "id,state\nC1,ID\n"),
+    ] {
+        let format = Format::Csv(layout(&[key], &[], &[]));
+        assert_eq!(rows(text, &format).len(), 1, "{text:?}");
+        assert!(notes(text, &format).starts_with("Line 2 names the key too"), "{text:?}");
+    }
+}
+
+#[test]
+fn a_flag_says_which_line_is_the_header() {
+    let text = "state,id\nid,name\na,Jo\n";
+    let said = convert(text, &csv()).unwrap_err();
+    assert!(said.contains("--header-line 1 if this is a row, or --header-line 2"), "{said}");
+    let at = |line| Format::Csv(layout(&["id"], &[], &[]).with_header_line(Some(line)));
+    let keys = |line| Vec::from_iter(rows(text, &at(line)).iter().map(|it| it["key"].clone()));
+    assert_eq!((keys(1), keys(2)), (vec![json!("name"), json!("Jo")], vec![json!("a")]));
+    assert_eq!(convert(text, &at(3)).unwrap_err(), "line 3: it is no header with `id`");
+}
+
+#[test]
+fn different_parts_never_give_one_key() {
+    let pieces = ["", "a", "/", "%", "2F", "25"];
+    let texts = Vec::from_iter(
+        (0..216).map(|it| [it % 6, it / 6 % 6, it / 36].map(|at| pieces[at]).concat()),
+    );
+    let texts = std::collections::BTreeSet::from_iter(texts);
+    let pairs = texts.iter().flat_map(|a| texts.iter().map(move |b| json!({"a": a, "b": b})));
+    let file = String::from_iter(pairs.map(|it| format!("{it}\n")));
+    let all = rows(file, &Format::Objects(layout(&["a", "b"], &[], &[])));
+    let keys = std::collections::BTreeSet::from_iter(all.iter().map(|it| it["key"].as_str()));
+    assert_eq!(keys.len(), texts.len().pow(2));
+
+    let format = Format::Csv(layout(&["a", "b"], &[], &[]));
+    let text = "a,b\n5%,2026/x\ndocs/2026,x\n";
+    let keys = Vec::from_iter(rows(text, &format).iter().map(|it| it["key"].clone()));
+    assert_eq!(keys, ["5%/2026/x", "docs%2F2026/x"]);
+    assert!(notes(text, &format).contains("`docs/2026` from `a` is written `docs%2F2026`"));
 }
 
 #[test]
@@ -174,9 +226,6 @@ fn stray_quotes_are_refused_whatever_lies_between_them_and_however_the_rows_end(
     ] {
         let said = convert(text, &csv()).expect_err(text);
         assert!(said.starts_with(&format!("line {line}: the quote of cell")), "{said}");
-    }
-    for value in ["Dear Jo,\nthanks, and bye,\nAl", "{\n \"\"a\"\": 1,\n \"\"b\"\": 2\n}"] {
-        assert_eq!(rows(format!("id,a\n1,\"{value}\"\n"), &csv()).len(), 1);
     }
 }
 
@@ -235,21 +284,12 @@ fn one_number_with_a_decimal_comma_puts_the_points_of_its_file_in_doubt() {
 }
 
 #[test]
-fn an_ordinary_value_of_several_lines_is_taken_and_any_other_on_request() {
-    let value_of = |value: &str, format: &Format| {
-        rows(format!("id,a\n1,\"{value}\"\n"), format)[0]["registers"]["a"].clone()
-    };
-    for value in [
-        "Jo Smith\n12 High St,Flat 2\nLondon",
-        "Paid 1,200 today\nthanks, Al",
-        "12 High St,Flat 2\nLondon, UK",
-        "Sizes:\n1,2,3",
-    ] {
-        assert_eq!(value_of(value, &csv()), value);
+fn a_value_of_several_lines_is_taken_only_on_request() {
+    for value in ["Jo Smith\n12 High St,Flat 2\nLondon", "x\n2,y", "pipe\n2,nail,5", "a\rb"] {
+        let text = format!("id,a\n1,\"{value}\"\n");
+        assert!(convert(&*text, &csv()).unwrap_err().ends_with("add --multiline"));
+        assert_eq!(rows(text, &multiline_csv())[0]["registers"]["a"], value);
     }
-    let trusting = Format::Csv(layout(&["id"], &[], &[]).trusting_quotes(true));
-    assert!(convert("id,a\n1,\"x\n2,y\"\n", &csv()).unwrap_err().ends_with("--multiline"));
-    assert_eq!(value_of("x\n2,y", &trusting), "x\n2,y");
 }
 
 #[test]
@@ -304,6 +344,18 @@ fn a_flag_that_names_no_property_is_refused() {
 fn a_column_of_numbers_is_read_as_such_or_a_note_names_the_cell() {
     for (cells, expected, note) in [
         (["6.5E+00", "7"], json!([6.5, 7]), ""),
+        (["2.5", "1.25E7"], json!([2.5, 1.25e7]), ""),
+        (["1e5", "-.5"], json!([1e5, -0.5]), ""),
+        (["+2", "\u{2212}3"], json!([2, -3]), ""),
+        (["5.", ".25"], json!([5, 0.25]), ""),
+        (["0,750", "1,250"], json!([0.75, 1.25]), "with a decimal comma: line 2 has `0,750`."),
+        (["1234,567", "7"], json!([1234.567, 7]), "with a decimal comma: line 2 has `1234,567`."),
+        (
+            ["+49301", "7"],
+            json!(["+49301", "7"]),
+            "as text, also its numbers: line 2 has `+49301`.",
+        ),
+        (["1.", "2."], json!(["1.", "2."]), "as text, also its numbers: line 2 has `1.`."),
         (["a", "b"], json!(["a", "b"]), ""),
         (["1,234", "-6,5"], json!([1.234, -6.5]), "with a decimal comma: line 2 has `1,234`."),
         (["1,234", "7"], json!(["1,234", "7"]), "as text, also its numbers: line 2 has `1,234`."),
@@ -316,13 +368,14 @@ fn a_column_of_numbers_is_read_as_such_or_a_note_names_the_cell() {
         let notes = notes(&text, &csv());
         assert_eq!(notes.trim_start_matches("The column `kg` is read "), note);
     }
+    assert_eq!(rows("id;kg;m\na;1,250;6,5\n", &csv())[0]["registers"]["kg"], 1.25);
 }
 
 #[test]
 fn a_row_comes_out_on_the_line_where_its_record_began() {
     for end in ["\n", "\r\n", "\r"] {
         let text = "title\nid,note\n\n1,\"two\nlines\"\n2,x".replace('\n', end);
-        let lines = convert(text, &csv()).unwrap();
+        let lines = convert(text, &multiline_csv()).unwrap();
         let filled = lines.split('\n').zip(1..).filter(|(line, _)| !line.is_empty());
         assert_eq!(Vec::from_iter(filled.map(|(_, number)| number)), [4, 6], "{end:?}");
     }

@@ -39,6 +39,9 @@ use crate::{Error, Result};
 pub(crate) const HEADER_START: &str = r#"{"tidemark_backup":"#;
 const TRAILER_START: &str = r#"{"tidemark_backup_end":"#;
 const VERSION: u32 = 1;
+/// A plain export begins with this if its database remembered plain keys. It is white space, so that
+/// each line is still a row, with no other property, for any program that reads JSON.
+pub(crate) const LACKS_KEYS: &[u8] = b" \t ";
 const MAX_HEADER: u64 = 4096;
 const MAX_TRAILER: usize = 128;
 const READ_SIZE: u64 = 256 << 10;
@@ -183,6 +186,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// what the header says.
 pub(crate) fn read_rows<T>(
     input: impl Read,
+    forget_keys: bool,
     consume: impl FnOnce(&mut dyn Read, Option<&receipt::Parser>) -> Result<T>,
 ) -> Result<(T, KeySettings)> {
     let (mut input, mut first) = (BufReader::new(input), Vec::new());
@@ -197,6 +201,14 @@ pub(crate) fn read_rows<T>(
         if checked == 0 && first.starts_with(BYTE_ORDER_MARK) {
             first.drain(..BYTE_ORDER_MARK.len());
         }
+    }
+    if first[checked..].starts_with(LACKS_KEYS) && !forget_keys {
+        return Err(Error::Refused(
+            "this export lacks the idempotency keys that its database remembered, so a write that is \
+             sent again with a plain key would count twice. Nothing was imported. Import a backup \
+             from `export --to`, or add --forget-keys if no earlier write will be sent again"
+                .into(),
+        ));
     }
     if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {
         return Ok((consume(&mut Cursor::new(first).chain(input), None)?, KeySettings::default()));

@@ -44,6 +44,17 @@ pub(super) struct Version {
     pub in_doubt: Option<ObjectKey>,
     /// Whether files with rows were left out, since they have no selected row.
     pub lacks_files: bool,
+    /// The snapshot, with the files that were left out.
+    pub manifest: Arc<Manifest>,
+}
+
+impl Version {
+    /// Whether a plain key may still be remembered.
+    pub fn has_plain_keys(&self) -> bool {
+        let captured = self.layers.iter().flat_map(|layer| &layer.ssts).map(|it| it.sst().meta);
+        let all = self.manifest.files().map(|file| &file.meta).chain(captured);
+        all.filter_map(|meta| meta.latest_until).any(|until| !self.keys.has_reached(until))
+    }
 }
 
 /// What could be read of a file, and the keys that could not.
@@ -96,10 +107,10 @@ pub(super) async fn capture(
                 Err(error) => return Err(error),
             }
         }
-        let (manifest, lacks_files) = needed_part(&manifest, options, format);
-        if files.round(store, &manifest, progress, fetch).await? {
+        let (part, lacks_files) = needed_part(&manifest, options, format);
+        if files.round(store, &part, progress, fetch).await? {
             let Ungathered { writes, vector, clock_ms, keys, damage, doubt, .. } = rest;
-            let (mut layers, lost) = runs(&manifest, &files);
+            let (mut layers, lost) = runs(&part, &files);
             let span = Span { after: manifest.header.tide, upto: last_read };
             layers.extend(tides.finish(span, writes).await?);
             let stopped_at = damage.iter().map(|problem| problem.key).collect();
@@ -115,6 +126,7 @@ pub(super) async fn capture(
                 stopped_at,
                 in_doubt: doubt.map(|it| it.key),
                 lacks_files,
+                manifest,
             });
         }
     }
@@ -190,6 +202,7 @@ async fn capture_earlier(
         stopped_at: Vec::new(),
         in_doubt: None,
         lacks_files,
+        manifest: moment.base,
     })
 }
 

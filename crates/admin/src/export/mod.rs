@@ -35,7 +35,7 @@ pub use self::rows::Rows;
 pub(crate) use self::ungathered::Ungathered;
 use crate::Store;
 pub use crate::backup::incomplete_path;
-use crate::backup::{BackupWriter, Origin};
+use crate::backup::{BackupWriter, LACKS_KEYS, Origin};
 use crate::history::At;
 use crate::{Error, LostRange, Progress, Result, Selection};
 
@@ -90,6 +90,8 @@ pub struct Exported {
     pub in_doubt: Option<ObjectKey>,
     /// Whether this is a backup that lacks rows which were not selected.
     pub is_part: bool,
+    /// Whether these are plain rows of a database that remembers plain keys. An import forgets those.
+    pub lacks_keys: bool,
 }
 
 /// Writes every row to `out` as JSON Lines, in key order, at one version that includes every write
@@ -97,13 +99,18 @@ pub struct Exported {
 /// whether a last write counts, which nobody else has done.
 pub async fn export(
     store: impl Into<Store>,
-    out: impl Write + Send + 'static,
+    mut out: impl Write + Send + 'static,
     options: &Options,
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
     let store = &store.into();
     let version = capture::capture(store, options, Format::JsonLines, &*progress).await?;
-    write_rows(store, version, Format::JsonLines, out, options, &*progress).await
+    let lacks_keys = version.has_plain_keys();
+    if lacks_keys {
+        out.write_all(LACKS_KEYS).map_err(Error::Output)?;
+    }
+    let exported = write_rows(store, version, Format::JsonLines, out, options, &*progress).await?;
+    Ok(Exported { lacks_keys, ..exported })
 }
 
 /// As [`export`], but into a backup file that an import can check, and that has the receipts of
@@ -155,5 +162,14 @@ async fn write_rows(
         printed => printed,
     }?;
     let Version { tide, vector, lost: skipped, stopped_at, in_doubt, .. } = version;
-    Ok(Exported { rows, tide, vector, skipped, stopped_at, in_doubt, is_part: false })
+    Ok(Exported {
+        rows,
+        tide,
+        vector,
+        skipped,
+        stopped_at,
+        in_doubt,
+        is_part: false,
+        lacks_keys: false,
+    })
 }

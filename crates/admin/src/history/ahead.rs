@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{Row, RowChanges, RowKey, TideNo, VersionVector};
 
+use super::recent::{Recent, joined};
+use crate::Result;
+
 /// The writes in a snapshot's own tides, of which the tides so far do not have all.
 pub(super) struct Ahead {
     /// The last tide of the database that the snapshot has.
@@ -32,11 +35,9 @@ impl Ahead {
         self.vector.clone_from(&header.vector);
     }
 
-    /// Takes a tide's `delta` of the row `key`. Returns its changes, unless they have to wait.
-    pub fn pass(&mut self, key: &RowKey, delta: Row) -> Option<RowChanges> {
-        let Some((_, sum)) = self.rows.get_mut(key) else { return Some(delta.into_changes()) };
-        sum.join(delta, self.after);
-        None
+    /// Takes a tide's `delta` of the row `key`, if its changes have to wait.
+    pub fn holds_back(&mut self, key: &RowKey, delta: &Row) -> bool {
+        self.rows.get_mut(key).map(|(_, sum)| sum.join(delta.clone(), self.after)).is_some()
     }
 
     /// Whether the tides up to `header` have all of the snapshot's writes.
@@ -44,10 +45,20 @@ impl Ahead {
         header.vector.descends_from(&self.vector)
     }
 
-    /// The changes that have waited, once the tides have all of the snapshot's writes.
-    pub fn take_rest(&mut self) -> impl Iterator<Item = (RowKey, RowChanges)> + use<> {
-        let rows = std::mem::take(&mut self.rows).into_iter();
-        rows.map(|(key, (part, sum))| (key, sum.into_changes().without(&part.into_changes())))
-            .filter(|(_, rest)| *rest != RowChanges::default())
+    /// The changes that have waited, and those of them that lost, once the tides have all of the
+    /// snapshot's writes.
+    pub async fn take_rest(
+        &mut self,
+        recent: &mut Recent<'_>,
+    ) -> Result<Vec<(RowKey, (RowChanges, RowChanges))>> {
+        let mut rest = Vec::new();
+        for (key, (part, sum)) in std::mem::take(&mut self.rows) {
+            let asked = sum.clone().into_changes().without(&part.clone().into_changes());
+            if !asked.is_empty() {
+                let beneath = recent.beneath(&key, &[&part, &sum], self.after).await?;
+                rest.push((key, asked.split(&joined(&beneath, &part), &joined(&beneath, &sum))));
+            }
+        }
+        Ok(rest)
     }
 }

@@ -7,13 +7,14 @@ use serde::Serialize;
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::Tide;
 use tidemark_bucket::sst::{Block, InMemorySst, Source};
-use tidemark_crdt::{Delete, ElementRange, Row, RowChanges, RowKey, Span, TideNo, VersionVector};
+use tidemark_crdt::{Delete, RowChanges, RowKey, Span, TideNo, VersionVector};
 use tidemark_places::Places;
 
 use super::ahead::Ahead;
 use super::gathered::{Gathered, TAKEOVER_TIMEOUT, wait_for_saved};
 use super::moment::{Moment, last_tide, read_numbered};
 use super::point::Point;
+use super::recent::{Recent, deltas_in, joined};
 use super::tides::Tides;
 use super::{At, format_time};
 use crate::import::traces::follows_import;
@@ -29,16 +30,29 @@ struct Line<'a> {
     key: &'a str,
     #[serde(flatten)]
     changes: RowChanges,
+    #[serde(skip_serializing_if = "RowChanges::is_empty")]
+    lost: RowChanges,
+}
+
+/// What to show of the writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Show {
+    /// Only what took effect.
+    Effects,
+    /// Also what lost to a concurrent write of an earlier tide.
+    AlsoLost,
 }
 
 /// Writes a JSON line for each tide and each of its `rows`, from after the version `from` up to the
-/// version `to`, or else up to now. Returns the number of lines. If some saved write is in no tide
+/// version `to`, or else up to now. Applied in order, the lines lead from the one to the other.
+/// Returns the number of lines. If some saved write is in no tide
 /// yet, it writes all the lines that there are, and then fails.
 pub async fn print(
     places: &Places,
     from: &At,
     to: Option<&At>,
     rows: &Selection,
+    show: Show,
     mut out: impl Write,
 ) -> Result<u64> {
     let start = Point::find(places, from).await?;
@@ -54,15 +68,16 @@ pub async fn print(
     let mut ahead = Ahead::after(after);
     while let Some(tide) = own.next().await? {
         ahead.extend_to(&tide.header);
-        for_each_row(&tide, rows, |key, delta| {
-            ahead.add(key, delta);
-            Ok(())
-        })?;
+        deltas_in(&tide, rows)?.into_iter().for_each(|(key, delta)| ahead.add(key, delta));
     }
     let (mut tides, is_whole) = between(places, after, to).await?;
-    let mut lines = 0;
-    let mut print_line = |(tide, time): &(TideNo, String), key: &RowKey, changes| {
-        let line = Line { tide: *tide, time, table: key.table(), key: key.key(), changes };
+    let (mut recent, mut lines) = (Recent::after(after, places, start.head.clone(), rows), 0);
+    let mut print_line = |(tide, time): &(TideNo, String), key: &RowKey, (changes, lost)| {
+        let lost = if show == Show::AlsoLost { lost } else { RowChanges::default() };
+        let line = Line { tide: *tide, time, table: key.table(), key: key.key(), changes, lost };
+        if line.changes.is_empty() && line.lost.is_empty() {
+            return Ok(());
+        }
         let mut text = serde_json::to_vec(&line).expect("a vector takes any bytes");
         text.push(b'\n');
         lines += 1;
@@ -71,15 +86,22 @@ pub async fn print(
     let mut when = (after, String::new());
     while let Some(tide) = tides.next().await? {
         when = (tide.header.tide, format_time(tide.time_ms()));
-        for_each_row(&tide, rows, |key, delta| {
-            ahead.pass(&key, delta).map_or(Ok(()), |changes| print_line(&when, &key, changes))
-        })?;
-        if ahead.is_reached_by(&tide.header) {
-            ahead.take_rest().try_for_each(|(key, rest)| print_line(&when, &key, rest))?;
+        let deltas = deltas_in(&tide, rows)?;
+        for (key, delta) in deltas.iter().filter(|(key, delta)| !ahead.holds_back(key, delta)) {
+            let before = recent.beneath(key, &[delta], tide.header.tide - 1).await?;
+            let asked = delta.clone().into_changes();
+            print_line(&when, key, asked.split(&before, &joined(&before, delta)))?;
         }
+        if ahead.is_reached_by(&tide.header) {
+            for (key, rest) in ahead.take_rest(&mut recent).await? {
+                print_line(&when, &key, rest)?;
+            }
+        }
+        recent.push(&tide.header, deltas);
     }
     // The tide that has reached the snapshot is not read if it has no rows.
-    for (key, rest) in ahead.take_rest().filter(|_| is_whole.is_ok()) {
+    for (key, rest) in ahead.take_rest(&mut recent).await?.into_iter().filter(|_| is_whole.is_ok())
+    {
         if to.is_some() {
             let why = format!("`--to` may lack some writes of {from}; give a later one");
             return Err(Error::Refused(why));
@@ -181,21 +203,8 @@ async fn walk_to_now(store: &Store) -> Result<(Walk, Result<()>)> {
     })
 }
 
-/// Calls `visit` with the delta of each of `rows` in `tide`.
-fn for_each_row(
-    tide: &Tide,
-    rows: &Selection,
-    mut visit: impl FnMut(RowKey, Row) -> Result<()>,
-) -> Result<()> {
-    for_each_block(tide, rows, |sst, block| {
-        (0..block.count()).filter(|&at| rows.contains(block.key(at))).try_for_each(|at| {
-            visit(row_key(sst, block.key(at))?, sst.row(&block.value(at), &ElementRange::ALL)?)
-        })
-    })
-}
-
 /// Calls `visit` with each block of `tide` that may have some of `rows`.
-fn for_each_block(
+pub(super) fn for_each_block(
     tide: &Tide,
     rows: &Selection,
     mut visit: impl FnMut(&InMemorySst, &Block) -> Result<()>,
@@ -205,6 +214,6 @@ fn for_each_block(
     blocks.into_iter().try_for_each(|at| visit(sst, &sst.decode(at..at + 1)?[0]))
 }
 
-fn row_key(sst: &InMemorySst, key: &[u8]) -> Result<RowKey> {
+pub(super) fn row_key(sst: &InMemorySst, key: &[u8]) -> Result<RowKey> {
     Ok(RowKey::from_bytes(key).map_err(|why| BucketError::corrupt(sst.sst().key, why))?)
 }

@@ -14,6 +14,7 @@ mod cost;
 mod gathered;
 mod moment;
 mod point;
+mod recent;
 mod repaired;
 pub mod restore;
 pub mod snapshots;

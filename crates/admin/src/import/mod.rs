@@ -54,13 +54,21 @@ pub struct Options {
     pub threads: usize,
     /// The size that snapshot files should come near.
     pub file_size: usize,
+    /// Whether to take a plain export of a database that remembered plain keys.
+    pub forget_keys: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let threads = crate::cores();
         let memory = (threads * (128 << 20)).clamp(512 << 20, 4 << 30);
-        Self { temp: std::env::temp_dir(), memory, threads, file_size: 32 << 20 }
+        Self {
+            temp: std::env::temp_dir(),
+            memory,
+            threads,
+            file_size: 32 << 20,
+            forget_keys: false,
+        }
     }
 }
 
@@ -118,9 +126,10 @@ pub async fn import(
         let warnings = warnings.clone();
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::run_blocking(move || {
-            let (spills, keys) = backup::read_rows(input, |rows, receipts| {
-                parse::sort(rows, receipts, &warnings, &scratch, &options, &*progress)
-            })?;
+            let (spills, keys) =
+                backup::read_rows(input, options.forget_keys, |rows, receipts| {
+                    parse::sort(rows, receipts, &warnings, &scratch, &options, &*progress)
+                })?;
             merge::merge_until_few(spills, &scratch, &options).map(|spills| (spills, keys))
         })
         .await?

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_admin::export::export_to_file;
+use tidemark_admin::export::{self, export_to_file};
+use tidemark_admin::{Selection, import};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Segment, TideHeader};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::test_db::{TestDb, incr};
+use crate::test_db::{TestDb, export_with, incr};
 
 const BORN: u64 = 1_800_000_000;
 
@@ -67,11 +68,11 @@ async fn a_chain_of_restores_on_which_nothing_runs_keeps_the_horizon_and_the_ret
     }
 }
 
-/// A backup of one line, whose header has `members`.
-fn backup(members: &str, line: &str) -> String {
-    let text = format!("{{\"tidemark_backup\":1,{members}}}\n{line}\n");
-    let hash = xxh3_64(text.as_bytes());
-    format!("{text}{{\"tidemark_backup_end\":1,\"rows\":1,\"xxh3\":\"{hash:016x}\"}}\n")
+/// A backup of these lines, whose header has `members`.
+fn backup(members: &str, lines: &str) -> String {
+    let text = format!("{{\"tidemark_backup\":1,{members}}}\n{lines}\n");
+    let (hash, rows) = (xxh3_64(text.as_bytes()), lines.lines().count());
+    format!("{text}{{\"tidemark_backup_end\":1,\"rows\":{rows},\"xxh3\":\"{hash:016x}\"}}\n")
 }
 
 /// A new database with `input`, and its header.
@@ -141,5 +142,26 @@ async fn a_backup_that_lacks_rows_confirms_no_write_that_is_sent_again() {
         export_to_file(&db.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
         let text = std::fs::read_to_string(path).unwrap();
         assert!(text.contains(r#""order""#) && text.contains(line) == is_confirmed, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_plain_export_that_loses_a_plain_key_is_imported_only_on_request() {
+    let (folder, row) =
+        (tempfile::tempdir().unwrap(), r#"{"table":"t","key":"k","counters":{"n":1}}"#);
+    let receipt = r#"{"tidemark_receipt":"order","checksum":1,"until":90000}"#;
+    let members = r#""clock":1000,"remember_ms":3600000,"uptime_ms":5000000"#;
+    let (db, _) = imported(&backup(members, &format!("{row}\n{receipt}"))).await;
+    for rows in [Selection::default(), Selection::new(Some("t"), "").unwrap()] {
+        let options = export::Options { rows, temp: folder.path().into(), ..Default::default() };
+        let (text, done) = export_with(&db.bucket, &options, Arc::new(())).await.unwrap();
+        assert!(done.lacks_keys && import::parse_row(text.trim_end().as_bytes()).is_ok());
+
+        let new = TestDb::new().await;
+        let refused = new.import(&text, &Default::default()).await.unwrap_err();
+        assert!(refused.to_string().contains("--forget-keys"), "{refused}");
+        let forgetting = import::Options { forget_keys: true, ..Default::default() };
+        assert_eq!(new.import(&text, &forgetting).await.unwrap().rows, 1);
+        assert_eq!(new.export().await.unwrap(), text.trim_start());
     }
 }

@@ -4,6 +4,7 @@
 //! object. Those in `live` run beside real replicas and a real compactor.
 
 mod backup;
+mod changes;
 mod configure;
 mod create_quorum;
 mod export;

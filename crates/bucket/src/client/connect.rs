@@ -169,23 +169,28 @@ impl Address {
         let (url, variables) = (&self.url, &self.variables());
         check_endpoint(url, variables)?;
         macro_rules! build {
-            ($builder:ident, $key:ident) => {{
+            ($builder:ident, $key:ident, accepts_gzip: $gzip:literal) => {{
                 let retry = RetryConfig { retry_timeout: Duration::MAX, ..RetryConfig::default() };
                 let builder = $builder(variables).with_url(url).with_retry(retry);
                 let builder = builder.with_config($key::Client(TIMEOUT.0), OBJECT_TIMEOUT);
                 // The source of the credentials is no store, and keeps a client without the check.
                 let credentials = builder.clone().build()?.credentials().clone();
                 let builder = builder.with_credentials(credentials);
-                Arc::new(builder.with_http_connector(UserFileConnector).build()?)
+                let connector = UserFileConnector { accepts_gzip: $gzip };
+                Arc::new(builder.with_http_connector(connector).build()?)
             }};
         }
         let open = || -> Result<_, Box<dyn std::error::Error>> {
             let (scheme, path) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
             let store: Arc<dyn ObjectStore> = match scheme {
                 _ if path.is_root() || url.ends_with('/') => return Err("it is a folder".into()),
-                ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey),
-                ObjectStoreScheme::GoogleCloudStorage => build!(google, GoogleConfigKey),
-                ObjectStoreScheme::MicrosoftAzure => build!(azure, AzureConfigKey),
+                ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey, accepts_gzip: false),
+                ObjectStoreScheme::GoogleCloudStorage => {
+                    build!(google, GoogleConfigKey, accepts_gzip: true)
+                }
+                ObjectStoreScheme::MicrosoftAzure => {
+                    build!(azure, AzureConfigKey, accepts_gzip: false)
+                }
                 _ => return Err("it is in no bucket".into()),
             };
             Ok((store, path))

@@ -6,7 +6,7 @@ mod oracle;
 mod world;
 
 use proptest::prelude::*;
-use tidemark_crdt::{Change, Json, Row};
+use tidemark_crdt::{Change, Json, Row, Tested};
 use world::{Layer, Step, World, join_all, keys};
 
 /// Each history uses only a few kinds of change, so that they collide often.
@@ -103,7 +103,8 @@ proptest! {
         let (mut forward, mut backward) = (Vec::new(), Vec::new());
         for tide in &world.tides {
             let mut events = tide.events.clone();
-            events.sort_by_key(|event| std::cmp::Reverse(event.log));
+            // The gatherer accepts a checked delete only as the first write to its row.
+            events.sort_by_key(|it| (it.write.commit_mode.tested != Tested::Unchanged, std::cmp::Reverse(it.log)));
             forward.push(tide.layer.clone());
             backward.push(Layer::of(tide.layer.span.upto, events.iter()));
         }

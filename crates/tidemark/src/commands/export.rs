@@ -116,6 +116,12 @@ impl Args {
                 note!("The writes from {object} on are included, but may never count.");
             }
             note!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);
+            if done.lacks_keys {
+                note!(
+                    "These rows lack the idempotency keys that the database remembers, so `import` \
+                     takes them only with --forget-keys. To move a database, export with --to."
+                );
+            }
             if done.is_part {
                 note!(
                     "This backup lacks the other rows, so do not replay writes after importing it: \

@@ -28,11 +28,19 @@ pub struct Args {
     /// Roughly the most memory to use [default: 128MiB a core, from 512MiB to 4GiB]
     #[arg(long, env = "TIDEMARK_MEMORY", value_name = "SIZE", value_parser = memory)]
     memory: Option<usize>,
+
+    /// Take a plain export although it lacks its database's idempotency keys
+    ///
+    /// A write that is sent again with a plain key then counts twice. A backup keeps the keys.
+    // It lets such a file in, which has no figure. Off because a resent write then counts again. Turn it
+    // on once no earlier write can be sent again. See journal/bugs/plain_key_counts_twice_after_an_import_of_rows.md.
+    #[arg(long, env = "TIDEMARK_FORGET_KEYS")]
+    forget_keys: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let mut options = Options::default();
+        let mut options = Options { forget_keys: self.forget_keys, ..Options::default() };
         options.temp = self.temp.unwrap_or(options.temp);
         options.memory = self.memory.unwrap_or(options.memory);
         // A file is built in memory, so with little memory the files must be smaller.

@@ -104,7 +104,15 @@ async fn a_segment_beside_seals_is_neither_exported_nor_kept_in_a_snapshot() {
 
 async fn changes_in(places: &Places, from: At, to: Option<At>) -> (String, Result<u64, Error>) {
     let mut out = Vec::new();
-    let done = changes::print(places, &from, to.as_ref(), &Selection::default(), &mut out).await;
+    let done = changes::print(
+        places,
+        &from,
+        to.as_ref(),
+        &Selection::default(),
+        changes::Show::Effects,
+        &mut out,
+    )
+    .await;
     (String::from_utf8(out).unwrap(), done)
 }
 

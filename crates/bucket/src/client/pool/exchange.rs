@@ -52,13 +52,13 @@ pub async fn send(
         let mut call = Call(Some(Exchange::start(lease, request)));
         let exchange = call.0.as_mut().expect("it was just set");
         match poll_fn(|context| exchange.poll_head(context)).await {
-            Ok(head) => {
+            Ok(mut head) => {
                 let latency = exchange.sent.elapsed();
                 let chunks = stream::poll_fn(|context| {
                     let data = |frame: Frame<Bytes>| frame.into_data().unwrap_or_default();
                     exchange.poll_body(context).map_ok(data).map_err(interrupted)
                 });
-                let Checked { verdict, body } = answer::check(request, &head, chunks).await?;
+                let Checked { verdict, body } = answer::check(request, &mut head, chunks).await?;
                 exchange.judged(verdict, latency);
                 if class == PoolClass::Tide {
                     let found = is_get && head.status == StatusCode::OK;

@@ -28,7 +28,10 @@ pub struct Failures {
 impl Failures {
     /// Notes an answer, and returns whether all the connections should be replaced.
     pub fn answered(&mut self, verdict: Verdict, now: Instant) -> bool {
-        if matches!(verdict, Verdict::Served | Verdict::Refused | Verdict::Conflict) {
+        if matches!(
+            verdict,
+            Verdict::Served | Verdict::Refused | Verdict::Conflict | Verdict::Blocked
+        ) {
             *self = Self::default();
             return false;
         }

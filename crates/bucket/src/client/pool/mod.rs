@@ -188,7 +188,7 @@ impl HttpService for Client {
         if matches!(response.status().as_u16(), 400 | 401 | 403) {
             self.context.credentials.note_rejection();
         }
-        verdict.allow(response.status())?;
+        verdict.allow(&response)?;
         if let Some(seconds) = store_date(&response) {
             self.context.clock.observe(sent, seconds);
         }

@@ -30,7 +30,7 @@ pub struct FileFlags {
     #[arg(long, env = "TIDEMARK_TABLE", requires = "key")]
     table: Option<String>,
 
-    /// The column with each row's key. If this is repeated, the values are joined with /
+    /// The column with each row's key. If this is repeated, the values are joined with /, and a / in any but the last becomes %2F
     #[arg(long, env = "TIDEMARK_KEY", value_name = "FIELD", requires = "table")]
     key: Vec<String>,
 
@@ -42,11 +42,15 @@ pub struct FileFlags {
     #[arg(long, env = "TIDEMARK_SET", value_name = "FIELD", requires = "table")]
     set: Vec<String>,
 
-    /// Take a quoted cell of a CSV file for one value, even if its lines look like rows
+    /// Allow values of several lines in a CSV file
     // It lets such a file in, which has no figure. Off because a stray quote then swallows rows. Turn it
-    // on for a file that a program has written. See journal/bugs/csv_values_of_several_lines_are_refused.md.
+    // on for a file that a program has written. See journal/bugs/stray_quotes_pass_for_one_value.md.
     #[arg(long, env = "TIDEMARK_MULTILINE", requires = "table")]
     multiline: bool,
+
+    /// The line of a CSV file that is its header [default: the first that names the key]
+    #[arg(long, env = "TIDEMARK_HEADER_LINE", value_name = "NUMBER", requires = "table")]
+    header_line: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -75,7 +79,9 @@ impl FileFlags {
         Ok(match (self.format, self.table.clone().map(layout).transpose()?) {
             (FormatName::Jsonl, None) => Format::Rows,
             (FormatName::Jsonl, Some(layout)) => Format::Objects(layout),
-            (FormatName::Csv, Some(layout)) => Format::Csv(layout.trusting_quotes(self.multiline)),
+            (FormatName::Csv, Some(layout)) => Format::Csv(
+                layout.trusting_quotes(self.multiline).with_header_line(self.header_line),
+            ),
             (FormatName::Dynamodb, Some(layout)) => Format::DynamoDb(layout),
             (_, None) => bail!("this format needs --table, and --key with the key's column"),
         })

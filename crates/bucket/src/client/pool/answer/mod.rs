@@ -16,7 +16,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, TryStreamExt};
 use http::header::{CONTENT_TYPE, ETAG, IF_NONE_MATCH, LAST_MODIFIED};
 use http::response::Parts;
-use http::{HeaderMap, Method, StatusCode};
+use http::{HeaderMap, Method, Response, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 
 pub use self::user_file::UserFileConnector;
@@ -25,6 +25,9 @@ use crate::error::{CONFLICT, NO_BUCKET};
 
 /// The headers in which the stores name each request. Some stores send none.
 const REQUEST_IDS: [&str; 3] = ["x-amz-request-id", "x-ms-request-id", "x-guploader-uploadid"];
+/// The codes with which the stores say that another write to the key was in progress.
+const RACES: [&str; 4] =
+    ["ConditionalRequestConflict", "OperationAborted", "ConcurrentModification", "Conflict"];
 /// No more of a body is read for the check. Azure's page of 5,000 objects is far smaller.
 const MAX_LISTING: usize = 64 << 20;
 const MAX_ERROR: usize = 64 << 10;
@@ -38,6 +41,8 @@ pub enum Verdict {
     Refused,
     /// The store asks for the request again, because another write to the key was in progress.
     Conflict,
+    /// Any other 409: the state of the object or the bucket forbids the request.
+    Blocked,
     /// The store does not know the bucket, which says nothing about the objects in it.
     NoBucket,
     /// The server failed. The status describes that correctly.
@@ -56,10 +61,14 @@ pub struct Checked {
     pub body: Option<Bytes>,
 }
 
+/// The store's code for an error, as an extension of its answer.
+#[derive(Clone)]
+struct ErrorCode(String);
+
 /// Judges the answer to `request`. The body of an object is left unread.
 pub async fn check(
     request: &HttpRequest,
-    head: &Parts,
+    head: &mut Parts,
     mut chunks: impl Stream<Item = Result<Bytes, HttpError>> + Unpin,
 ) -> Result<Checked, HttpError> {
     let operation = Operation::of(request);
@@ -76,7 +85,10 @@ pub async fn check(
     }
     let text = String::from_utf8_lossy(&body);
     let verdict = if !head.status.is_success() {
-        judge_error(request, head, &text)
+        let code = error_code(head, &text).to_owned();
+        let verdict = judge_error(request, head, &code);
+        head.extensions.insert(ErrorCode(code));
+        verdict
     } else if operation.has_succeeded(head, &text) && !is_for_another_prefix(request, &text) {
         Verdict::Served
     } else {
@@ -91,11 +103,15 @@ pub async fn check(
 }
 
 impl Verdict {
-    /// Fails if `object_store` would draw a wrong conclusion from `status`.
-    pub fn allow(self, status: StatusCode) -> Result<(), HttpError> {
+    /// Fails if `object_store` would draw a wrong conclusion from the status of `answer`.
+    pub fn allow<B>(self, answer: &Response<B>) -> Result<(), HttpError> {
+        let (status, code) = (answer.status(), answer.extensions().get::<ErrorCode>());
         let why = match self {
             Self::Served | Self::Refused | Self::Failed | Self::Unavailable => return Ok(()),
             Self::Conflict => CONFLICT.to_owned(),
+            Self::Blocked => {
+                format!("the store refuses the request ({status}): {}", code.map_or("", |it| &it.0))
+            }
             Self::NoBucket => NO_BUCKET.to_owned(),
             Self::Redirect => format!(
                 "the store or a gateway redirects ({status}) to another object, or to an address \
@@ -193,9 +209,13 @@ fn is_for_another_prefix(request: &HttpRequest, body: &str) -> bool {
     asked.and_then(last_folder).filter(is_plain).zip(given).is_some_and(|(a, b)| a != b)
 }
 
-fn judge_error(request: &HttpRequest, head: &Parts, body: &str) -> Verdict {
+/// The store's code for the error in an answer, which is empty if there is none.
+fn error_code<'a>(head: &'a Parts, body: &'a str) -> &'a str {
     let in_body = document(body, "Error").and_then(|error| element(error, "Code"));
-    let code = in_body.unwrap_or_else(|| header(&head.headers, "x-ms-error-code"));
+    in_body.unwrap_or_else(|| header(&head.headers, "x-ms-error-code"))
+}
+
+fn judge_error(request: &HttpRequest, head: &Parts, code: &str) -> Verdict {
     match (head.status.as_u16(), code) {
         (304, _) if is_unchanged(request, head) => Verdict::Served,
         (307 | 308, _) => Verdict::Redirect,
@@ -203,7 +223,8 @@ fn judge_error(request: &HttpRequest, head: &Parts, body: &str) -> Verdict {
         | (409, "BlobAlreadyExists")
         | (412, "PreconditionFailed" | "ConditionNotMet") => Verdict::Served,
         (404, "NoSuchBucket" | "ContainerNotFound") => Verdict::NoBucket,
-        (409, code) if !code.is_empty() => Verdict::Conflict,
+        (409, code) if RACES.contains(&code) => Verdict::Conflict,
+        (409, code) if !code.is_empty() => Verdict::Blocked,
         (429 | 503, "SlowDown" | "ServerBusy" | "TooManyRequests")
         | (503, "SlowDownRead" | "SlowDownWrite") => Verdict::Refused,
         (429 | 503, _) => Verdict::Unavailable,

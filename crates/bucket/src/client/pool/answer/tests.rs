@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use object_store::client::HttpRequestBody;
+use object_store::multipart::MultipartStore;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -39,7 +40,7 @@ async fn verdict(request: &str, status: u16, headers: &str, body: &str) -> Verdi
     }
     let (request, head) = (request.body(HttpRequestBody::empty()), response.body(()));
     let chunks = futures::stream::iter([Ok(Bytes::from(body.to_owned()))]);
-    check(&request.unwrap(), &head.unwrap().into_parts().0, chunks).await.unwrap().verdict
+    check(&request.unwrap(), &mut head.unwrap().into_parts().0, chunks).await.unwrap().verdict
 }
 
 #[tokio::test]
@@ -242,6 +243,18 @@ async fn a_conflict_is_tried_again() {
 }
 
 #[tokio::test]
+async fn a_lasting_409_is_named_and_is_neither_a_race_nor_a_taken_key() {
+    for code in ["BlobArchived", "ContainerDisabled", "InvalidBucketState"] {
+        for bucket in serve(move |_| (409, String::new(), error(code))).await {
+            let read = bucket.get(KEY).await.unwrap_err();
+            for error in [read, bucket.create(KEY, "a".into()).await.unwrap_err()] {
+                assert!(error.to_string().ends_with(code) && !error.is_conflict(), "{error}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_empty_object_has_a_size() {
     let [bucket, _] = serve(|request| match request.starts_with("HEAD") {
         true => (200, DATED.into(), String::new()),
@@ -268,5 +281,27 @@ async fn stray_names_are_left_out_of_listings() {
         let listed = bucket.list(Prefix::Scratch, 100).await.unwrap();
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.key)), [KEY]);
         assert_eq!(Vec::from_iter(bucket.stored_databases().await.unwrap()), [Nonce(1)]);
+    }
+}
+
+#[tokio::test]
+async fn a_part_of_a_users_file_is_sent_again_if_the_store_asks_for_that() {
+    let codes = [("RequestTimeout", true), ("IncompleteBody", true), ("InvalidArgument", false)];
+    for (code, is_repeated) in codes {
+        let mut failures = 2;
+        let url = listen(move |_| {
+            failures -= 1;
+            if failures >= 0 {
+                (400, String::new(), error(code))
+            } else {
+                (200, DATED.into(), String::new())
+            }
+        });
+        let store = object_store::aws::AmazonS3Builder::new().with_endpoint(url.await);
+        let store = store.with_bucket_name("b").with_allow_http(true).with_skip_signature(true);
+        let store =
+            store.with_http_connector(UserFileConnector { accepts_gzip: false }).build().unwrap();
+        let sent = store.put_part(&"file".into(), &"1".into(), 0, "rows".into()).await;
+        assert_eq!(sent.is_ok(), is_repeated, "{code}");
     }
 }

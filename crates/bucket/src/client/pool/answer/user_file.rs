@@ -1,50 +1,68 @@
 //! The same check for a user's own file, which `object_store`'s client reads and writes in parts.
 //!
-//! Any error fails such a transfer, so only the answers that claim a success are judged.
+//! An error fails such a transfer, so only the answers that claim a success are judged. `object_store`
+//! repeats no request after a 400 or a 409, so those that ask for a repeat become failed requests.
 
 use async_trait::async_trait;
-use http::header::{CONTENT_TYPE, ETAG};
+use http::header::{ACCEPT_ENCODING, CONTENT_TYPE, ETAG};
 use http::response::Parts;
-use http::{Method, Uri};
+use http::{HeaderValue, Method, Uri};
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 
-use super::{Operation, Verdict, document, has_request_id, header};
+use super::{Operation, RACES, Verdict, document, error_code, has_request_id, header};
+
+/// The codes with which the stores say that a request's body came too slowly, in part, or damaged.
+const BROKEN_TRANSFERS: [&str; 5] =
+    ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "Md5Mismatch"];
 
 /// Makes a client of `object_store` that takes no gateway's page for the store's answer.
-#[derive(Debug)]
-pub struct UserFileConnector;
+#[derive(Clone, Copy, Debug)]
+pub struct UserFileConnector {
+    /// Google unpacks an object that is stored with gzip, and then ignores ranges, unless a request
+    /// accepts gzip. Elsewhere that header could make a gateway compress a part.
+    pub accepts_gzip: bool,
+}
 
 #[derive(Debug)]
-struct CheckedClient(HttpClient);
+struct CheckedClient(HttpClient, UserFileConnector);
 
 impl HttpConnector for UserFileConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckedClient(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(CheckedClient(ReqwestConnector::default().connect(options)?, *self)))
     }
 }
 
 #[async_trait]
 impl HttpService for CheckedClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let operation = Operation::of(&request);
+        if operation == Operation::Read && self.1.accepts_gzip {
+            request.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
         let (head, mut body) = self.0.execute(request).await?.into_parts();
-        let is_genuine = if !head.status.is_success() {
-            true
-        } else if operation == Operation::Read {
+        let is_genuine = if operation == Operation::Read && head.status.is_success() {
             is_file(&head)
         } else {
             let bytes = body.bytes().await?;
             body = bytes.clone().into();
             let text = &String::from_utf8_lossy(&bytes);
-            is_upload_step(&method, &uri, &head, text)
-                .unwrap_or_else(|| operation.has_succeeded(&head, text))
+            let code = error_code(&head, text);
+            if BROKEN_TRANSFERS.contains(&code) || RACES.contains(&code) {
+                let why = format!("the store answers {}: {code}", head.status);
+                return Err(HttpError::new_boxed(HttpErrorKind::Request, why.into()));
+            }
+            !head.status.is_success()
+                || is_upload_step(&method, &uri, &head, text)
+                    .unwrap_or_else(|| operation.has_succeeded(&head, text))
         };
-        if is_genuine { Verdict::Served } else { Verdict::Foreign }.allow(head.status)?;
-        Ok(HttpResponse::from_parts(head, body))
+        let answer = HttpResponse::from_parts(head, body);
+        if is_genuine { Verdict::Served } else { Verdict::Foreign }.allow(&answer)?;
+        Ok(answer)
     }
 }
 

@@ -1,11 +1,5 @@
-"""K6. promises.md, Exactly once: "A write without a key never does [wait for the gatherer], unless
-it asks for pull=strong or has conditions." protocol/writes.md: "Saving never waits for the
-gatherer."
-
-Rule W9 (replica/src/write/stamp.rs, `wait_for_checked_deletes`) makes a plain write wait for a
-tide, if anybody has sent that replica a delete with `unchanged_since` of one of its rows. During a
-takeover the write waits for all of it, or is refused. conditions.md describes the wait; the
-promise was not changed.
+"""A plain write does not wait for the gatherer, although its replica has an undecided delete of its
+row with `unchanged_since` (K6).
 
 CONTROL=1 gives the delete another condition.
 """

@@ -1,0 +1,19 @@
+"""A delete with `unchanged_since` erases a write with `if_exists` that another replica has saved, and
+that no tide has yet. CONTROL=1 sends the write without `if_exists`."""
+
+from _faults import CONTROL, start_gatherer
+from rig import Rig, op, premise, verdict
+
+rig = Rig(limit=120)
+rig.init()
+start_gatherer(rig)
+near, far = rig.replica("near").ready(60), rig.replica("far", "sydney").ready(60)
+premise(near.write(op("set", "k", "old", value=1))[0] == 200, "a first write")
+tide = far.get("k", "pull=strong")[1]["version"]["tide"]
+rig.fault("far", delay_ms=800)
+delete = {"if": [{"table": "t", "key": "k", "unchanged_since": tide}], "ops": [op("delete", "k")]}
+write = {"ops": [op("set", "k", "new", value=1)], "if_exists": not CONTROL}
+premise(near.api("POST", "/v1/write", delete)[0] == 200, "the delete is saved")
+premise(far.api("POST", "/v1/write", write)[0] == 200, "the write is saved")
+row = near.get("k", "pull=strong")[1]["row"]
+verdict(row is None, f"after a saved write, the row is {row}")
