@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, join_all};
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
 use tidemark_bucket::{Bucket, Error, ObjectKey};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tidemark_places::{Filled, Kind, Place, Places, Quorum, Subset};
+use tidemark_places::{Filled, Kind, Place, Places, Subset};
 
 use super::seal::{DELETE_BACKOFF, delete_seals, delete_seals_once};
 use super::{LogPlaces, PutOutcome, put_slot};
@@ -67,7 +67,7 @@ impl SegmentWriter {
                 it.is_throttling(),
             )
         });
-        self.chosen = order.iter().take(Quorum::MAJORITY).map(|it| it.index()).collect();
+        self.chosen = order.iter().take(quorum.majority()).map(|it| it.index()).collect();
         self.pacing_place = order[0].bucket().clone();
     }
 

@@ -145,5 +145,5 @@ async fn store_in_second_place(
         store.create(key, only.stored.value.clone()).await?;
         objects = held(key).await?;
     }
-    Ok(objects.iter().filter(|it| it.holding == Holding::Entry).count() >= Quorum::MAJORITY)
+    Ok(objects.iter().filter(|it| it.holding == Holding::Entry).count() >= quorum.majority())
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
-use tidemark_places::{Places, Quorum, Root};
+use tidemark_places::{Places, Root, majority};
 
 use super::Changed;
 use super::examine::{Candidate, check_separate, unfit};
@@ -80,7 +80,7 @@ async fn newest_of(places: &Places, list: &[PlaceInfo]) -> Result<Manifest> {
             Err(error) => return Err(unfit(place, error)),
         }
     }
-    let is_enough = found.len() >= Quorum::MAJORITY;
+    let is_enough = found.len() >= majority(list.len());
     let newest = found.into_iter().max_by_key(Manifest::rank).filter(|_| is_enough);
     newest.ok_or_else(|| Error::BadPlaces("at least two of the buckets must hold a copy".into()))
 }

@@ -60,10 +60,10 @@ pub(super) async fn look(
     };
     let sound = || found.iter().flatten().filter(|it| it.manifest.is_some());
     let are_stored = files.iter().all(|file| {
-        sound().filter(|it| has(it, file.key(), file.size())).count() >= Quorum::MAJORITY
+        sound().filter(|it| has(it, file.key(), file.size())).count() >= quorum.majority()
     });
     let spare = if are_stored && unfit.is_some() && !manifest.places.is_moving() {
-        sound().count().saturating_sub(Quorum::MAJORITY)
+        sound().count().saturating_sub(quorum.majority())
     } else {
         0
     };

@@ -155,14 +155,14 @@ impl Store {
 
     /// Whether a tide, or else this `seal`, has won `slot`. It is `None` while that is undecided.
     pub(crate) async fn has_won(&self, slot: TideId, seal: Option<Seal>) -> Result<Option<bool>> {
-        if self.quorum().is_none() {
+        let Some(quorum) = self.quorum() else {
             return Ok(self.read_intact_tide_slot(slot).await?.map(|held| match held {
                 Slot::Sealed(held) => seal == Some(held),
                 Slot::Filled(_) => seal.is_none(),
             }));
-        }
+        };
         let holders = self.sizes(slot.key()).await?.into_iter().filter(|&it| !may_be_seal(it));
-        if holders.count() >= Quorum::MAJORITY {
+        if holders.count() >= quorum.majority() {
             return Ok(Some(true));
         }
         let chain = Chain::Listed(self.manifest().await?);

@@ -5,7 +5,6 @@
 use bytes::Bytes;
 use tidemark_bucket::format::{Entry, Seal, Segment, Slot, Tide};
 use tidemark_bucket::{Error, ObjectKey, Result, Versioned};
-use tidemark_places::Quorum;
 
 /// What one place has under a key.
 pub(crate) struct Object {
@@ -57,12 +56,12 @@ impl Holding {
 ///
 /// Two entries differ only if `repair` has put an empty segment in some places. That one is chosen,
 /// so that the repair never calls a write kept which a gatherer may skip.
-pub(super) fn merged<'a>(answers: &[Option<&'a Object>]) -> Option<&'a Object> {
+pub(super) fn merged<'a>(answers: &[Option<&'a Object>], majority: usize) -> Option<&'a Object> {
     let (damaged, intact): (Vec<_>, Vec<_>) =
         answers.iter().flatten().copied().partition(|it| it.holding == Holding::Damage);
     let best = intact.into_iter().min_by_key(|it| (it.holding, it.size()));
     // A stored entry would be in one of any two places.
-    let is_decided = answers.len() - damaged.len() >= Quorum::MAJORITY
+    let is_decided = answers.len() - damaged.len() >= majority
         || best.is_some_and(|it| it.holding == Holding::Entry);
     if is_decided { best } else { damaged.into_iter().max_by_key(|it| it.size()) }
 }

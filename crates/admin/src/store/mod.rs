@@ -236,7 +236,7 @@ impl Store {
             Some((place.index(), object.as_ref()?.stored.revision.clone()))
         };
         let revisions = answers.iter().filter_map(revision).collect();
-        let merged = merge::merged(&objects);
+        let merged = merge::merged(&objects, quorum.majority());
         let mut value = merged.map(|it| it.stored.value.clone());
         // A gatherer takes an entry from a twin too.
         if let Some(twin) = slot_twin(key)

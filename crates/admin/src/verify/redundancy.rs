@@ -40,6 +40,7 @@ struct Holders {
     copies: Vec<(Place, Option<Object>)>,
     twins: Vec<(Place, Option<Object>)>,
     silent: usize,
+    majority: usize,
 }
 
 /// Looks again at the slots that were weak when `history` read them, and at the seals of the terms.
@@ -103,7 +104,8 @@ impl Holders {
         let (slots, twins, copies) =
             futures::try_join!(read(key), read(key.with_twin()[1]), copies)?;
         let copies = copies.unwrap_or_default();
-        Ok(Self { key, silent: quorum.places().len() - slots.len(), slots, copies, twins })
+        let silent = quorum.places().len() - slots.len();
+        Ok(Self { key, majority: quorum.majority(), silent, slots, copies, twins })
     }
 
     /// A damaged twin is cured with what the slot of its place holds.
@@ -123,10 +125,10 @@ impl Holders {
         let seals = self.slots.iter().filter(|(_, it)| it.as_ref().is_some_and(is_seal)).count();
         let is_lacking = |object: &Option<Object>| match object {
             Some(object) => object.holding == Holding::Damage,
-            None => seals < Quorum::MAJORITY,
+            None => seals < self.majority,
         };
         let weak = |held: &(Place, Option<Object>)| WeakSlot {
-            is_certain: held.1.is_some() || seals + self.silent < Quorum::MAJORITY,
+            is_certain: held.1.is_some() || seals + self.silent < self.majority,
             ..WeakSlot::new(self.key, held, Some(Seal::FINAL.encode(self.key)))
         };
         self.slots.iter().filter(|(_, object)| is_lacking(object)).map(weak).collect()
@@ -142,7 +144,7 @@ impl Holders {
         let entries = entries.chain(self.twins.iter().filter(|it| holds(&it.1, Holding::Entry)));
         // A twin shows that its place has had the entry.
         let had_it = BTreeSet::from_iter(entries.clone().map(|(place, _)| place.index()));
-        let was_stored = need == Need::TwoPlaces || had_it.len() >= Quorum::MAJORITY;
+        let was_stored = need == Need::TwoPlaces || had_it.len() >= self.majority;
         let entry = entries.flat_map(|(_, object)| object).next().filter(|_| need != Need::None);
         let entry = entry.map(|it| it.stored.value.clone());
         let copies = self.copies.iter().filter_map(|held| Some((copy_key(self.key)?, held)));
@@ -162,8 +164,8 @@ impl Holders {
         // To fill a free key is safe, since the owner's own PUT could land there at any time.
         for &(key, held @ (place, _)) in all.iter().filter(|it| it.1.1.is_none() && entry.is_some())
         {
-            if holders.len() < Quorum::MAJORITY && holders.insert(place.index()) {
-                let is_certain = was_stored && holders.len() + self.silent <= Quorum::MAJORITY;
+            if holders.len() < self.majority && holders.insert(place.index()) {
+                let is_certain = was_stored && holders.len() + self.silent <= self.majority;
                 weak.push(WeakSlot { is_certain, ..WeakSlot::new(key, held, entry.clone()) });
             }
         }

@@ -25,6 +25,7 @@ pub(crate) struct Register {
     twins: InPlaces<Vote>,
     /// How many places have given no vote because they are silent.
     silent: usize,
+    majority: usize,
     /// The places that have gone back, and the key of the marks that show it.
     gone_back: Vec<(Place, ObjectKey)>,
 }
@@ -51,6 +52,7 @@ impl Register {
             published,
             key,
             silent: quorum.places().len() - votes.len(),
+            majority: quorum.majority(),
             votes,
             twins,
             gone_back,
@@ -88,7 +90,7 @@ impl Register {
         };
         Some(if !self.leads_to(newest) {
             Problem::corrupt(ObjectKey::Manifest, "the places have manifests of two histories")
-        } else if intact(&self.votes).count() < Quorum::MAJORITY {
+        } else if intact(&self.votes).count() < self.majority {
             Problem::corrupt(self.key, "fewer than two places have it intact")
         } else if has_gone_back {
             Problem::corrupt(self.key, "the places have forgotten a manifest that they had chosen")
@@ -105,7 +107,7 @@ impl Register {
             |vote: &Vote| vote.accepted.as_ref().map_or((0, 0), |it| it.1.rank()) < newest;
         let holders = intact(&self.votes).filter(|it| !is_behind(it)).count();
         let of_votes = self.votes.iter().filter_map(|(place, vote)| match vote {
-            Ok(vote) if holders + self.silent >= Quorum::MAJORITY || !is_behind(vote) => None,
+            Ok(vote) if holders + self.silent >= self.majority || !is_behind(vote) => None,
             Ok(_) => Some(Problem::in_place(place, self.key, Damage::Missing)),
             Err(damage) => Some(Problem::in_place(place, self.key, damage.clone())),
         });

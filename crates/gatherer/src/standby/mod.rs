@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Role, TideHeader, TideId, Verdicts};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_log::Progress;
-use tidemark_places::{Kind, Places, Quorum};
+use tidemark_places::{Kind, Places};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -273,7 +273,7 @@ impl Standby {
             is_displaced: self.is_displaced(),
             is_in_quorum: self.places.quorum().is_some(),
             majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
-                quorum.nearest(Kind::TideWrite)[Quorum::MAJORITY - 1].distance()
+                quorum.nearest(Kind::TideWrite)[quorum.majority() - 1].distance()
             }),
             key_wait: self.places.deciding_places().map(Bucket::key_wait).max().unwrap_or_default(),
             round_trip: self.bucket.round_trip(),

@@ -12,7 +12,7 @@ use futures::{StreamExt, future};
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::{Nonce, Task, UploadWatch};
 use tidemark_log::Progress;
-use tidemark_places::{Place, Promise, Quorum, Votes};
+use tidemark_places::{Place, Promise, Quorum, Votes, majority};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -65,7 +65,7 @@ async fn measure(places: &[Place]) -> (Instant, Duration) {
         puts.push(async move { (rehearse_tide(place.bucket()).await, place.distance()) });
     }
     let (mut answered, mut delay) = (0, Duration::ZERO);
-    while answered < Quorum::MAJORITY
+    while answered < majority(places.len())
         && let Some((result, distance)) = puts.next().await
     {
         answered += usize::from(result.is_ok());

@@ -73,7 +73,8 @@ impl Absences {
         let probed = Probed { slot, sent: Instant::now(), extent: Extent::Extra };
         self.quorum.check_early(Kind::TideRead);
         let head = |place| Request::Head.send(place, slot);
-        let asked = self.quorum.ask_with_rest(Kind::TideRead, Subset::ALL, head, Answers::are_two);
+        let asked =
+            self.quorum.ask_with_rest(Kind::TideRead, Subset::ALL, head, Answers::are_majority);
         if let Ok((answers, rest)) = asked.await {
             self.await_rest(probed, &answers, rest);
         }

@@ -210,7 +210,7 @@ impl QuorumTides {
         let suffice = move |answers: &Answers<Answer>| {
             let (all, tides) = (answers.iter().count(), answers.count(Answer::is_tide));
             counts && answers.count(|it| it.tide.is_some()) > 0
-                || all >= Quorum::MAJORITY && (tides > 0 || !counts && !is_overdue)
+                || all >= answers.majority() && (tides > 0 || !counts && !is_overdue)
         };
         let first = if is_overdue || confirms { Subset::ALL } else { Subset::from_iter(indexes) };
         let asked = self.ask(tide, first, request, suffice);
@@ -225,7 +225,7 @@ impl QuorumTides {
         for place in pair.into_iter().filter(|it| !self.is_avoided(it)) {
             match answers.get(place.index()) {
                 Some(answer) if answer.is_tide() => self.detours[place.index()].record(true),
-                None if !counts && !confirms && answers.iter().count() >= Quorum::MAJORITY => {
+                None if !counts && !confirms && answers.are_majority() => {
                     self.detours[place.index()].avoid();
                 }
                 _ => {}
@@ -374,7 +374,7 @@ impl SlotSource<Tide> for QuorumTides {
             }
             let id = self.id(number_of(key));
             let answers =
-                self.ask(id.tide, Subset::ALL, |_| Request::Head, Answers::are_two).await?;
+                self.ask(id.tide, Subset::ALL, |_| Request::Head, Answers::are_majority).await?;
             let objects = answers.iter().flat_map(|(_, it)| it.both());
             let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
             let size = answers.iter().find_map(|(_, answer)| answer.size);

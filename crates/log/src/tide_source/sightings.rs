@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, TideId};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Quorum, Subset};
+use tidemark_places::{Subset, majority};
 use tokio::time::Instant;
 
 /// The times at which a probe is planned and sent may differ by this much through rounding.
@@ -45,7 +45,8 @@ fn is_proof(places: &[[Option<Held>; 2]]) -> bool {
     tides.any(|tide| {
         let counts = places.iter().map(|both| both.iter().filter(|&it| it == tide).count());
         let slots = places.iter().filter(|[slot, _]| slot == tide).count();
-        slots >= Quorum::MAJORITY && counts.clone().sum::<usize>() - counts.max().unwrap_or(0) >= 2
+        let outside_fullest_place = counts.clone().sum::<usize>() - counts.max().unwrap_or(0);
+        slots >= majority(places.len()) && outside_fullest_place >= 2
     })
 }
 
@@ -110,7 +111,8 @@ impl Sightings {
             sighting.add(place, both, trusted, now);
         }
         // A takeover may have followed a seal, and so may the next term's tides.
-        if answers.len() >= Quorum::MAJORITY && answers.iter().all(|it| it.1 == Held::FREE) {
+        let are_majority = answers.len() >= majority(sighting.objects.len());
+        if are_majority && answers.iter().all(|it| it.1 == Held::FREE) {
             sighting.absent_at = sighting.absent_at.max(Some(sent));
         }
     }

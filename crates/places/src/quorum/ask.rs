@@ -62,9 +62,14 @@ impl<T> Answers<T> {
         self.0.iter().position(Option::is_none)
     }
 
-    /// Whether at least two places have answered.
-    pub fn are_two(&self) -> bool {
-        self.iter().count() >= Quorum::MAJORITY
+    /// How many places are a majority of those that could answer.
+    pub fn majority(&self) -> usize {
+        super::majority(self.0.len())
+    }
+
+    /// Whether a majority of the places has answered.
+    pub fn are_majority(&self) -> bool {
+        self.iter().count() >= self.majority()
     }
 
     /// Whether every place has answered.
@@ -109,7 +114,7 @@ impl Quorum {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        self.ask_until(kind, request, Answers::are_two).await.map(drop)
+        self.ask_until(kind, request, Answers::are_majority).await.map(drop)
     }
 
     /// As [`Self::ask_until`], but asks only the places in `first`, or the nearest that make two.
@@ -149,7 +154,7 @@ impl Quorum {
         for (rank, &place) in order.iter().enumerate() {
             let is_silent = place.is_silent(kind);
             let is_wanted = first.contains(place.index()) && (!is_silent || kind.is_final());
-            if rank < Self::MAJORITY || is_wanted {
+            if rank < self.majority() || is_wanted {
                 farthest = farthest.max(place.distance());
                 round.send(place, &request);
             } else if is_silent && place.take_trial(kind) {

@@ -155,7 +155,7 @@ impl Quorum {
             }
             // The object has been swept, and a silent place is not worth the wait.
             let has_silent = self.places().iter().any(|it| it.is_silent(kind));
-            if lacking >= Self::MAJORITY
+            if lacking >= self.majority()
                 && (has_silent || failure.is_some())
                 && !self.is_in_snapshot(key).await?
             {

@@ -83,10 +83,12 @@ impl FromIterator<usize> for Subset {
     }
 }
 
-impl Quorum {
-    /// How many places must have an object for it to be stored.
-    pub const MAJORITY: usize = 2;
+/// The fewest of so many `voters` of which any two sets overlap.
+pub const fn majority(voters: usize) -> usize {
+    voters / 2 + 1
+}
 
+impl Quorum {
     /// The quorum that `manifest` lists, for a process that begins with it, beside the place `own`.
     /// `any` is a client of any bucket.
     pub(crate) fn open(
@@ -144,6 +146,11 @@ impl Quorum {
     /// Every place.
     pub fn places(&self) -> &[Place] {
         &self.places
+    }
+
+    /// How many places must have an object for it to be stored.
+    pub fn majority(&self) -> usize {
+        majority(self.places.len())
     }
 
     /// The place in this process's region, or else the one at which it found the database.

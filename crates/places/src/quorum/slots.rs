@@ -84,7 +84,7 @@ impl Quorum {
             }
         };
         let outcome = |answers: &Answers<Filled>| {
-            let is_stored = answers.count(|&it| it == Filled::Stored) >= Self::MAJORITY;
+            let is_stored = answers.count(|&it| it == Filled::Stored) >= answers.majority();
             let seal = answers.iter().map(|(_, &it)| it).find(|it| matches!(it, Filled::Sealed(_)));
             seal.or(is_stored.then_some(Filled::Stored))
         };
@@ -121,7 +121,8 @@ impl Quorum {
             Ok(sizes == [Some(size); 2])
         };
         let is_held = |answers: &Answers<bool>| {
-            answers.iter().filter(|it| holders.contains(it.0) && *it.1).count() >= Self::MAJORITY
+            answers.iter().filter(|it| holders.contains(it.0) && *it.1).count()
+                >= answers.majority()
         };
         let answers = self.ask_first(Kind::read_of(key), holders, look, is_held);
         answers.await.is_ok_and(|it| is_held(&it))
@@ -246,7 +247,7 @@ fn verdict<T>(answers: Answers<Held<T>>) -> Verdict<T> {
     let seals = answers.count(|held| matches!(held, Held::Seal));
     let free = answers.count(|held| matches!(held, Held::Free));
     let half = answers.count(|held| matches!(held, Held::HalfSealed));
-    let mut damage = None;
+    let (majority, mut damage) = (answers.majority(), None);
     for (index, held) in answers.into_pairs() {
         match held {
             Held::Entry(entry, bytes) => return Verdict::Entry(Some(index), entry, bytes),
@@ -257,7 +258,7 @@ fn verdict<T>(answers: Answers<Held<T>>) -> Verdict<T> {
     }
     match damage {
         // A stored entry would be in one of the two other places too.
-        Some(error) if seals + free + half < Quorum::MAJORITY => Verdict::Damaged(error),
+        Some(error) if seals + free + half < majority => Verdict::Damaged(error),
         _ if seals + half == 0 => Verdict::Free,
         _ if free + half > 0 => Verdict::PartlySealed,
         _ => Verdict::Sealed,

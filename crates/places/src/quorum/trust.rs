@@ -65,7 +65,7 @@ impl Quorum {
         let (mut reads, mut all) = (FuturesUnordered::from_iter(reads), Vec::new());
         while let Some(read) = reads.next().await {
             all.extend(read);
-            if all.len() >= Self::MAJORITY {
+            if all.len() >= self.majority() {
                 for marks in &all {
                     marks.place().trust().lock().note(sent, !marks.has_gone_back(&all));
                 }

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{File, Manifest, PlaceInfo, PlaceList, Seal};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_log::is_exactly_seal;
-use tidemark_places::{ANSWER_TIMEOUT, Places, Quorum};
+use tidemark_places::{ANSWER_TIMEOUT, Places, majority};
 use tokio::time::{Instant, timeout};
 
 use crate::places::promote::{COPY_CONCURRENCY, named_files, sizes_in};
@@ -41,8 +41,8 @@ pub(super) async fn reach<'a>(places: &Places, list: &'a [PlaceInfo]) -> Vec<Rea
     reached
 }
 
-fn require_majority<T>(reached: &[T]) -> Result<()> {
-    match reached.len() >= Quorum::MAJORITY {
+fn require_majority<T>(reached: &[T], list: &[PlaceInfo]) -> Result<()> {
+    match reached.len() >= majority(list.len()) {
         true => Ok(()),
         false => Err(BucketError::Unreachable("no two of its places answer".into()).into()),
     }
@@ -60,7 +60,7 @@ pub(in crate::places) async fn copy_files(
     let all = Vec::from_iter(old.iter().filter(|it| !to.contains(it)).chain(to).cloned());
     let sources = reach(places, &all).await;
     let targets = Vec::from_iter(sources.iter().filter(|it| to.contains(it.place)));
-    require_majority(&targets)?;
+    require_majority(&targets, to)?;
     let files = named_files(places, manifest).await?;
     let sizes = try_join_all(Vec::from_iter(targets.iter().map(|it| sizes_in(&it.bucket)))).await?;
 
@@ -120,7 +120,7 @@ pub(super) async fn copy_seals(
     old: &PlaceList,
 ) -> Result<()> {
     let reached = reach(places, &old.quorum).await;
-    require_majority(&reached)?;
+    require_majority(&reached, &old.quorum)?;
     let held = try_join_all(Vec::from_iter(reached.iter().map(|it| seals_in(&it.bucket)))).await?;
     let slots = held.iter().flatten().map(|it| it.original());
     let all = BTreeSet::from_iter(slots.filter(|&it| manifest.has_ended(it)));

@@ -1,7 +1,7 @@
 //! Going on from what is left of a quorum that can decide nothing more (rule M11 in `docs/protocol.md`).
 
 use tidemark_bucket::format::{Manifest, PlaceList};
-use tidemark_places::{Places, Quorum};
+use tidemark_places::{Places, majority};
 
 use super::forced::{self, find_survivors};
 use super::{Promoted, Target};
@@ -36,7 +36,8 @@ pub(super) async fn promote(
     let is_lost = |list: &&PlaceList| match &list.home {
         Some(home) => survivors.iter().all(|it| it.place != *home),
         None => {
-            survivors.iter().filter(|it| list.quorum.contains(&it.place)).count() < Quorum::MAJORITY
+            let left = survivors.iter().filter(|it| list.quorum.contains(&it.place)).count();
+            left < majority(list.quorum.len())
         }
     };
     let Some(lost) =

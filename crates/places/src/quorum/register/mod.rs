@@ -75,13 +75,16 @@ impl Votes {
     }
 
     fn chosen(&self) -> Option<&Arc<Manifest>> {
-        rules::chosen(self.held.iter().filter_map(|(_, held)| held.firm_vote()))
+        rules::chosen(
+            self.held.iter().filter_map(|(_, held)| held.firm_vote()),
+            self.held.majority(),
+        )
     }
 
     /// The manifest with the highest ballot. Halts the process if that does not follow the one that
     /// it knew (rule Q18).
     fn newest(&self, bucket: &Bucket) -> Result<Arc<Manifest>> {
-        if self.intact().count() < Quorum::MAJORITY {
+        if self.intact().count() < self.held.majority() {
             let error = Error::corrupt(self.key, "it is damaged, and only one other place answers");
             return Err(error).inspect_err(Error::raise_alarm);
         }
@@ -253,7 +256,7 @@ impl Quorum {
         let new = changed.flatten().map_or(found, Arc::new);
         let request = Request::Accept(ballot, new.clone());
         let is_chosen =
-            |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= Self::MAJORITY;
+            |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= answers.majority();
         let answers = self.send(&votes, request.clone(), is_chosen).await?;
         if !is_chosen(&answers) {
             return Ok(self.give_way().await);

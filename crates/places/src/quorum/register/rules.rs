@@ -5,8 +5,6 @@ use std::sync::Arc;
 use tidemark_bucket::format::{Ballot, Manifest, Term, Vote};
 use tidemark_bucket::{Error, Result};
 
-use crate::Quorum;
-
 /// What a proposer wants of each place.
 #[derive(Clone)]
 pub(super) enum Request {
@@ -59,11 +57,14 @@ pub(super) fn unfinished<'a>(votes: impl Iterator<Item = &'a Vote>) -> Option<Ba
     (last.promised != last.accepted_ballot().unwrap_or_default()).then_some(last.promised)
 }
 
-/// A manifest that two of `votes` have accepted under one ballot.
-pub(super) fn chosen<'a>(votes: impl Iterator<Item = &'a Vote>) -> Option<&'a Arc<Manifest>> {
+/// A manifest that a `majority` of `votes` has accepted under one ballot.
+pub(super) fn chosen<'a>(
+    votes: impl Iterator<Item = &'a Vote>,
+    majority: usize,
+) -> Option<&'a Arc<Manifest>> {
     let accepted = Vec::from_iter(votes.filter_map(|vote| vote.accepted.as_ref()));
     let holders = |ballot: &Ballot| accepted.iter().filter(|it| it.0 == *ballot).count();
-    accepted.iter().find(|it| holders(&it.0) >= Quorum::MAJORITY).map(|(_, manifest)| manifest)
+    accepted.iter().find(|it| holders(&it.0) >= majority).map(|(_, manifest)| manifest)
 }
 
 /// The manifest that a swap must go on from. `known` was chosen before the `votes` were read. If they
