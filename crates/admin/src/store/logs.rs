@@ -9,7 +9,6 @@ use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideId
 use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, Witness};
-use tidemark_places::Quorum;
 
 use super::{Holding, Store};
 
