@@ -13,12 +13,11 @@ STORED = gzip.compress(ROW)
 
 
 def google(request, _):
-    asked = {name.lower(): value for name, value in request.headers.items()}
     headers = {"etag": '"1"', "last-modified": "Fri, 15 Jan 2027 08:00:00 GMT"}
-    if "gzip" not in asked.get("accept-encoding", ""):
+    if "gzip" not in request.headers.get("accept-encoding", ""):
         return Answer(200, headers, ROW)
     headers["content-encoding"] = "gzip"
-    if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", asked.get("range", ""))):
+    if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", request.headers.get("range", ""))):
         return Answer(200, headers | {"content-length": str(len(STORED))}, STORED)
     headers["content-range"] = f"bytes {wanted[1]}-{wanted[2]}/{len(STORED)}"
     return Answer(206, headers, STORED[int(wanted[1]) : int(wanted[2]) + 1])

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
+use tidemark_bucket::sst::{KeyRange, Source, SstOptions, SstWriter, Value};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
@@ -51,7 +51,7 @@ pub(super) struct Version {
 impl Version {
     /// Whether a plain key may still be remembered.
     pub fn has_plain_keys(&self) -> bool {
-        let captured = self.layers.iter().flat_map(|layer| &layer.ssts).map(|it| it.sst().meta);
+        let captured = self.layers.iter().flat_map(|layer| &layer.ssts).map(|it| &it.sst().meta);
         let all = self.manifest.files().map(|file| &file.meta).chain(captured);
         all.filter_map(|meta| meta.latest_until).any(|until| !self.keys.has_reached(until))
     }

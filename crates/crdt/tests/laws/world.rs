@@ -274,16 +274,16 @@ impl World {
         self.tides.push(Tide { layer, events, tidemark });
     }
 
-    /// Makes a checked delete an ordinary one if it has not seen all that comes before it in its row.
-    /// The real gatherer would drop it.
+    /// Makes a checked delete an ordinary one if the real gatherer would drop it: its row has changed
+    /// in a tide that it has not seen, or earlier in its own.
     fn uncheck_changed(&self, events: &mut [Event]) {
         for at in 0..events.len() {
             let ([earlier @ .., event], _) = events.split_at_mut(at + 1) else { unreachable!() };
-            let before = self.tides.iter().flat_map(|tide| &tide.events).chain(&*earlier);
-            let mut of_row = before.filter(|it| it.write.ops[0].row == event.write.ops[0].row);
-            if event.write.commit_mode.tested == Tested::Unchanged
-                && of_row.any(|it| !event.past.contains(&it.id))
-            {
+            let unseen =
+                self.tides[event.write.past.seen as usize..].iter().flat_map(|it| &it.events);
+            let is_changed =
+                unseen.chain(&*earlier).any(|it| it.write.ops[0].row == event.write.ops[0].row);
+            if event.write.commit_mode.tested == Tested::Unchanged && is_changed {
                 event.write.commit_mode.tested = Tested::Nothing;
             }
         }
