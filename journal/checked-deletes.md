@@ -21,6 +21,8 @@ Both marks use positions that no segment has, so rows keep their layout, and old
 
 An overruled write still replaces the values that it has seen, since the join would otherwise not be associative. That used to be invisible: whatever it had seen was overruled too. It now shows if a write with `if_exists` replaces a plain one, and both had missed the delete. The register is then absent.
 
+`revert --delete-new --field` unsets registers, which lost a concurrent `set` in the same way. So an unset in such a write has the lowest rank (D7). That is outside the order of all writes in one case. Take two concurrent writes that both set two registers, and a checked unset of one register that has seen only the winner. That register then has the loser's value, as if the loser had come after the unset.
+
 ## What it costs and removes
 
 A write with `if_exists` has two more bytes of past in its rows, until a merge drops that past.

@@ -95,10 +95,11 @@ impl Precondition {
 
     /// What a write with `ops` has tested, as far as that matters to a checked delete.
     pub fn tested(&self, ops: &[Op]) -> Tested {
-        let is_deleted = |row| ops.iter().any(|op| op.change == Change::Delete && &op.row == row);
+        let takes_out = |op: &Op| matches!(op.change, Change::Delete | Change::Unset { .. });
+        let is_taken_out = |row| ops.iter().any(|op| takes_out(op) && &op.row == row);
         let mut unchanged =
             self.conditions().iter().filter(|it| matches!(it.test, Test::Unchanged { .. }));
-        if unchanged.any(|it| is_deleted(&it.row)) {
+        if unchanged.any(|it| is_taken_out(&it.row)) {
             Tested::Unchanged
         } else if matches!(self, Self::None) || !self.guards(ops).is_empty() {
             // The gatherer drops a write with guards if a delete comes first.
@@ -168,4 +169,28 @@ fn check_list<T>(
         .iter()
         .enumerate()
         .try_for_each(|(index, item)| check(item).map_err(|it| it.at(name, index)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_takes_out_of_an_unchanged_row_is_checked() {
+        let row = |key| RowKey::new("t", key).unwrap();
+        let on_a = |test| Precondition::Conditions(vec![Condition { row: row("a"), test }]);
+        let unchanged = || on_a(Test::Unchanged { since: 1 });
+        let unset = || Change::Unset { field: "f".into() };
+        for (precondition, key, change, tested) in [
+            (unchanged(), "a", Change::Delete, Tested::Unchanged),
+            (unchanged(), "a", unset(), Tested::Unchanged),
+            (unchanged(), "b", Change::Delete, Tested::Nothing),
+            (on_a(Test::Row { exists: true }), "a", Change::Delete, Tested::Nothing),
+            (on_a(Test::NotDeleted { since: 1 }), "a", unset(), Tested::NotDeleted),
+            (Precondition::AllExist, "a", unset(), Tested::NotDeleted),
+            (Precondition::None, "a", Change::Delete, Tested::Nothing),
+        ] {
+            assert_eq!(precondition.tested(&[Op { row: row(key), change }]), tested);
+        }
+    }
 }

@@ -30,6 +30,8 @@ with subprocess.Popen(command, env=rig.environment()) as deleting, ThreadPoolExe
 status, answer = near.api("GET", "/v1/tables/t/rows?limit=1000&pull=strong")
 premise(deleting.returncode == 0 and status == 200, "the command ends well")
 rows = {row["key"]: row["registers"] for row in answer["rows"]}
-gone = [key for key, is_saved in zip(keys[::2], saved[::2], strict=True) if is_saved and key not in rows]
+gone = [
+    key for key, is_saved in zip(keys[::2], saved[::2], strict=True) if is_saved and key not in rows
+]
 revived = [key for key in keys[1::2] if rows.get(key) == {"new": 1}]
 verdict(gone or revived, f"{len(gone)} saved writes are gone, and {len(revived)} rows came back")

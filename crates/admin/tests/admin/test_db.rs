@@ -285,8 +285,11 @@ impl TestDb {
             .await
     }
 
+    /// The rows, without the white space that says that plain keys are missing.
     pub async fn export(&self) -> Result<String> {
-        Ok(export_with(&self.bucket, &export::Options::default(), Arc::new(())).await?.0)
+        let (text, _) =
+            export_with(&self.bucket, &export::Options::default(), Arc::new(())).await?;
+        Ok(text.trim_start().into())
     }
 
     pub async fn problems(&self) -> Vec<Problem> {

@@ -53,7 +53,9 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
                 // Even an overruled write replaces what it has seen.
                 let is_rival = |other: &Event| other.register() == Some(field);
                 let is_replaced = |a: &Event| all.iter().any(|b| is_rival(b) && b.saw(a));
-                let concurrent = surviving.iter().filter(|a| is_rival(a) && !is_replaced(a));
+                let is_checked = |a: &Event| a.write.commit_mode.tested == Tested::Unchanged;
+                let concurrent =
+                    surviving.iter().filter(|a| is_rival(a) && !is_replaced(a) && !is_checked(a));
                 let winner =
                     concurrent.max_by_key(|event| (event.write.timestamp, event.log, event.id));
                 if winner.is_some_and(|winner| winner.id == event.id) {

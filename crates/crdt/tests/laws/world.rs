@@ -60,7 +60,7 @@ pub enum Step {
         change: Change,
         /// The gatherer accepts every proposal here.
         is_proposal: bool,
-        /// A delete is then a checked one, if it is a proposal. Another write needs its row.
+        /// A delete or an unset is then a checked one, if it is a proposal. Another write needs its row.
         has_test: bool,
         /// The write has the token of a read that is made now at this replica.
         token_from: Option<usize>,
@@ -182,7 +182,9 @@ impl World {
                 self.arrive(replica, op, is_proposal, token_from);
                 let arrived = self.replicas[replica].waiting.last_mut().unwrap();
                 arrived.write.commit_mode.tested = match change {
-                    Change::Delete if has_test && is_proposal => Tested::Unchanged,
+                    Change::Delete | Change::Unset { .. } if has_test && is_proposal => {
+                        Tested::Unchanged
+                    }
                     _ if has_test => Tested::NotDeleted,
                     _ => Tested::Nothing,
                 };
