@@ -27,7 +27,9 @@ pub enum Error {
     #[error("the backup is not whole: {0}. Nothing was imported; use another copy of it")]
     BadBackup(&'static str),
     /// The input of an import has no bytes but white space, which may be all that is left of a backup.
-    #[error("the input is empty; if it is a backup, it was cut short. Nothing was imported")]
+    #[error(
+        "the input is empty, or has only a header; if it is a backup, it was cut short. Nothing was imported"
+    )]
     EmptyInput,
     /// The database cannot take an import.
     #[error("{0}. Nothing was imported; create a new database with `tidemark init` and use that")]

@@ -18,6 +18,8 @@ use crate::{BUFFER_SIZE, Notes, Source, Text, json_string, split_head};
 
 /// The header must be in so much of the file.
 const HEAD_SIZE: usize = 1 << 20;
+/// What spreadsheets write before a row of sums.
+const TOTALS: [&str; 4] = ["total", "totals", "grand total", "sum"];
 
 pub(crate) struct Csv {
     table: Table<Text>,
@@ -33,6 +35,7 @@ struct Columns {
     /// Whether the spaces around a cell without quotes are no part of it.
     is_padded: bool,
     notes: Notes,
+    has_noted_totals: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -123,7 +126,15 @@ impl Survey {
             types.push(kind);
         }
         let separators = vec![None; types.len()];
-        Ok(Columns { names: header.names.clone(), types, separators, layout, is_padded, notes })
+        Ok(Columns {
+            names: header.names.clone(),
+            types,
+            separators,
+            layout,
+            is_padded,
+            notes,
+            has_noted_totals: false,
+        })
     }
 }
 
@@ -148,7 +159,18 @@ impl Columns {
                         "the key `{text:.50}` has spaces around it; remove them, or put it in quotes"
                     ));
                 }
-                Type::Key => json_string(text).into(),
+                Type::Key => {
+                    if TOTALS.iter().any(|it| it.eq_ignore_ascii_case(text))
+                        && !self.has_noted_totals
+                    {
+                        self.has_noted_totals = true;
+                        (self.notes)(format!(
+                            "Line {} may have totals, but is the row `{text}`.",
+                            record.line
+                        ));
+                    }
+                    json_string(text).into()
+                }
                 Type::Number(mark) => {
                     mark.parse(text).expect("the first pass has read this cell").into()
                 }

@@ -161,6 +161,14 @@ fn a_first_row_may_have_the_name_of_the_key() {
 }
 
 #[test]
+fn a_row_of_totals_is_noted() {
+    assert_eq!(
+        notes("id,n\na,1\nTotal,1\n", &csv()),
+        "Line 3 may have totals, but is the row `Total`."
+    );
+}
+
+#[test]
 fn a_flag_says_which_line_is_the_header() {
     let text = "state,id\nid,name\na,Jo\n";
     let said = convert(text, &csv()).unwrap_err();

@@ -1,5 +1,5 @@
-"""A write with `if_exists` waits for a takeover, if its replica has an undecided delete of its row with
-`unchanged_since` (K6, and rule W9).
+"""A write with `if_exists` waits for a takeover, if its replica has an undecided delete of its
+row with `unchanged_since` (K6, and rule W9).
 
 CONTROL=1 gives the delete another condition.
 """

@@ -1,5 +1,5 @@
-"""`import` reads an object that Google stores with `Content-Encoding: gzip`. Unless a request accepts
-gzip, Google unpacks such an object and ignores ranges."""
+"""`import` reads an object that Google stores with `Content-Encoding: gzip`. Unless a request
+accepts gzip, Google unpacks such an object and ignores ranges."""
 
 import gzip
 import json

@@ -1,5 +1,5 @@
-"""A delete with `unchanged_since` erases a write with `if_exists` that another replica has saved, and
-that no tide has yet. CONTROL=1 sends the write without `if_exists`."""
+"""A delete with `unchanged_since` erases a write with `if_exists` that another replica has saved,
+and that no tide has yet. CONTROL=1 sends the write without `if_exists`."""
 
 from _faults import CONTROL, start_gatherer
 from rig import Rig, op, premise, verdict
