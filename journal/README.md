@@ -21,6 +21,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
+| [format-5](format-5.md) | One offline step for all three layouts. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
 | [one-detector](one-detector.md) | A failure detector without I/O, and one count of false takeovers. |
 | [strong-reads](strong-reads.md) | The drain, a read barrier over all logs. **Partly superseded** by [positive-facts](positive-facts.md). |

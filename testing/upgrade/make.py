@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from signal import SIGKILL, SIGTERM
+from typing import Literal
 
 from cluster import send, wait_until
 from fleet import PLACES, Fleet, Json, call, running, save_archive, scan
@@ -18,6 +19,8 @@ from writes import Writer, half_of_pairs, together
 YEAR_2020, YEAR_2100 = 1_577_836_800, 4_102_444_800
 SHORT_TIMERS = ["--snapshot-every=1s", "--keep=2s", "--retire-after=20s"]
 NAMED_PLACES = [f"{name}=s3://{at}" for name, at in zip(REGIONS, PLACES.values(), strict=True)]
+
+Layout = Literal["one-bucket", "mirrors", "quorum"]
 
 
 def gatherer_among(urls: list[str]) -> str:
@@ -108,14 +111,15 @@ def empty(fleet: Fleet, _: Writer) -> None:
     fleet.run("init", *SHORT_TIMERS)
 
 
-def mirrors(fleet: Fleet, writer: Writer, is_quorum: bool = False) -> None:
+def with_history(layout: Layout, fleet: Fleet, writer: Writer) -> None:
     fleet.run("init", *SHORT_TIMERS, "--history=1d")
     import_rows(fleet)
-    fleet.run("places", "set", *NAMED_PLACES)
+    if layout != "one-bucket":
+        fleet.run("places", "set", *NAMED_PLACES)
     compactors, urls = fleet.add("compactor", 1), fleet.add("replica", 4)
     writer.stage(urls, "stable")
     fleet.run("snapshot", "create", "stable")
-    if is_quorum:
+    if layout == "quorum":
         fleet.run("places", "quorum", "--experimental")
     writer.stage(urls, "folded")
     writer.past = ["stable", f"tide:{call(f'{urls[0]}/v1/digest?pull=strong')['version']['tide']}"]
@@ -141,8 +145,9 @@ RECIPES = {
     "ahead": Recipe(ahead, written=YEAR_2100),
     "restored": Recipe(restored),
     "empty": Recipe(empty),
-    "mirrors": Recipe(mirrors, remembers_dated_keys=True),
-    "quorum": Recipe(partial(mirrors, is_quorum=True), remembers_dated_keys=True),
+    "one-bucket": Recipe(partial(with_history, "one-bucket"), remembers_dated_keys=True),
+    "mirrors": Recipe(partial(with_history, "mirrors"), remembers_dated_keys=True),
+    "quorum": Recipe(partial(with_history, "quorum"), remembers_dated_keys=True),
 }
 
 

@@ -10,7 +10,7 @@ from signal import SIGKILL
 
 import pytest
 from cluster import wait_until
-from fleet import Fleet, Json, Rows, call, op, open_archive, running, scan
+from fleet import PLACES, Fleet, Json, Rows, call, op, open_archive, running, scan
 from interrupter import run_until_change
 from writes import together
 
@@ -18,6 +18,7 @@ from writes import together
 pytestmark = pytest.mark.timeout(600)
 
 Loader = Callable[[str], tuple[Fleet, Json]]
+LAST_OF_FORMAT_4 = [f"format-4-last/{it}" for it in ("one-bucket", "mirrors", "quorum")]
 
 
 @pytest.fixture
@@ -141,9 +142,6 @@ def check_upgraded(fleet: Fleet, record: Json) -> None:
     send_all_again(urls[2:], record)
     assert_equal(scan(urls[2], tables(record)), expected)
 
-    # The old program's dead replicas hold a new feature back until their logs are retired.
-    if "past" in record:
-        wait_until(lambda: len(json.loads(fleet.run("status", "--json"))["logs"]) <= len(urls))
     fleet.end(urls + compactors, SIGKILL)
     fleet.run("upgrade")
     fleet.run("verify")
@@ -158,23 +156,38 @@ def test_rows_and_keys_survive_the_upgrade(old: Loader, name: str) -> None:
     check_upgraded(fleet, record)
 
 
-@pytest.mark.parametrize("name", ["mirrors", "quorum"])
+@pytest.mark.parametrize("name", ["format-4/mirrors", "format-4/quorum", *LAST_OF_FORMAT_4])
 def test_a_database_of_format_4_keeps_its_rows_tokens_keys_and_past(old: Loader, name: str) -> None:
-    fleet, record = old(f"format-4/{name}")
+    fleet, record = old(name)
+    fleet.run("upgrade")
+    fleet.run("upgrade")
     assert len(record["past"]) == 2
     for at, rows in record["past"].items():
         assert_equal(fleet.export(f"--at={at}"), rows)
     check_upgraded(fleet, record)
 
 
-def test_an_upgrade_that_is_killed_again_and_again_loses_nothing(old: Loader) -> None:
-    fleet, record = old("format-3/killed")
+@pytest.mark.parametrize("name", ["format-3/killed", "format-4-last/quorum"])
+def test_an_upgrade_that_is_killed_again_and_again_loses_nothing(old: Loader, name: str) -> None:
+    fleet, record = old(name)
     kills = 0
     while (ended := run_until_change(fleet, 1 + kills**2 // 16, "upgrade"))[0] == -SIGKILL:
         kills += 1
     assert ended[0] == 0, ended[1]
     assert kills > 0
     check_upgraded(fleet, record)
+
+
+def test_the_upgrade_of_a_quorum_seals_its_term_and_logs_in_every_place(old: Loader) -> None:
+    fleet, record = old("format-4-last/quorum")
+    before = fleet.objects()
+    fleet.run("upgrade")
+    added = {path: it for path, it in fleet.objects().items() if path not in before}
+    seals = [path.split("/") for path, it in added.items() if it.startswith(b"TDMKX")]
+    for place in PLACES:
+        assert any(path[:2] == [place, "tides"] for path in seals)
+        logs = {int(path[3]) for path in seals if path[:2] == [place, "logs"]}
+        assert logs == {log["log"] for log in record["status"]["logs"]}
 
 
 def test_deadlines_survive_the_upgrade(old: Loader) -> None:
@@ -191,8 +204,9 @@ def test_deadlines_survive_the_upgrade(old: Loader) -> None:
     assert_equal(scan(url, {"holds"}), kept)
 
 
-def test_before_the_upgrade_nothing_changes_the_database(old: Loader) -> None:
-    fleet, _ = old("format-3/killed")
+@pytest.mark.parametrize("name", ["format-3/killed", *LAST_OF_FORMAT_4])
+def test_before_the_upgrade_nothing_changes_the_database(old: Loader, name: str) -> None:
+    fleet, _ = old(name)
     objects = fleet.objects()
     server = [f"--listen={fleet.free_address()}", f"--data={fleet.folder}/early", "--name=early"]
     for command in (
@@ -207,9 +221,9 @@ def test_before_the_upgrade_nothing_changes_the_database(old: Loader) -> None:
     assert fleet.objects() == objects
 
 
-@pytest.mark.parametrize("number", [3, 4])
-def test_an_old_backup_is_imported_with_its_receipts(tmp_path: Path, number: int) -> None:
-    _, record = open_archive(f"format-{number}/restored")
+@pytest.mark.parametrize("release", ["format-3", "format-4", "format-4-last"])
+def test_an_old_backup_is_imported_with_its_receipts(tmp_path: Path, release: str) -> None:
+    _, record = open_archive(f"{release}/restored")
     (backup := tmp_path / "backup").write_text(record["backup"], "utf-8")
     with running(tmp_path, record["date"]) as fleet:
         fleet.run("init", "--snapshot-every=1s")

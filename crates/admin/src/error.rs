@@ -55,12 +55,18 @@ pub enum Error {
     Unknown(String),
     /// An upgrade found this damage before it changed the format.
     #[error(
-        "the database still has format 3, and must first be repaired with the old program: {0}"
+        "the database still has its old format, and must first be repaired with the old program: {0}"
     )]
     NeedsOldRepair(tidemark_bucket::Error),
+    /// An upgrade found that the places are being changed.
+    #[error(
+        "the database still has its old format, since a move is under way; finish that with the \
+         old program's `tidemark places` first"
+    )]
+    NeedsOldMove,
     /// An upgrade has changed the format, and then failed for this reason.
     #[error(
-        "the database has format 4, but not every old process is fenced: {0}. Once that is \
+        "the database has the new format, but not every old process is fenced: {0}. Once that is \
          mended, run `tidemark upgrade` again"
     )]
     NotFenced(Box<Self>),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{BoxFuture, join};
 use tidemark_bucket::format::{GathererInfo, PlaceList, Role, TideHeader};
 use tidemark_bucket::{Error, Result, Task};
 use tidemark_gatherer::Gatherer;
@@ -65,13 +65,24 @@ impl Compactor {
         places: impl Into<Places>,
         config: Config,
     ) -> Result<Self> {
+        Self::launch(gather_places.into(), places.into(), config).await
+    }
+
+    /// The future is boxed so that its code is compiled once, in this crate.
+    fn launch(
+        gather_places: Places,
+        places: Places,
+        config: Config,
+    ) -> BoxFuture<'static, Result<Self>> {
+        Box::pin(Self::start_tasks(gather_places, places, config))
+    }
+
+    async fn start_tasks(gather_places: Places, places: Places, config: Config) -> Result<Self> {
         let Config { name, tide_gap, compaction } = config;
         // In a manifest, no name means no compactor.
         let name = if name.is_empty() { "compactor".into() } else { name };
-        let gather_places: Places = gather_places.into();
         let gather_bucket = gather_places.home().clone();
         let manifest = gather_places.open_manifest().await?;
-        let places: Places = places.into();
         // A merge that one 503 ended would have to read all its input again.
         let places = places.map_clients(|it| it.sharing_database_with(&gather_bucket).persistent());
         gather_bucket.share_link_with(places.home());

@@ -1,8 +1,9 @@
-//! Upgrading the stored format: from format 3 with the fleet stopped, and from then on by features,
-//! while it runs.
+//! Upgrading the stored format: from an earlier format with the fleet stopped, and within one format
+//! by features, while it runs.
 
 mod features;
-mod format4;
+mod fence;
+mod migrate;
 
 pub use self::features::{Job, Outdated, Upgrade, upgrade};
-pub use self::format4::{accept_manifest_from_before_upgrade, has_format_3, migrate};
+pub use self::migrate::{accept_manifest_from_before_upgrade, earlier_format, migrate};

@@ -1,4 +1,4 @@
-//! The steps of the upgrade to format 4. `testing/upgrade` checks it on data of format 3.
+//! The steps of an upgrade of the format. `testing/upgrade` checks it on data of earlier releases.
 
 use std::sync::Arc;
 
@@ -12,9 +12,9 @@ use tidemark_crdt::Position;
 
 use crate::test_db::{TestDb, incr};
 
-const OLD: Features = Features::NONE;
+const OLD: Features = Features::FORMAT_4;
 
-/// A database whose processes lack format 4, and a way to connect to it. Log 1 has one segment that
+/// A database whose processes have format 4, and a way to connect to it. Log 1 has one segment that
 /// no tide includes.
 async fn old_database() -> (TestDb, impl Fn() -> Bucket) {
     let store = Arc::new(InMemory::new());
@@ -23,7 +23,7 @@ async fn old_database() -> (TestDb, impl Fn() -> Bucket) {
     db.header.owners.values_mut().for_each(|owner| owner.join.understands = OLD);
     db.tide().await;
     db.push(1, vec![incr("ungathered", 1)]).await;
-    db.bucket.accept_format_3();
+    db.bucket.accept_earlier_formats();
     db.publish(|old| Manifest { features: OLD, ..old }).await;
     (db, move || Bucket::new(store.clone(), Env::system(1)))
 }
@@ -57,13 +57,13 @@ async fn an_upgrade_seals_every_slot_that_an_old_process_could_fill_and_a_second
     let refusal = connect().open_manifest().await.unwrap_err();
     assert!(refusal.to_string().contains("run `tidemark upgrade`"), "{refusal}");
 
-    migrate(&connect()).await.unwrap();
+    migrate(&(&connect()).into()).await.unwrap();
     assert!(holds_seal(&db, ObjectKey::Tide(db.header.term, db.header.tide + 1)).await);
     assert_eq!([seals_of(&db, 1).await, seals_of(&db, 2).await], [[3, 4], [2, 3]]);
     assert_eq!(db.export().await.unwrap(), rows);
 
     let before = (all_keys(&db).await, connect().open_manifest().await.unwrap());
-    migrate(&connect()).await.unwrap();
+    migrate(&(&connect()).into()).await.unwrap();
     assert_eq!((all_keys(&db).await, connect().open_manifest().await.unwrap()), before);
 }
 
@@ -76,7 +76,7 @@ async fn an_upgrade_that_is_finished_beside_new_processes_seals_only_the_old_log
     let new_log = db.admit("london-3");
     db.tide().await;
 
-    migrate(&connect()).await.unwrap();
+    migrate(&(&connect()).into()).await.unwrap();
     assert!(!holds_seal(&db, ObjectKey::Tide(db.header.term, db.header.tide + 1)).await);
     assert_eq!([seals_of(&db, 1).await, seals_of(&db, new_log).await], [vec![3, 4], vec![]]);
 }
@@ -92,7 +92,7 @@ async fn an_upgrade_keeps_a_tide_that_has_only_its_copy_and_a_segment_that_is_on
     db.bucket.put(ObjectKey::Segment(gap.next()), carrier.encode(gap.next())).await.unwrap();
     db.bucket.delete(&[tide, ObjectKey::Segment(gap)]).await.unwrap();
 
-    migrate(&connect()).await.unwrap();
+    migrate(&(&connect()).into()).await.unwrap();
     assert!(holds_seal(&db, TideId { tide: db.header.tide + 1, ..db.header.id() }.key()).await);
     assert_eq!(seals_of(&db, 2).await, [4, 5]);
     let rows = db.export().await.unwrap();
@@ -107,7 +107,7 @@ async fn an_upgrade_seals_no_hole_and_names_it() {
     let lost = ObjectKey::Segment(Position { log: 1, seq: 2 });
     db.bucket.delete(&[lost]).await.unwrap();
 
-    let error = migrate(&connect()).await.unwrap_err();
+    let error = migrate(&(&connect()).into()).await.unwrap_err();
     assert!(matches!(error, Error::NotFenced(_)) && error.to_string().contains(&lost.to_string()));
     assert_eq!([seals_of(&db, 1).await, seals_of(&db, 2).await], [vec![], vec![2, 3]]);
 }
@@ -126,14 +126,14 @@ async fn an_upgrade_leaves_a_lost_or_damaged_tide_to_the_old_program() {
         }
         let before = (all_keys(&db).await, db.bytes(ObjectKey::Manifest).await);
 
-        let error = migrate(&connect()).await.unwrap_err();
+        let error = migrate(&(&connect()).into()).await.unwrap_err();
         assert!(matches!(error, Error::NeedsOldRepair(_)), "{error}");
         assert_eq!((all_keys(&db).await, db.bytes(ObjectKey::Manifest).await), before);
     }
 }
 
 #[tokio::test]
-async fn a_manifest_of_format_3_may_be_repaired_only_if_it_was_put_over_an_upgraded_one() {
+async fn an_old_manifest_may_be_repaired_only_if_it_was_put_over_an_upgraded_one() {
     let (db, connect) = old_database().await;
     let is_readable = async || {
         let bucket = connect();
@@ -142,7 +142,7 @@ async fn a_manifest_of_format_3_may_be_repaired_only_if_it_was_put_over_an_upgra
     };
     assert!(!is_readable().await);
     let old = db.bytes(ObjectKey::Manifest).await;
-    migrate(&connect()).await.unwrap();
+    migrate(&(&connect()).into()).await.unwrap();
     db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
     assert!(is_readable().await);
 }

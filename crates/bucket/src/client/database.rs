@@ -19,7 +19,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Features, Manifest, PlaceInfo};
+use crate::format::{Manifest, PlaceInfo, VERSION};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -32,8 +32,8 @@ pub(super) struct Database {
     pub has_swap_failed: AtomicBool,
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
-    /// See [`Bucket::accept_format_3`].
-    accepts_format_3: AtomicBool,
+    /// See [`Bucket::accept_earlier_formats`].
+    accepts_earlier_formats: AtomicBool,
     pub known_places: super::known_places::KnownPlaces,
     /// The places whose buckets have [shown the database](Bucket::shows_database).
     pub identified: Mutex<Vec<PlaceInfo>>,
@@ -80,9 +80,9 @@ impl Bucket {
         }
     }
 
-    /// Lets this client use a database that has not been upgraded to format 4.
-    pub fn accept_format_3(&self) {
-        self.database.accepts_format_3.store(true, Ordering::Relaxed);
+    /// Lets this client use a database that has not been upgraded to the present format.
+    pub fn accept_earlier_formats(&self) {
+        self.database.accepts_earlier_formats.store(true, Ordering::Relaxed);
     }
 
     /// Fails if this client may not use the database of `manifest`, because of its format.
@@ -93,16 +93,15 @@ impl Bucket {
                 "this database's places are a quorum, which this command does not support yet";
             return Err(Error::Incompatible(why.into()));
         }
-        if manifest.features.contains(Features::FORMAT_4)
-            || self.database.accepts_format_3.load(Ordering::Relaxed)
-        {
-            return Ok(());
+        match manifest.features.earlier_format() {
+            Some(format) if !self.database.accepts_earlier_formats.load(Ordering::Relaxed) => {
+                Err(Error::Incompatible(format!(
+                    "this database has format {format}, and this version needs format {VERSION}; \
+                     stop its replicas and compactors, and run `tidemark upgrade` with this version"
+                )))
+            }
+            _ => Ok(()),
         }
-        Err(Error::Incompatible(
-            "this database has format 3, and this version needs format 4; stop its replicas and \
-             compactors, and run `tidemark upgrade` with this version"
-                .into(),
-        ))
     }
 
     /// The database's id. Reads the manifest if the id is not known yet.

@@ -123,7 +123,9 @@ impl Bucket {
         register: &dyn Register,
     ) -> Result<Versioned<Arc<Manifest>>> {
         register.read(self).await?;
-        self.database.manifest.lock().clone().map(|(known, _)| known).ok_or(Error::NoDatabase)
+        let (known, _) = self.database.manifest.lock().clone().ok_or(Error::NoDatabase)?;
+        // Only the newest counts, since one place may have missed the upgrade.
+        self.check_format(&known.value).map(|()| known)
     }
 
     async fn read_published(&self) -> Result<Option<Held>> {

@@ -20,8 +20,7 @@ pub struct Features(pub u64);
 impl Features {
     /// No feature.
     pub const NONE: Self = Self(0);
-    /// Format 4. Only `tidemark upgrade` uses a database that lacks this, and no process that lacks
-    /// it can run beside one that has it. Bit 0 belonged to format 3.
+    /// Format 4 or later. Bit 0 belonged to format 3.
     pub const FORMAT_4: Self = Self(1 << 1);
     /// The database's places are a quorum, and none of them is the home.
     pub const QUORUM: Self = Self(1 << 2);
@@ -29,11 +28,18 @@ impl Features {
     pub const RECEIPT_COPIES: Self = Self(1 << 3);
     /// A receipt's checksum covers the value of each decimal number, and not its text.
     pub const DECIMALS_BY_VALUE: Self = Self(1 << 6);
+    /// Format 5. Only `tidemark upgrade` uses a database that lacks this, and no process that lacks
+    /// it can run beside one that has it.
+    pub const FORMAT_5: Self = Self(1 << 7);
     /// Changes nothing in the format. Only tests of upgrades switch it on.
     pub const TEST: Self = Self(1 << 63);
     /// The features that this version of the program implements.
     const IMPLEMENTED: Self = Self(
-        Self::FORMAT_4.0 | Self::QUORUM.0 | Self::RECEIPT_COPIES.0 | Self::DECIMALS_BY_VALUE.0,
+        Self::FORMAT_4.0
+            | Self::QUORUM.0
+            | Self::RECEIPT_COPIES.0
+            | Self::DECIMALS_BY_VALUE.0
+            | Self::FORMAT_5.0,
     );
 
     /// The features that this process understands.
@@ -51,6 +57,12 @@ impl Features {
     /// this before anything else uses a bucket.
     pub fn understand_test_feature() {
         KNOWS_TEST.store(true, Ordering::Relaxed);
+    }
+
+    /// The format of a database or process with these features, unless that is the present one.
+    pub fn earlier_format(self) -> Option<u8> {
+        let earlier = if self.contains(Self::FORMAT_4) { 4 } else { 3 };
+        (!self.contains(Self::FORMAT_5)).then_some(earlier)
     }
 
     /// Whether every feature of `other` is in this set.
@@ -84,6 +96,7 @@ impl fmt::Display for Features {
         let bits = (0..u64::BITS).filter(|bit| self.0 >> bit & 1 == 1);
         let name = |bit: u32| match Self(1 << bit) {
             Self::FORMAT_4 => "format 4".into(),
+            Self::FORMAT_5 => "format 5".into(),
             Self::QUORUM => "quorum".into(),
             Self::RECEIPT_COPIES => "receipt copies".into(),
             Self::DECIMALS_BY_VALUE => "decimals by value".into(),

@@ -22,7 +22,8 @@ use crate::{Error, ObjectKey, Result};
 
 const MAGIC: &[u8; 4] = b"TDMK";
 /// The stored format that this program writes.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
+const FORMAT_4: u8 = 4;
 /// See [`super::format3`].
 const FORMAT_3: u8 = 3;
 const HEADER_SIZE: usize = 10;
@@ -55,10 +56,12 @@ pub(crate) enum Kind {
 
 impl Kind {
     /// The format in which this kind of object last changed. So a seal has the same bytes whoever
-    /// stores it.
+    /// stores it, and an old process stops at the first join request, segment or tide of a new one.
     fn version(self) -> u8 {
         match self {
-            Self::Join | Self::Seal | Self::Signal => FORMAT_3,
+            Self::Seal | Self::Signal => FORMAT_3,
+            Self::Manifest | Self::Mirror | Self::Vote | Self::RestorePlan => FORMAT_4,
+            Self::File | Self::SavedMark | Self::Continuity => FORMAT_4,
             _ => VERSION,
         }
     }
@@ -91,7 +94,7 @@ pub(crate) fn unwrap(key: ObjectKey, kind: Kind, bytes: &[u8]) -> Result<&[u8]> 
     let envelope = bytes.get(..length).ok_or_else(|| corrupt("it is truncated"))?;
     let checked = strip_checksum(envelope, key.salt()).map_err(corrupt)?;
     match version {
-        FORMAT_3 | VERSION => Ok(&checked[HEADER_SIZE..]),
+        FORMAT_3..=VERSION => Ok(&checked[HEADER_SIZE..]),
         1 | 2 => Err(Error::Incompatible(MIGRATE_FROM_EARLIER_FORMAT.into())),
         _ => Err(Error::Incompatible(format!("{key} has format {version}; upgrade Tidemark"))),
     }

@@ -16,7 +16,7 @@ use crate::objects::{self, Fixture, MANIFEST, TIDE, UPPER_FILE, VOTE};
 /// The size of an envelope's header, and the size of a checksum.
 const HEADER_SIZE: usize = 10;
 const CHECKSUM_SIZE: usize = 4;
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 /// Where in an object the hostile bytes go.
 #[derive(Clone, Copy, Debug)]

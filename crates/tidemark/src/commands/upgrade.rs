@@ -1,9 +1,9 @@
 //! `tidemark upgrade`
 
 use anyhow::{Result, ensure};
-use tidemark_admin::upgrade::{has_format_3, migrate, upgrade};
+use tidemark_admin::upgrade::{earlier_format, migrate, upgrade};
 use tidemark_bucket::Env;
-use tidemark_bucket::format::Features;
+use tidemark_bucket::format::{Features, VERSION};
 
 use crate::flags::BucketFlag;
 use crate::output::say;
@@ -27,20 +27,24 @@ impl Args {
         process::run(1, async {
             let places = self.bucket.places_for_command(Env::system(1)).await?;
             let bucket = places.home().clone();
-            let is_old = has_format_3(&bucket).await?;
-            if is_old && self.dry_run {
+            let earlier = earlier_format(&bucket).await?;
+            if let Some(earlier) = earlier
+                && self.dry_run
+            {
                 say!(
-                    "The database has format 3. Without --dry-run it would get format 4 \
+                    "The database has format {earlier}. Without --dry-run it would get format {VERSION} \
                      permanently, and every process of an earlier version would stop."
                 );
                 return Ok(());
             }
-            // No process of format 3 can use a quorum.
-            if !self.dry_run && places.quorum().is_none() {
-                migrate(&bucket).await?;
+            if !self.dry_run {
+                migrate(&places).await?;
             }
-            if is_old {
-                say!("Upgraded from format 3 to format 4. No earlier version can use it any more.");
+            if let Some(earlier) = earlier {
+                say!(
+                    "Upgraded from format {earlier} to format {VERSION}. No earlier version can \
+                     use it any more."
+                );
             }
             let done = upgrade(&bucket, Features::usual(), !self.dry_run).await?;
             say!("The database has these format features: {}.", done.before);

@@ -1,0 +1,105 @@
+//! Taking a database from format 3 or 4 to the present format.
+//!
+//! This version reads all objects of those formats, so only the manifest is rewritten. That swap is
+//! the one step that cannot be undone: an old process stops when it next reads the manifest, or any
+//! segment or tide of a new one, and can neither publish a snapshot nor begin a term. A paused
+//! process reads nothing first, so it is then [fenced](super::fence).
+
+use std::sync::Arc;
+
+use tidemark_bucket::format::{Features, Manifest};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
+use tidemark_places::Places;
+
+use super::features::{MAX_ATTEMPTS, TOO_SLOW};
+use super::fence::{End, examine_end, fence_old_processes};
+use crate::store::Store;
+use crate::walk::Walk;
+use crate::{Error, Result};
+
+/// How often the check of the tides follows a log that has grown meanwhile.
+const MAX_CHASES: usize = 2;
+
+/// The database's format, if that is an earlier one. From now on `bucket` reads it even so.
+pub async fn earlier_format(bucket: &Bucket) -> Result<Option<u8>> {
+    bucket.accept_earlier_formats();
+    Ok(bucket.manifest().await?.value.features.earlier_format())
+}
+
+/// Gives the database the present format, unless it has that, and fences every older process.
+pub async fn migrate(places: &Places) -> Result<()> {
+    let store = Store::from(places);
+    if earlier_format(store.home()).await?.is_some() {
+        check_tides(&store).await?;
+    }
+    // No process has run on a database that is not opened, and a seal would keep an import out.
+    if !swap_manifest(&store).await?.opened {
+        return Ok(());
+    }
+    fence_old_processes(&store).await.map_err(|error| Error::NotFenced(Box::new(error)))
+}
+
+/// Lets `bucket` read a manifest of an earlier format that was put over an upgraded one, so that
+/// `repair` can put the newer one back.
+pub async fn accept_manifest_from_before_upgrade(bucket: &Bucket) -> Result<()> {
+    let stored = bucket.get(ObjectKey::Manifest).await?;
+    let decode = |bytes: Option<bytes::Bytes>| Manifest::decode(&bytes?).ok();
+    let Some(old) = decode(stored).filter(|it| is_old(it.features)) else { return Ok(()) };
+    let database = bucket.for_database(old.database);
+    for copy in database.list(Prefix::Copies, usize::MAX).await? {
+        if matches!(copy.key, ObjectKey::ManifestCopy(_))
+            && decode(database.get(copy.key).await?).is_some_and(|it| !is_old(it.features))
+        {
+            bucket.accept_earlier_formats();
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn is_old(features: Features) -> bool {
+    features.earlier_format().is_some()
+}
+
+/// Fails if a tide is lost or damaged. Only the old program can rebuild every tide of its format,
+/// and the swap of the manifest would lock it out.
+async fn check_tides(store: &Store) -> Result<()> {
+    if store.manifest().await?.places.is_moving() {
+        return Err(Error::NeedsOldMove);
+    }
+    let mut walk = Walk::to_end(store, &mut ()).await?;
+    let mut grown = 0;
+    // An old gatherer that still runs may keep ahead of this for ever.
+    while grown < MAX_CHASES {
+        if let Some(problem) = walk.problem() {
+            return Err(Error::NeedsOldRepair(BucketError::from(&problem)));
+        }
+        match examine_end(store, &walk).await? {
+            End::Free | End::Unconfirmed(_) => break,
+            End::Grown => grown += 1,
+            End::Restored => {}
+            End::Lost => return Err(Error::NeedsOldRepair(BucketError::lost(walk.end()))),
+        }
+        walk.resume(store, &mut ()).await?;
+    }
+    Ok(())
+}
+
+async fn swap_manifest(store: &Store) -> Result<Arc<Manifest>> {
+    let bucket = store.home();
+    for _ in 0..MAX_ATTEMPTS {
+        let old = bucket.manifest().await?;
+        if !is_old(old.value.features) {
+            // An interrupted run may have left the swap without its last step.
+            match store.quorum() {
+                Some(quorum) => quorum.publish(&old.value).await?,
+                None => bucket.store_manifest_copy(&old.value).await?,
+            }
+            return Ok(old.value);
+        }
+        // With the manifest vacant, a new compactor claims the next epoch without waiting.
+        let features = old.value.features.union(Features::usual());
+        let new = Manifest { features, compactor: String::new(), ..Manifest::clone(&old.value) };
+        bucket.swap_manifest(&old, new).await?;
+    }
+    Err(TOO_SLOW)
+}
