@@ -12,6 +12,7 @@ LOAD, OTHER = RowId("loads", "L1"), RowId("loads", "L2")
 def test_each_condition_holds_or_fails(cluster: Cluster, connect: type[Client]) -> None:
     db, large = connect(cluster.start(1)), 2**53 + 1
     db.write([LOAD.set("route", {"a": None, "b": 1}), LOAD.incr("kg", large), LOAD.add("s", "x")])
+    db.write([LOAD.set("m3", 2.5), LOAD.set("id", large)])
     opposites = [
         (LOAD.exists(), LOAD.is_missing()),
         (OTHER.is_missing(), OTHER.exists()),
@@ -20,6 +21,9 @@ def test_each_condition_holds_or_fails(cluster: Cluster, connect: type[Client]) 
         (LOAD.equals("route", {"b": 1, "a": None}), LOAD.is_set("driver")),
         (LOAD.at_least("kg", large), LOAD.at_least("kg", large + 1)),
         (LOAD.at_most("kg", large), LOAD.at_most("kg", large - 1)),
+        (LOAD.register_at_least("m3", 2.5), LOAD.register_at_least("id", large + 1)),
+        (LOAD.register_at_most("m3", 3), LOAD.register_at_most("id", large - 1)),
+        (LOAD.at_most("absent", 100), LOAD.at_most("m3", 100)),
         (LOAD.contains("s", "x"), LOAD.lacks("s", "x")),
         (LOAD.lacks("s", "y"), LOAD.contains("s", "y")),
     ]

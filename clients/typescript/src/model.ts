@@ -1,6 +1,6 @@
 /** Rows, the operations that change them, the conditions that test them, and what reads return. */
 
-import type { Json } from "./json.js";
+import type { ExactNumber, Json } from "./json.js";
 
 /**
  * How current a read must be. Each is at least as current as the session.
@@ -25,6 +25,8 @@ type ConditionTest =
   | { exists: boolean }
   | { register: string; exists: boolean }
   | { register: string; equals: unknown }
+  | { register: string; at_least: number | bigint | ExactNumber }
+  | { register: string; at_most: number | bigint | ExactNumber }
   | { counter: string; at_least: number | bigint }
   | { counter: string; at_most: number | bigint }
   | { set: string; member: string; exists: boolean };
@@ -99,12 +101,22 @@ export class RowId {
     return this.#test({ register: field, equals: value });
   }
 
-  /** A counter is `bound` or more. An absent one is 0. */
+  /** A register is a number, and is `bound` or more. */
+  registerAtLeast(field: string, bound: number | bigint | ExactNumber): Condition {
+    return this.#test({ register: field, at_least: bound });
+  }
+
+  /** A register is a number, and is `bound` or less. */
+  registerAtMost(field: string, bound: number | bigint | ExactNumber): Condition {
+    return this.#test({ register: field, at_most: bound });
+  }
+
+  /** A counter is `bound` or more. An absent one is 0, unless a register has its name. */
   atLeast(field: string, bound: number | bigint): Condition {
     return this.#test({ counter: field, at_least: exact(bound) });
   }
 
-  /** A counter is `bound` or less. An absent one is 0. */
+  /** A counter is `bound` or less. An absent one is 0, unless a register has its name. */
   atMost(field: string, bound: number | bigint): Condition {
     return this.#test({ counter: field, at_most: exact(bound) });
   }

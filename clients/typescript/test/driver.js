@@ -19,6 +19,8 @@ function op({ op, field, value, by, member, after_s, ...row }) {
 function condition({ register, counter, set, member, exists, ...test }) {
   const row = id(test);
   if (set) return exists ? row.contains(set, member) : row.lacks(set, member);
+  if (register && "at_least" in test) return row.registerAtLeast(register, test.at_least);
+  if (register && "at_most" in test) return row.registerAtMost(register, test.at_most);
   if ("at_least" in test) return row.atLeast(counter, test.at_least);
   if ("at_most" in test) return row.atMost(counter, test.at_most);
   if ("equals" in test) return row.equals(register, test.equals);

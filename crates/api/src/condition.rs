@@ -18,7 +18,7 @@ pub struct JsonCondition {
     pub table: Text,
     /// The row's key.
     pub key: Text,
-    /// The register to test, with `exists` or `equals`.
+    /// The register to test, with `exists`, `equals`, `at_least` or `at_most`.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub register: Option<Text>,
     /// The counter to test, with `at_least` or `at_most`.
@@ -36,12 +36,12 @@ pub struct JsonCondition {
     /// For a register.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub equals: Option<Json>,
-    /// For a counter.
+    /// For a counter or a register.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub at_least: Option<i128>,
-    /// For a counter.
+    pub at_least: Option<Json>,
+    /// For a counter or a register.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub at_most: Option<i128>,
+    pub at_most: Option<Json>,
     /// For the row: a tide after which nothing was written to it.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub unchanged_since: Option<TideNo>,
@@ -78,11 +78,17 @@ impl JsonCondition {
             ((Some(field), None, None, None), (None, Some(value), None, None), (None, None)) => {
                 Test::Equals { field, value }
             }
+            ((Some(field), None, None, None), (None, None, Some(bound), None), (None, None)) => {
+                Test::RegisterAtLeast { field, bound }
+            }
+            ((Some(field), None, None, None), (None, None, None, Some(bound)), (None, None)) => {
+                Test::RegisterAtMost { field, bound }
+            }
             ((None, Some(field), None, None), (None, None, Some(bound), None), (None, None)) => {
-                Test::AtLeast { field, bound }
+                Test::AtLeast { field, bound: counter_bound(&bound)? }
             }
             ((None, Some(field), None, None), (None, None, None, Some(bound)), (None, None)) => {
-                Test::AtMost { field, bound }
+                Test::AtMost { field, bound: counter_bound(&bound)? }
             }
             (
                 (None, None, Some(field), Some(member)),
@@ -97,14 +103,19 @@ impl JsonCondition {
             }
             _ => {
                 let why = "a condition takes `table`, `key` and exactly one test: `exists`; \
-                           `register` with `exists` or `equals`; `counter` with `at_least` or \
-                           `at_most`; `set` with `member` and `exists`; `unchanged_since`; or \
-                           `not_deleted_since`";
+                           `register` with `exists`, `equals`, `at_least` or `at_most`; `counter` \
+                           with `at_least` or `at_most`; `set` with `member` and `exists`; \
+                           `unchanged_since`; or `not_deleted_since`";
                 return Err(Invalid::Malformed(why.into()));
             }
         };
         Ok(Condition { row, test })
     }
+}
+
+fn counter_bound(bound: &Json) -> Result<i128, Invalid> {
+    let why = "the bound is not valid: that of a counter is an integer of up to 128 bits";
+    bound.as_str().parse().map_err(|_| Invalid::Malformed(why.into()))
 }
 
 /// Names a row.

@@ -50,13 +50,7 @@ impl RowId {
         field: &str,
         value: impl Into<serde_json::Value> + Serialize,
     ) -> Condition {
-        match to_json(value) {
-            Ok(value) => self.equals_json(field, value),
-            Err(why) => Condition {
-                invalid: Some(format!("the value of {field:?} cannot be tested: {why}")),
-                ..self.test(on_register(field))
-            },
-        }
+        self.with_value(field, to_json(value), Self::equals_json)
     }
 
     /// As [`Self::equals`], for a value that was read, or one from [`Json::of`].
@@ -64,15 +58,44 @@ impl RowId {
         self.test(JsonCondition { equals: Some(value), ..on_register(field) })
     }
 
-    /// A counter is `bound` or more. An absent one is 0.
+    /// A register is a number, and is `bound` or more.
+    pub fn register_at_least(
+        &self,
+        field: &str,
+        bound: impl Into<serde_json::Value> + Serialize,
+    ) -> Condition {
+        self.with_value(field, to_json(bound), Self::register_at_least_json)
+    }
+
+    /// As [`Self::register_at_least`], for a number that was read, or one from [`Json::of`].
+    pub fn register_at_least_json(&self, field: &str, bound: Json) -> Condition {
+        self.test(JsonCondition { at_least: Some(bound), ..on_register(field) })
+    }
+
+    /// A register is a number, and is `bound` or less.
+    pub fn register_at_most(
+        &self,
+        field: &str,
+        bound: impl Into<serde_json::Value> + Serialize,
+    ) -> Condition {
+        self.with_value(field, to_json(bound), Self::register_at_most_json)
+    }
+
+    /// As [`Self::register_at_most`], for a number that was read, or one from [`Json::of`].
+    pub fn register_at_most_json(&self, field: &str, bound: Json) -> Condition {
+        self.test(JsonCondition { at_most: Some(bound), ..on_register(field) })
+    }
+
+    /// A counter is `bound` or more. An absent one is 0, but the condition is false if the row has a
+    /// register of that name instead.
     pub fn at_least(&self, field: &str, bound: i128) -> Condition {
-        let (counter, at_least) = (Some(field.into()), Some(bound));
+        let (counter, at_least) = (Some(field.into()), Json::of(&bound).ok());
         self.test(JsonCondition { counter, at_least, ..Default::default() })
     }
 
-    /// A counter is `bound` or less. An absent one is 0.
+    /// A counter is `bound` or less. An absent one is treated as in [`Self::at_least`].
     pub fn at_most(&self, field: &str, bound: i128) -> Condition {
-        let (counter, at_most) = (Some(field.into()), Some(bound));
+        let (counter, at_most) = (Some(field.into()), Json::of(&bound).ok());
         self.test(JsonCondition { counter, at_most, ..Default::default() })
     }
 
@@ -84,6 +107,21 @@ impl RowId {
     /// A set does not have this member.
     pub fn lacks(&self, field: &str, member: &str) -> Condition {
         self.test(on_member(field, member, false))
+    }
+
+    fn with_value(
+        &self,
+        field: &str,
+        value: Result<Json, String>,
+        test: fn(&Self, &str, Json) -> Condition,
+    ) -> Condition {
+        match value {
+            Ok(value) => test(self, field, value),
+            Err(why) => Condition {
+                invalid: Some(format!("the value of {field:?} cannot be tested: {why}")),
+                ..self.test(on_register(field))
+            },
+        }
     }
 
     fn test(&self, test: JsonCondition) -> Condition {

@@ -28,7 +28,7 @@ pub struct Condition {
     pub test: Test,
 }
 
-/// What a [`Condition`] requires of its row.
+/// What a [`Condition`] requires of its row. Receipts hold a hash of it, so new variants go last.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 #[allow(missing_docs, reason = "the fields are named in each variant's description")]
 pub enum Test {
@@ -38,9 +38,10 @@ pub enum Test {
     Register { field: Text, exists: bool },
     /// The register `field` exists, and has this `value`.
     Equals { field: Text, value: Json },
-    /// The counter `field` is `bound` or more. An absent counter is 0.
+    /// The counter `field` is `bound` or more. An absent counter is 0, but the test is false if the
+    /// row has a register of that name instead.
     AtLeast { field: Text, bound: i128 },
-    /// The counter `field` is `bound` or less. An absent counter is 0.
+    /// The counter `field` is `bound` or less. An absent counter is treated as above.
     AtMost { field: Text, bound: i128 },
     /// Whether `member` `exists` in the set `field`.
     Member { field: Text, member: Text, exists: bool },
@@ -48,16 +49,43 @@ pub enum Test {
     Unchanged { since: TideNo },
     /// No tide after `since` deletes the row. False if the replica cannot tell.
     NotDeleted { since: TideNo },
+    /// The register `field` is a number, and is `bound` or more.
+    RegisterAtLeast { field: Text, bound: Json },
+    /// The register `field` is a number, and is `bound` or less.
+    RegisterAtMost { field: Text, bound: Json },
+}
+
+/// The first condition of a write that is false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FailedCondition {
+    /// Its place in the write's list.
+    pub index: usize,
+    /// Whether it tests a counter, and the row has only a register of that name.
+    pub found_register: bool,
+}
+
+impl FailedCondition {
+    /// The form that a receipt stores.
+    pub fn to_code(self) -> u64 {
+        (self.index + usize::from(self.found_register) * limits::CONDITIONS) as u64
+    }
+
+    /// The inverse of [`Self::to_code`].
+    pub fn from_code(code: u64) -> Self {
+        let code = code as usize;
+        Self { index: code % limits::CONDITIONS, found_register: code >= limits::CONDITIONS }
+    }
 }
 
 impl Test {
-    /// The only element that the test looks at, unless it concerns the whole row.
+    /// The element that the test names, unless it concerns the whole row.
     pub fn element(&self) -> Option<ElementKey> {
         let (kind, field, member) = match self {
             Self::Row { .. } | Self::Unchanged { .. } | Self::NotDeleted { .. } => return None,
-            Self::Register { field, .. } | Self::Equals { field, .. } => {
-                (FieldKind::Register, field, "")
-            }
+            Self::Register { field, .. }
+            | Self::Equals { field, .. }
+            | Self::RegisterAtLeast { field, .. }
+            | Self::RegisterAtMost { field, .. } => (FieldKind::Register, field, ""),
             Self::AtLeast { field, .. } | Self::AtMost { field, .. } => {
                 (FieldKind::Counter, field, "")
             }
@@ -73,7 +101,14 @@ impl Condition {
         if let Some(ElementKey { field, member, .. }) = self.test.element() {
             check_name("field", &field).and(check_length("member", &member))?;
         }
-        if let Test::Equals { value, .. } = &self.test { value.check() } else { Ok(()) }
+        match &self.test {
+            Test::Equals { value, .. } => value.check(),
+            Test::RegisterAtLeast { bound, .. } | Test::RegisterAtMost { bound, .. } => {
+                let why = || Invalid::Malformed("the bound of a register must be a number".into());
+                if bound.is_number() { bound.check() } else { Err(why()) }
+            }
+            _ => Ok(()),
+        }
     }
 }
 

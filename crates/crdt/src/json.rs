@@ -31,6 +31,11 @@ impl Json {
         &self.0
     }
 
+    /// Whether the value is a number.
+    pub fn is_number(&self) -> bool {
+        matches!(self.0.as_bytes(), [b'-' | b'0'..=b'9', ..])
+    }
+
     pub(crate) fn check(&self) -> Result<(), Invalid> {
         if self.0.len() <= limits::VALUE {
             return Ok(());

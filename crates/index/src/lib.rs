@@ -43,7 +43,7 @@ pub use self::changes::Changes;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};
-pub use self::order::{are_equal, encode_number};
+pub use self::order::{are_equal, compare, encode_number};
 pub use self::overlay::{Overlay, PageEntries};
 pub use self::page_cache::PageCache;
 pub use self::recent_rows::RecentRows;

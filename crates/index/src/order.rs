@@ -4,6 +4,7 @@
 //! Equal values have equal bytes, however they were written. No encoding has a zero byte, so a zero
 //! can end each value of an entry.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
@@ -43,12 +44,17 @@ pub(crate) fn encode(json: &str, out: &mut Vec<u8>) {
 
 /// Whether two compact JSON texts are the same value, however each was written.
 pub fn are_equal(a: &str, b: &str) -> bool {
+    a == b || compare(a, b).is_eq()
+}
+
+/// The order of two compact JSON texts. Numbers are compared by their exact values.
+pub fn compare(a: &str, b: &str) -> Ordering {
     let encoded = |json| {
         let mut out = Vec::new();
         encode(json, &mut out);
         out
     };
-    a == b || encoded(a) == encoded(b)
+    encoded(a).cmp(&encoded(b))
 }
 
 /// Encodes the value with which `json` begins, and returns what follows it. Each byte is parsed

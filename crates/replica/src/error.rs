@@ -2,7 +2,7 @@
 
 pub use tidemark_api::Outcome;
 use tidemark_api::{ApiError, Code};
-use tidemark_crdt::{Invalid, RowKey, TideNo, limits};
+use tidemark_crdt::{FailedCondition, Invalid, RowKey, TideNo, limits};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,12 +29,17 @@ pub enum Error {
     )]
     RowDeleted(RowKey),
     /// A condition of the write was false.
-    #[error("the condition if[{index}] is false, so nothing was changed")]
+    #[error(
+        "the condition if[{index}] is false, so nothing was changed{}",
+        if *found_register { FOUND_REGISTER } else { "" }
+    )]
     ConditionFailed {
         /// The first condition that was false.
         index: usize,
         /// The tide at which it was false.
         tide: TideNo,
+        /// Whether it tests a counter, and the row had only a register of that name.
+        found_register: bool,
     },
     /// The rows of a conditional write changed each time before it was decided.
     #[error("the rows of this conditional write kept changing; send it again")]
@@ -89,7 +94,15 @@ pub enum Error {
     Timeout,
 }
 
+const FOUND_REGISTER: &str = "; it tests a counter, but the row has a register of that name \
+                              instead, which is tested with `register`";
+
 impl Error {
+    pub(crate) fn condition_failed(failed: FailedCondition, tide: TideNo) -> Self {
+        let FailedCondition { index, found_register } = failed;
+        Self::ConditionFailed { index, tide, found_register }
+    }
+
     /// Whether this error tells the caller something about the data, as an answer does. The session
     /// then goes on from [`Replica::session_after`](crate::Replica::session_after).
     pub fn shows_data(&self) -> bool {

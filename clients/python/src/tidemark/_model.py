@@ -92,12 +92,20 @@ class RowId:
         """A register has this value."""
         return self._test(register=field, equals=value)
 
+    def register_at_least(self, field: str, bound: float) -> Condition:
+        """A register is a number, and is `bound` or more."""
+        return self._test(register=field, at_least=bound)
+
+    def register_at_most(self, field: str, bound: float) -> Condition:
+        """A register is a number, and is `bound` or less."""
+        return self._test(register=field, at_most=bound)
+
     def at_least(self, field: str, bound: int) -> Condition:
-        """A counter is `bound` or more. An absent one is 0."""
+        """A counter is `bound` or more. An absent one is 0, unless a register has its name."""
         return self._test(counter=field, at_least=bound)
 
     def at_most(self, field: str, bound: int) -> Condition:
-        """A counter is `bound` or less. An absent one is 0."""
+        """A counter is `bound` or less. An absent one is 0, unless a register has its name."""
         return self._test(counter=field, at_most=bound)
 
     def contains(self, field: str, member: str) -> Condition:

@@ -256,6 +256,8 @@ fn op(op: JsonOp) -> Op {
 
 fn condition(test: JsonCondition) -> Condition {
     let row = RowId::new(test.table, test.key);
+    let (is_register, count) =
+        (test.register.is_some(), |bound: Json| bound.as_str().parse().unwrap());
     let field = test.register.or(test.counter).or(test.set);
     match (field, test.member, test.exists, test.equals, test.at_least, test.at_most) {
         (None, _, Some(true), ..) => row.exists(),
@@ -265,8 +267,10 @@ fn condition(test: JsonCondition) -> Condition {
         (Some(field), _, Some(true), ..) => row.is_set(&field),
         (Some(field), _, Some(false), ..) => row.is_unset(&field),
         (Some(field), _, _, Some(value), ..) => row.equals_json(&field, value),
-        (Some(field), .., Some(bound), _) => row.at_least(&field, bound),
-        (Some(field), .., bound) => row.at_most(&field, bound.unwrap()),
+        (Some(field), .., Some(it), _) if is_register => row.register_at_least_json(&field, it),
+        (Some(field), .., Some(it)) if is_register => row.register_at_most_json(&field, it),
+        (Some(field), .., Some(bound), _) => row.at_least(&field, count(bound)),
+        (Some(field), .., bound) => row.at_most(&field, count(bound.unwrap())),
     }
 }
 

@@ -1,21 +1,24 @@
 //! Judging a conditional write's conditions on the last tide applied (rule K6 in
 //! `docs/protocol.md`).
 //!
-//! A row that is too large to be held whole is judged without the lock, on the one element that the
-//! test names. That verdict stands if no tide has changed the row meanwhile.
+//! A row that is too large to be held whole is judged without the lock, on the elements that the
+//! test needs. That verdict stands if no tide has changed the row meanwhile.
 //!
 //! Large values that differ as text are compared without the lock too. That verdict stands while the
 //! register has the same text.
 //!
 //! A test of the tides since an earlier read needs no row. It is false if one of them has left memory.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use tidemark_crdt::{Condition, Json, Past, Row, RowKey, Test, TideNo};
+use tidemark_crdt::{
+    Condition, ElementKey, FailedCondition, FieldKind, Json, Past, Row, RowKey, Test, Text, TideNo,
+};
 use tokio::time::{Instant, timeout_at};
 
 use super::fetch::{Fetched, with_rows_from};
@@ -33,6 +36,8 @@ const MAX_QUICK_COMPARISON: usize = 1 << 10;
 #[derive(Clone, Copy)]
 struct Finding {
     holds: bool,
+    /// See [`FailedCondition::found_register`].
+    found_register: bool,
     is_row_missing: bool,
 }
 
@@ -86,7 +91,8 @@ pub(crate) async fn check_conditions<T>(
                 };
                 if !finding.holds {
                     let missing = finding.is_row_missing.then_some(row);
-                    let verdict = Verdict { missing, false_condition: Some(index) };
+                    let failed = FailedCondition { index, found_register: finding.found_register };
+                    let verdict = Verdict { missing, false_condition: Some(failed) };
                     return ControlFlow::Break(finish(state, verdict));
                 }
             }
@@ -142,12 +148,15 @@ fn find_in_tides(test: &Test, row: &RowKey, state: &State) -> Finding {
         }
         _ => unreachable!("this test needs the row"),
     };
-    Finding { holds, is_row_missing: false }
+    Finding { holds, found_register: false, is_row_missing: false }
 }
 
 /// What `test` finds in the whole `row`.
 fn find(test: &Test, row: &Row) -> Finding {
+    let found_register =
+        absent_counter(test, row).is_some_and(|field| row.register(field).is_some());
     let holds = match test {
+        _ if found_register => false,
         Test::Row { exists } => row.exists() == *exists,
         Test::Register { field, exists } => row.register(field).is_some() == *exists,
         Test::Equals { field, value } => row
@@ -155,15 +164,38 @@ fn find(test: &Test, row: &Row) -> Finding {
             .is_some_and(|found| tidemark_index::are_equal(found.as_str(), value.as_str())),
         Test::AtLeast { field, bound } => row.counter(field).unwrap_or(0) >= *bound,
         Test::AtMost { field, bound } => row.counter(field).unwrap_or(0) <= *bound,
+        Test::RegisterAtLeast { field, bound } => {
+            compare_number(row, field, bound).is_some_and(Ordering::is_ge)
+        }
+        Test::RegisterAtMost { field, bound } => {
+            compare_number(row, field, bound).is_some_and(Ordering::is_le)
+        }
         Test::Member { field, member, exists } => row.has_member(field, member) == *exists,
         Test::Unchanged { .. } | Test::NotDeleted { .. } => unreachable!("this test needs no row"),
     };
-    Finding { holds, is_row_missing: !row.exists() }
+    Finding { holds, found_register, is_row_missing: !row.exists() }
+}
+
+/// The name of the counter that `test` concerns, if `row` lacks it.
+fn absent_counter<'a>(test: &'a Test, row: &Row) -> Option<&'a Text> {
+    let (Test::AtLeast { field, .. } | Test::AtMost { field, .. }) = test else { return None };
+    row.counter(field).is_none().then_some(field)
+}
+
+/// How the register `field` compares with `bound`, if it is a number.
+fn compare_number(row: &Row, field: &Text, bound: &Json) -> Option<Ordering> {
+    let found = row.register(field).filter(|found| found.is_number())?;
+    Some(tidemark_index::compare(found.as_str(), bound.as_str()))
 }
 
 /// The value in `row` that `test` would take long to compare, if any.
 fn slow_value<'a>(test: &Test, row: &'a Row) -> Option<&'a Json> {
-    let Test::Equals { field, value } = test else { return None };
+    let (Test::Equals { field, value }
+    | Test::RegisterAtLeast { field, bound: value }
+    | Test::RegisterAtMost { field, bound: value }) = test
+    else {
+        return None;
+    };
     let is_large =
         |found: &Json| found.as_str().len() + value.as_str().len() > MAX_QUICK_COMPARISON;
     row.register(field).filter(|found| is_large(found) && *found != value)
@@ -185,10 +217,15 @@ async fn find_in_large(
     let joined = view.all_joined(&[&condition.row]).await?.remove(0);
     let first = joined.clone().first_visible().await?;
     let is_row_missing = first.is_none();
-    let chunk = match condition.test.element().or(first) {
-        Some(element) => joined.read_from(element).next().await?,
+    let mut chunk = match condition.test.element().or(first) {
+        Some(element) => joined.clone().read_from(element).next().await?,
         None => None,
     };
-    let part = chunk.map(|chunk| chunk.row).unwrap_or_default();
+    let mut part = chunk.map(|chunk| chunk.row).unwrap_or_default();
+    if let Some(field) = absent_counter(&condition.test, &part).cloned() {
+        let register = ElementKey { kind: FieldKind::Register, field, ..ElementKey::MIN };
+        chunk = joined.read_from(register).next().await?;
+        part = chunk.map(|chunk| chunk.row).unwrap_or_default();
+    }
     Ok(Finding { is_row_missing, ..find_in_turn(shared, &condition.test, &part).await })
 }

@@ -23,5 +23,5 @@ pub(crate) struct Verdict<'a> {
     /// The row at fault, if it does not exist.
     pub missing: Option<&'a RowKey>,
     /// The index of the first condition that is false.
-    pub false_condition: Option<usize>,
+    pub false_condition: Option<tidemark_crdt::FailedCondition>,
 }

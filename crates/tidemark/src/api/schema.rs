@@ -85,9 +85,15 @@ pub enum Condition {
     /// A register has this value. Numbers compare by value, and the order of an object's members
     /// makes no difference.
     Equals { table: Name, key: Key, register: FieldName, equals: serde_json::Value },
-    /// A counter is this or more. An absent one is 0.
+    /// A register is a number, and is this or more, by exact value.
+    RegisterAtLeast { table: Name, key: Key, register: FieldName, at_least: f64 },
+    /// A register is a number, and is this or less, by exact value.
+    RegisterAtMost { table: Name, key: Key, register: FieldName, at_most: f64 },
+    /// A counter is this or more. An absent one is 0, but the test is false if the row has a register
+    /// of that name instead.
     AtLeast { table: Name, key: Key, counter: FieldName, at_least: i128 },
-    /// A counter is this or less. An absent one is 0.
+    /// A counter is this or less. An absent one is 0, but the test is false if the row has a register
+    /// of that name instead.
     AtMost { table: Name, key: Key, counter: FieldName, at_most: i128 },
     /// Whether a set has a member.
     Member { table: Name, key: Key, set: FieldName, member: Member, exists: bool },

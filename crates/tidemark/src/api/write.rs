@@ -200,7 +200,7 @@ async fn save(
         }
         Err(WriteError { outcome, error }) => {
             let false_condition = match error {
-                Error::ConditionFailed { index, tide } => Some(FalseCondition { index, tide }),
+                Error::ConditionFailed { index, tide, .. } => Some(FalseCondition { index, tide }),
                 _ => None,
             };
             let mut problem = problem_in_session(replica, error, &options).with_outcome(outcome);

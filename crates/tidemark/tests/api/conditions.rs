@@ -82,6 +82,7 @@ async fn each_test_tells_true_from_false() {
     let ops = [
         set("k", json!({"a": 1, "b": ["é"]})),
         json!({"op": "set", "table": "t", "key": "k", "field": "null", "value": null}),
+        json!({"op": "set", "table": "t", "key": "k", "field": "kg", "value": 5000}),
         json!({"op": "incr", "table": "t", "key": "k", "field": "n", "by": i64::MAX}),
         json!({"op": "incr", "table": "t", "key": "k", "field": "n", "by": i64::MAX}),
         json!({"op": "add", "table": "t", "key": "k", "field": "s", "member": "cold"}),
@@ -104,6 +105,17 @@ async fn each_test_tells_true_from_false() {
         (r#""key":"k","counter":"n","at_most":18446744073709551613"#, false),
         (r#""key":"other","counter":"n","at_least":0"#, true),
         (r#""key":"other","counter":"n","at_most":-1"#, false),
+        (r#""key":"k","counter":"kg","at_most":100"#, false),
+        (r#""key":"k","counter":"kg","at_least":0"#, false),
+        (r#""key":"k","counter":"s","at_least":0"#, true),
+        (r#""key":"k","register":"kg","at_most":5e3"#, true),
+        (r#""key":"k","register":"kg","at_most":4999.99999999999999999999"#, false),
+        (r#""key":"k","register":"kg","at_least":5000.0"#, true),
+        (r#""key":"k","register":"kg","at_least":5000.00000000000000000001"#, false),
+        (r#""key":"k","register":"kg","at_least":-1e400"#, true),
+        (r#""key":"k","register":"null","at_most":1"#, false),
+        (r#""key":"k","register":"f","at_least":1"#, false),
+        (r#""key":"k","register":"n","at_least":0"#, false),
         (r#""key":"k","set":"s","member":"cold","exists":true"#, true),
         (r#""key":"k","set":"s","member":"col","exists":true"#, false),
         (r#""key":"k","set":"s","member":"cold","exists":false"#, false),
@@ -121,6 +133,23 @@ async fn each_test_tells_true_from_false() {
         client.keys().await,
         Vec::from_iter(saved.into_iter().flatten().chain(["k".into()]))
     );
+}
+
+#[tokio::test]
+async fn a_refusal_and_its_repeat_say_that_a_tested_counter_is_a_register() {
+    let (_cluster, client) = start(1, &[]).await;
+    let incr = json!({"op": "incr", "table": "t", "key": "both", "field": "f", "by": 7});
+    client.write(&[set("register", 5000), set("both", 5000), incr]).await.ok();
+    for (key, is_told) in [("register", true), ("register", true), ("both", false)] {
+        let keyed = client.with("Idempotency-Key", key);
+        let tests = [json!({"exists": true}), json!({"counter": "f", "at_most": 6})];
+        let answer = write_if(&keyed, &tests.map(|it| on(key, it)), &[set(key, 1)]).await;
+        answer.refused(409, "condition_failed");
+        assert_eq!(answer.json()["index"], 1);
+        assert_eq!(answer.body.contains("a register of that name"), is_told, "{}", answer.body);
+    }
+    let counter = [on("both", json!({"counter": "f", "at_most": 7}))];
+    write_if(&client, &counter, &[set("both", 1)]).await.ok();
 }
 
 #[tokio::test]
@@ -163,6 +192,8 @@ async fn a_malformed_precondition_is_explained_and_changes_nothing() {
         (test(json!({"counter": "n", "at_least": 1, "at_most": 2})), "exactly one test"),
         (test(json!({"set": "s", "exists": true})), "exactly one test"),
         (test(json!({"counter": "n", "at_least": 1.5})), "not valid"),
+        (test(json!({"register": "f", "at_most": "1"})), "must be a number"),
+        (test(json!({"register": "f", "at_least": null})), "must be a number"),
         (test(json!({"exists": null})), "expected a boolean"),
         (test(json!({"field": "f", "exists": true})), "unknown field"),
         (test(json!({"register": "é", "exists": true})), "if[1]: a field name"),

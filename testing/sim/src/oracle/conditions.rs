@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_crdt::{
-    Change, Condition, Decision, GATHERER_LOG, Op, Position, RowKey, RowValue, Test, TideNo,
+    Change, Condition, Decision, FailedCondition, GATHERER_LOG, Json, Op, Position, RowKey,
+    RowValue, Test, TideNo,
 };
 
 use super::expiry::purged_row;
@@ -37,7 +38,9 @@ impl Counted {
     /// The condition that the write's receipt says was false.
     pub(super) fn false_condition(&self) -> Option<usize> {
         match self.write.commit_mode.receipt.as_ref()?.1.decision {
-            Decision::ConditionFailed { index, .. } => Some(index as usize),
+            Decision::ConditionFailed { index, .. } => {
+                Some(FailedCondition::from_code(index).index)
+            }
             _ => None,
         }
     }
@@ -124,7 +127,7 @@ impl Oracle {
 
     /// Whether write `id`, which has seen `past`, has a false condition on a row that exists.
     pub(super) fn failed_on_live_row(&self, id: WriteId, index: u64, past: &WriteSet) -> bool {
-        let condition = self.sent[id].conditions.get(index as usize);
+        let condition = self.sent[id].conditions.get(FailedCondition::from_code(index).index);
         condition.is_some_and(|it| self.row(&it.row, past).is_some())
     }
 
@@ -158,13 +161,23 @@ fn has_serial_order<'a>(mut calls: Vec<Call<'a>>, mut rows: Rows<'a>, end: &Rows
 fn first_false(conditions: &[Condition], rows: &Rows) -> Option<usize> {
     conditions.iter().position(|Condition { row: key, test }| {
         let row = &rows[key];
-        let count = |field| row.counters.get(field).copied().unwrap_or(0);
+        let if_absent = |field| (!row.registers.contains_key(field)).then_some(0);
+        let count = |field| row.counters.get(field).copied().or(if_absent(field));
+        // The workloads' numbers are integers.
+        let number = |value: &Json| value.as_str().parse::<i128>().ok();
+        let register = |field| row.registers.get(field).and_then(number);
         !match test {
             Test::Row { exists } => (*row != RowValue::empty(key)) == *exists,
             Test::Register { field, exists } => row.registers.contains_key(field) == *exists,
             Test::Equals { field, value } => row.registers.get(field) == Some(value),
-            Test::AtLeast { field, bound } => count(field) >= *bound,
-            Test::AtMost { field, bound } => count(field) <= *bound,
+            Test::AtLeast { field, bound } => count(field).is_some_and(|it| it >= *bound),
+            Test::AtMost { field, bound } => count(field).is_some_and(|it| it <= *bound),
+            Test::RegisterAtLeast { field, bound } => {
+                register(field).is_some_and(|it| Some(it) >= number(bound))
+            }
+            Test::RegisterAtMost { field, bound } => {
+                register(field).is_some_and(|it| Some(it) <= number(bound))
+            }
             Test::Member { field, member, exists } => {
                 row.sets.get(field).is_some_and(|set| set.contains(member)) == *exists
             }

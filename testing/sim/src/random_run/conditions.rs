@@ -106,12 +106,14 @@ fn any_names(rng: &SimRng) -> (Text, Text, Json) {
 
 fn any_test(rng: &SimRng) -> Test {
     let ((field, member, value), exists) = (any_names(rng), rng.chance(0.5));
-    match rng.below(6) {
+    match rng.below(8) {
         0 => Test::Row { exists },
         1 => Test::Register { field, exists },
         2 => Test::Equals { field, value },
         3 => Test::AtLeast { field, bound: rng.pick(&[0, 1]) },
         4 => Test::AtMost { field, bound: rng.pick(&[0, 1]) },
+        5 => Test::RegisterAtLeast { field, bound: value },
+        6 => Test::RegisterAtMost { field, bound: value },
         _ => Test::Member { field, member, exists },
     }
 }

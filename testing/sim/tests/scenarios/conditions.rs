@@ -192,11 +192,17 @@ fn a_row_that_is_too_large_to_cache_is_judged_by_its_elements() {
             row: key("L1"),
             test: Test::Member { field: "s".into(), member: name.into(), exists: true },
         };
+        let at_most = |field: &str| Condition {
+            row: key("L1"),
+            test: Test::AtMost { field: field.into(), bound: 100 },
+        };
         for (condition, holds) in [
             (member("m99"), true),
             (member("m990"), false),
             (has_status("L1", "booked"), true),
             (exists("L1", false), false),
+            (at_most("absent"), true),
+            (at_most("status"), false),
         ] {
             let mut client = world.client();
             (client.write_pull, client.timeout) = (Pull::None, secs(20));

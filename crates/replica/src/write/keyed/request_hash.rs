@@ -65,6 +65,12 @@ fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u6
                 Test::Equals { field, value } => {
                     extend(hash, &(true, row, field, value_hash(value, hash_decimal)))
                 }
+                Test::RegisterAtLeast { field, bound } => {
+                    extend(hash, &(2_u8, row, field, decimal_hash(bound.as_str())))
+                }
+                Test::RegisterAtMost { field, bound } => {
+                    extend(hash, &(3_u8, row, field, decimal_hash(bound.as_str())))
+                }
                 _ => extend(hash, &(false, row, test)),
             })
         }

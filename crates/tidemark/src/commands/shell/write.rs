@@ -145,6 +145,9 @@ fn seconds_or_duration(text: &str) -> Result<Duration, String> {
     text.parse().map(Duration::from_secs).or_else(|_| flags::duration(text))
 }
 
+const COUNTER_HINT: &str =
+    " A test of a counter is also false if the row has a register of that name instead.";
+
 /// A condition that may still lack its row.
 type ConditionFields = BTreeMap<String, Json>;
 
@@ -196,13 +199,19 @@ impl WriteFlags {
             key: self.idempotency_key,
             ..WriteOptions::default()
         };
+        let tests_counter =
+            |index: usize| self.conditions.get(index).is_some_and(|it| it.contains_key("counter"));
         let saved = client.write_with([op], options).await.map_err(|error| match &error {
             WriteError::Refused(Error::Unreachable { .. }) => {
                 anyhow!("{error}. {UNREACHABLE_ADVICE}")
             }
             WriteError::Refused(cause) if cause.code().is_some_and(Code::is_from_receipt) => {
                 let token = client.session_token().unwrap_or_default();
-                anyhow!("{error}. To go on from what this has shown, add --session {token}")
+                let hint = match cause {
+                    Error::ConditionFailed { index, .. } if tests_counter(*index) => COUNTER_HINT,
+                    _ => "",
+                };
+                anyhow!("{error}.{hint} To go on from what this has shown, add --session {token}")
             }
             WriteError::Unknown { key, .. } if is_key_new => {
                 let advice = format!("to try again safely, add --idempotency-key {key}");
