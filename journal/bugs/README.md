@@ -31,6 +31,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [batched_get_outlasts_retry_for](batched_get_outlasts_retry_for.md) | A `get` that left its batch got `retry_for` a second time |
 | [benchmark_checker_blames_waiting_write](benchmark_checker_blames_waiting_write.md) | The benchmark's checker called right answers wrong |
 | [board_shows_another_depot_or_driver](board_shows_another_depot_or_driver.md) | The board showed another depot's loads, and another driver |
+| [bound_on_a_register_always_passes](bound_on_a_register_always_passes.md) | `at_most` on a counter passed beside a register of that name, whatever its value |
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
 | [changelog_lacks_changes_of_values](changelog_lacks_changes_of_values.md) | The changelog lacked three changes to the libraries' values |
 | [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
