@@ -78,6 +78,8 @@ pub enum ObjectKey {
     ManifestCopy(u64),
     /// A recent manifest whose files were all in this place of a quorum. It is stored among the copies.
     WholeSnapshot,
+    /// The database and the home that a forced promotion has replaced. It is stored among the copies.
+    Predecessor,
     /// The generation of the manifest's newest copy, for a starting process whose LIST fails.
     NewestCopy,
     /// A heartbeat, which a gatherer overwrites while it uploads this tide. It holds the
@@ -223,6 +225,7 @@ impl ObjectKey {
                     Self::Twin(Original::Continuity(version.parse().ok()?))
                 }
                 ["whole"] => Self::WholeSnapshot,
+                ["predecessor"] => Self::Predecessor,
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
@@ -302,6 +305,7 @@ impl fmt::Display for ObjectKey {
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::WholeSnapshot => write!(f, "copies/whole"),
+            Self::Predecessor => write!(f, "copies/predecessor"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
             Self::GenerationMark(generation) => write!(f, "copies/reached-{generation:012}"),
             Self::SavedMark(log) => write!(f, "copies/saved-{log}"),

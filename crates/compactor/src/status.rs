@@ -162,6 +162,7 @@ impl StatusTracker {
                 ObjectKey::Manifest
                 | ObjectKey::NewestCopy
                 | ObjectKey::WholeSnapshot
+                | ObjectKey::Predecessor
                 | ObjectKey::TurnRequest
                 | ObjectKey::Vote(_)
                 | ObjectKey::Continuity(_)

@@ -20,6 +20,7 @@
 //! - [`Root`] says whether a bucket is a home, a mirror or neither.
 //! - [`Mirror`] is one mirror, and [`Places`] is all places, as the newest known manifest lists them.
 //! - `find` finds the home from any of the places, and `lookout` a quorum that it has become.
+//! - `former_home` stops the database at a home that a forced promotion has replaced.
 //! - `read` reads files in the process's own region, and falls back to the other places.
 //! - `restore` replaces a damaged file from another place.
 //! - [`Healer`] keeps one mirror filled and swept.
@@ -27,6 +28,7 @@
 //! A database may have a [`Quorum`] of three equal places instead, and then has no home or mirror.
 
 mod find;
+mod former_home;
 mod heal;
 mod lookout;
 mod mirror;
@@ -38,7 +40,7 @@ mod root;
 mod silence;
 mod spill;
 
-pub use self::find::{ANSWER_TIMEOUT, Baseline, Found, Objection, Survey};
+pub use self::find::{ANSWER_TIMEOUT, Baseline, Found, MayBeSilent, Objection, Survey};
 pub use self::find::{find_database, find_with_objections, wait_for_database};
 pub use self::heal::{Epoch, Healer};
 pub use self::mirror::Mirror;

@@ -1,17 +1,18 @@
 //! Learning from another place what the home does not say: that the database has become a quorum
-//! (rule Q24 in `docs/protocol.md`), or that this process should not have started (rule M12).
+//! (rule Q24 in `docs/protocol.md`), or that this process should not have started or should
+//! not go on (rule M12).
 //!
 //! By now the home may be the one place that is lost or rolled back.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tidemark_bucket::Error;
 use tidemark_bucket::format::Role;
 use tokio::time::{sleep, timeout};
 
-use crate::{Baseline, Mirror, Places, Root};
+use crate::{Baseline, MayBeSilent, Mirror, Objection, Places, Root};
 
 /// The mirrors are asked this often, while the home has answered no read for as long.
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -19,9 +20,12 @@ const INTERVAL: Duration = Duration::from_secs(2);
 const MAX_UNHEARD_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Places {
-    /// Watches the other places, until they are a quorum and each has answered once.
+    /// Watches the other places, until they are a quorum and each has answered once. A compactor also
+    /// closes a former home.
     pub async fn look_out_for_quorum(self, role: Role) {
-        futures::join!(self.ask_mirrors(role), self.ask_unheard());
+        let closing =
+            OptionFuture::from((role == Role::Compactor).then(|| self.close_former_home()));
+        futures::join!(self.ask_mirrors(role), self.ask_unheard(), closing);
     }
 
     /// Halts the process if a place that did not answer at its start objects later.
@@ -32,7 +36,8 @@ impl Places {
         {
             unheard.retain(|place| manifest.places.iter().any(|it| it == place));
             let baseline = Baseline { bucket: self.home(), manifest: &manifest };
-            let survey = baseline.survey(&unheard, |place| self.connect(place)).await;
+            let survey =
+                baseline.survey(&unheard, &MayBeSilent::All, |place| self.connect(place)).await;
             if let Some(objection) = survey.objections.first() {
                 return self.home().halt_if_fatal(&Error::Incompatible(objection.to_string()));
             }
@@ -43,7 +48,7 @@ impl Places {
     }
 
     /// Asks the mirrors at the start, and whenever the home is silent. Returns once the places are a
-    /// quorum. At the start a replica asks only its own, since it needs access to no other.
+    /// quorum. At the start a replica asks only its own.
     async fn ask_mirrors(&self, role: Role) {
         let mut asked = match role {
             Role::Compactor => self.mirrors().to_vec(),
@@ -62,6 +67,10 @@ impl Places {
     async fn learn_from(&self, mirror: Arc<Mirror>) -> Option<()> {
         let Root::Home(found) = Root::read(mirror.bucket().ok()?).await.ok()? else { return None };
         let (known, _) = self.home().known_manifest()?;
+        if found.database != known.database && found.places.home.as_ref() == Some(mirror.info()) {
+            let objection = Objection::Taken(mirror.info().clone());
+            self.home().halt_if_fatal(&Error::Incompatible(objection.to_string()));
+        }
         let is_ours = found.database == known.database && found.places.is_quorum();
         is_ours.then(|| self.home().learn_manifest(&found.into()).ok())?
     }

@@ -8,6 +8,7 @@ use tidemark_bucket::format::{File, Manifest, PlaceInfo, PlaceList, TideHeader};
 use tidemark_bucket::{Bucket, Env, Nonce, Result};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::find::MayBeSilent;
 use crate::mirror::{Connect, Mirror};
 use crate::quorum::{Clients, Kind, Place, Quorum};
 
@@ -25,6 +26,7 @@ pub struct Places {
     shared: Arc<Shared>,
     /// The places that did not answer when the database was found.
     pub(crate) unheard: Arc<Mutex<Vec<PlaceInfo>>>,
+    pub(crate) may_be_silent: Arc<MayBeSilent>,
 }
 
 /// The clients that decide under one list of places.
@@ -73,7 +75,13 @@ impl Places {
         let true_home = home.quorum_version().is_none().then(|| home.clone());
         let clients = Clients::new(shared.connect.clone(), true_home);
         let first = List::of_home(clients.register_with(home));
-        Self { first, is_fixed: false, region: "".into(), clients, shared, unheard: Arc::default() }
+        let (unheard, may_be_silent) = (Arc::default(), MayBeSilent::NONE.into());
+        Self { first, is_fixed: false, region: "".into(), clients, shared, unheard, may_be_silent }
+    }
+
+    /// Lets a [survey](Self::survey) go on without these mirrors.
+    pub fn allowing(self, may_be_silent: MayBeSilent) -> Self {
+        Self { may_be_silent: may_be_silent.into(), ..self }
     }
 
     pub(crate) fn with_unheard(self, unheard: &[PlaceInfo]) -> Self {

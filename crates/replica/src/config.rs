@@ -46,6 +46,9 @@ pub struct Config {
     pub name: String,
     /// The replica's region. It is only displayed.
     pub region: String,
+    /// The names of the mirrors without whose answer the replica starts. None of them may have been
+    /// promoted by force.
+    pub silent_mirrors: Vec<String>,
     /// What the replica keeps on disk.
     pub hold: Hold,
     /// The secondary indexes to keep. They need [`Hold::All`].
@@ -75,6 +78,7 @@ impl Default for Config {
         Self {
             name: "replica".into(),
             region: "local".into(),
+            silent_mirrors: Vec::new(),
             hold: Hold::Auto,
             indexes: Vec::new(),
             memory: 256 << 20,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_bucket::{Address, Bucket, Env};
-use tidemark_places::{Objection, Places, find_with_objections};
+use tidemark_places::{MayBeSilent, Objection, Places, find_with_objections};
+
+use crate::output::note;
 
 /// Which database a command is about.
 #[derive(Clone, Debug, clap::Args)]
@@ -21,9 +23,34 @@ pub struct BucketFlag {
     /// Write NAME=URL if a bucket can be reached only with the variables TIDEMARK_PLACE_NAME_*.
     #[arg(long = "bucket", env = "TIDEMARK_BUCKET", value_name = "URL", required = true)]
     pub urls: Vec<String>,
+
+    #[command(flatten)]
+    pub silent: SilentMirrors,
+}
+
+/// The mirrors that an operator knows not to have been promoted.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SilentMirrors {
+    /// Go on although this mirror does not answer, or denies access. Give it only while you know
+    /// that the mirror has not been promoted by force, since all later writes would then be lost
+    // This lets one process start that cannot reach a mirror; the gain has no figure. Off because the
+    // home cannot show a forced promotion. See journal/silent-mirrors.md.
+    #[arg(long = "allow-silent-mirror", env = "TIDEMARK_ALLOW_SILENT_MIRROR")]
+    #[arg(value_name = "NAME", value_delimiter = ',')]
+    pub names: Vec<String>,
+}
+
+impl SilentMirrors {
+    pub fn allowed(&self) -> MayBeSilent {
+        MayBeSilent::Named(self.names.clone())
+    }
 }
 
 impl BucketFlag {
+    pub fn new(urls: Vec<String>) -> Self {
+        Self { urls, silent: SilentMirrors::default() }
+    }
+
     /// Each bucket that the flag names.
     pub fn addresses(&self) -> Result<Vec<Address>> {
         Ok(Address::parse_list(&self.to_string())?)
@@ -36,13 +63,30 @@ impl BucketFlag {
         Ok(places)
     }
 
+    /// As [`Self::places_for_command`], for a command that saves nothing. A silent mirror is only a warning.
+    pub async fn places_for_reading(&self, env: Env) -> Result<Places> {
+        let (places, objections) = self.find(&MayBeSilent::All, env).await?;
+        Objection::refuse(&objections)?;
+        Ok(places)
+    }
+
     /// As [`Self::places_for_command`], for a command that can remove some objections.
     pub async fn places_with_objections(&self, env: Env) -> Result<(Places, Vec<Objection>)> {
+        self.find(&self.silent.allowed(), env).await
+    }
+
+    async fn find(&self, silent: &MayBeSilent, env: Env) -> Result<(Places, Vec<Objection>)> {
         let connect = |address: &Address| {
             Bucket::connect_to(address, env.clone()).map(Bucket::retrying_while_throttled)
         };
-        let (found, objections) = find_with_objections(&self.addresses()?, connect).await?;
-        Ok((found.places(found.bucket.clone().into())?, objections))
+        let (found, objections) = find_with_objections(&self.addresses()?, silent, connect).await?;
+        let places = found.places(found.bucket.clone().into())?;
+        for place in found.unheard.iter().filter(|_| places.quorum().is_none()) {
+            note!(
+                "warning: the mirror {place} has not answered. If it was promoted, this is the old database"
+            );
+        }
+        Ok((places, objections))
     }
 }
 

@@ -41,7 +41,7 @@ pub(super) async fn restore_lost(store: &Store, act: bool) -> Result<(Outcome, O
     };
     // With no manifest, nothing has said yet which other places there are. Lost tides are repaired next.
     let baseline = Baseline { bucket: store.home(), manifest: &copy };
-    let survey = baseline.survey(&copy.places.mirrors, |it| places.connect(it)).await;
+    let survey = places.survey(baseline, &copy.places.mirrors).await;
     Objection::refuse(
         survey.objections.iter().filter(|it| !matches!(it, Objection::TidesAhead(_))),
     )?;

@@ -7,6 +7,7 @@ mod backup;
 mod configure;
 mod create_quorum;
 mod export;
+mod forced_promotion;
 mod identity;
 mod import;
 mod interrupted_promotion;

@@ -37,6 +37,11 @@ impl Address {
             || location(&self.url).is_some_and(|it| Some(it) == location(&place.url))
     }
 
+    /// Whether this process would ask the store at its usual, self-chosen endpoint for this bucket.
+    pub fn inherits_endpoint(&self) -> bool {
+        self.variables().shares_endpoint_with(&Variables::of(None), &self.url)
+    }
+
     pub(super) fn variables(&self) -> Variables {
         Variables::of(self.place.as_deref())
     }

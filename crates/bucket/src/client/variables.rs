@@ -91,6 +91,17 @@ impl Variables {
         self.leaks.get(cloud).cloned().map_or(Ok(()), Err)
     }
 
+    /// Whether these and `other` set one and the same endpoint for the cloud of `url`.
+    pub fn shares_endpoint_with(&self, other: &Self, url: &str) -> bool {
+        let cloud = match url.split_once("://") {
+            Some(("az", _)) => "AZURE",
+            Some(("gs", _)) => "GOOGLE",
+            _ => "AWS",
+        };
+        let [own, other] = [self, other].map(|it| endpoint(&it.values, cloud));
+        own.is_some() && own == other
+    }
+
     pub fn set(&mut self, name: &str, value: &str) {
         self.values.insert(name.into(), value.into());
     }

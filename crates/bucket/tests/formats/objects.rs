@@ -140,6 +140,7 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
         ObjectKey::Manifest | ObjectKey::ManifestCopy(_) | ObjectKey::WholeSnapshot => {
             describe(Manifest::decode(&bytes)?)
         }
+        ObjectKey::Predecessor => format!("{:?}", MirrorManifest::decode(&bytes)?),
         // These are named, so that a new kind of object cannot be forgotten here.
         ObjectKey::Handover(_)
         | ObjectKey::Mailbox(_)

@@ -118,6 +118,7 @@ impl<'a> SweepRules<'a> {
             | ObjectKey::OrphanMark(..)
             | ObjectKey::IndexFile(_)
             | ObjectKey::WholeSnapshot
+            | ObjectKey::Predecessor
             | ObjectKey::Scratch(_) => Verdict::Needed,
         }
     }

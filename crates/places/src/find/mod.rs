@@ -2,7 +2,7 @@
 //!
 //! A copy, a home that went back and a former home all have the database's id. So every process and
 //! command starts here, with one check (rules M7 and M12 in `docs/protocol.md`): each address is a place that
-//! the database lists, and no place that answers is ahead of the home or has succeeded it.
+//! the database lists, every mirror answers, and no place is ahead of the home or has succeeded it.
 //!
 //! - `order` compares one other place with the home, and `survey` all of them.
 //! - `proposed` tells a quorum's new place from a copy.
@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 pub use self::objection::Objection;
 pub use self::order::Baseline;
 use self::proposed::is_proposed;
-pub use self::survey::{ANSWER_TIMEOUT, Survey};
+pub use self::survey::{ANSWER_TIMEOUT, MayBeSilent, Survey};
 use crate::places::Places;
 use crate::root::Root;
 
@@ -45,13 +45,14 @@ pub struct Found {
     /// The manifest of that quorum, and the index of that place.
     quorum: Option<(Box<Manifest>, usize)>,
     /// The places that have not been compared with that one yet.
-    unheard: Vec<PlaceInfo>,
+    pub unheard: Vec<PlaceInfo>,
+    may_be_silent: MayBeSilent,
 }
 
 impl Found {
     /// The places of the database, given what they would be if [`Self::bucket`] were its home.
     pub fn places(&self, with_home: Places) -> Result<Places> {
-        let with_home = with_home.with_unheard(&self.unheard);
+        let with_home = with_home.with_unheard(&self.unheard).allowing(self.may_be_silent.clone());
         match &self.quorum {
             Some((manifest, nearest)) => with_home.in_quorum(manifest, *nearest),
             None => Ok(with_home),
@@ -60,6 +61,11 @@ impl Found {
 }
 
 impl Places {
+    /// As [`Baseline::survey`], with this process's clients and what its operator has allowed.
+    pub async fn survey(&self, baseline: Baseline<'_>, others: &[PlaceInfo]) -> Survey {
+        baseline.survey(others, &self.may_be_silent, |place| self.connect(place)).await
+    }
+
     /// As [`Bucket::open_manifest`]. Fails if a place of a quorum answers with another database, as
     /// after a forced promotion, or with a wrong endpoint. It waits briefly for one that is late.
     pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
@@ -70,8 +76,7 @@ impl Places {
         let late =
             Vec::from_iter(late.filter_map(|it| manifest.places.quorum.get(it.index()).cloned()));
         let baseline = Baseline { bucket: self.home(), manifest: &manifest };
-        let survey =
-            timeout_at(deadline, baseline.survey(&late, |place| self.connect(place))).await;
+        let survey = timeout_at(deadline, self.survey(baseline, &late)).await;
         let survey =
             survey.unwrap_or_else(|_| Survey { unheard: late.clone(), ..Survey::default() });
         Objection::refuse(&survey.objections)?;
@@ -89,8 +94,14 @@ impl Places {
     }
 }
 
-/// As [`find_database`], for a server: it waits for as long as no place can be reached.
-pub async fn wait_for_database(addresses: &[Address], env: &Env) -> Result<Found> {
+/// As [`find_database`], for a server: it waits for as long as no place can be reached, or a mirror
+/// that is not among `silent_mirrors` cannot.
+pub async fn wait_for_database(
+    addresses: &[Address],
+    silent_mirrors: &[String],
+    env: &Env,
+) -> Result<Found> {
+    let may_be_silent = MayBeSilent::Named(silent_mirrors.to_vec());
     // A new client would begin to fetch its credentials again, which can take several attempts.
     let clients = Mutex::new(BTreeMap::new());
     let connect = |address: &Address| {
@@ -98,7 +109,8 @@ pub async fn wait_for_database(addresses: &[Address], env: &Env) -> Result<Found
         clients.lock().entry(address.to_string()).or_insert_with(new).clone()
     };
     loop {
-        match find_database(addresses, connect).await {
+        let found = find(addresses, &may_be_silent, connect, false).await;
+        match found.and_then(unless_objected) {
             Err(error @ Error::Unreachable(_)) => {
                 tracing::warn!(%error, "waiting for the bucket");
                 BACKOFF.wait(env).await;
@@ -116,33 +128,43 @@ pub async fn find_database(
     addresses: &[Address],
     connect: impl Fn(&Address) -> Result<Bucket>,
 ) -> Result<Found> {
-    let (found, objections) = find(addresses, connect, false).await?;
+    find(addresses, &MayBeSilent::NONE, connect, false).await.and_then(unless_objected)
+}
+
+fn unless_objected((found, objections): (Found, Vec<Objection>)) -> Result<Found> {
     Objection::refuse(&objections).map(|()| found)
 }
 
 /// As [`find_database`], for a command. It must refuse each objection that it cannot remove.
 pub async fn find_with_objections(
     addresses: &[Address],
+    may_be_silent: &MayBeSilent,
     connect: impl Fn(&Address) -> Result<Bucket>,
 ) -> Result<(Found, Vec<Objection>)> {
-    find(addresses, connect, true).await
+    find(addresses, may_be_silent, connect, true).await
 }
 
 async fn find(
     addresses: &[Address],
+    may_be_silent: &MayBeSilent,
     connect: impl Fn(&Address) -> Result<Bucket>,
     surveys_quorum: bool,
 ) -> Result<(Found, Vec<Objection>)> {
     // A process may lack the variables of another region's mirror.
     let clients = Vec::from_iter(addresses.iter().map(&connect));
     let first = clients.first().ok_or_else(|| Error::Misconfigured("name a bucket".into()))?;
+    let found_at = |bucket| Found {
+        bucket,
+        quorum: None,
+        unheard: Vec::new(),
+        may_be_silent: may_be_silent.clone(),
+    };
     let given = read_roots(addresses, &clients).await?;
     let order = |(_, root): &&(usize, Root)| {
         (!matches!(root, Root::Home(_)), Reverse(root.places().map(|it| it.version)))
     };
     let Some((at, root)) = given.iter().min_by_key(order) else {
-        let bucket = first.clone()?;
-        return Ok((Found { bucket, quorum: None, unheard: Vec::new() }, Vec::new()));
+        return Ok((found_at(first.clone()?), Vec::new()));
     };
     if let Some((other, _)) = given.iter().find(|(_, other)| other.database() != root.database()) {
         return Err(different_databases(&addresses[*at], &addresses[*other]));
@@ -158,7 +180,7 @@ async fn find(
     }
     let (address, bucket, home_root) =
         go_home(&addresses[*at], clients[*at].clone()?, root, &connect).await?;
-    let mut found = Found { bucket, quorum: None, unheard: Vec::new() };
+    let mut found = found_at(bucket);
     let unlisted = |newest: Option<&PlaceList>| {
         // A place that has just joined a quorum may have a manifest from before.
         let quorum = newest.filter(|it| it.is_quorum());
@@ -194,7 +216,7 @@ async fn find(
         // The mirrors of the original say nothing about a copy.
         if manifest.places.home.as_ref().is_none_or(|it| address.is_at(it)) {
             let baseline = Baseline { bucket: &found.bucket, manifest: &manifest };
-            survey = baseline.survey(&std::mem::take(&mut others), connect).await;
+            survey = baseline.survey(&std::mem::take(&mut others), may_be_silent, connect).await;
         }
         // The place may have missed a move, or have gone back to before one.
         let Some(later) = survey.quorum.take() else { break };
@@ -278,7 +300,10 @@ async fn follow_moves(
         let client = connect(&home)?;
         match Root::read_or_final(&client).await? {
             found if found.database().is_some_and(|id| Some(id) != root.database()) => {
-                return Err(different_databases(address, &home));
+                return Err(match has_moved {
+                    true => given_up_for(&home),
+                    false => different_databases(address, &home),
+                });
             }
             Root::Mirror(found) if found.value.is_former_home() => {
                 let Some(next) = &found.value.places.home else { break };
@@ -335,6 +360,14 @@ async fn read_roots(
 fn lists_all_others(manifest: &Manifest, home: &Address, addresses: &[Address]) -> bool {
     let others = || manifest.places.mirrors.iter().chain(&manifest.places.quorum);
     addresses.iter().all(|it| it == home || others().any(|place| it.is_at(place)))
+}
+
+fn given_up_for(new_home: &Address) -> Error {
+    Error::Misconfigured(format!(
+        "{new_home} belongs to a later home, after a forced promotion, so this one was given up. \
+         Give only --bucket {new_home}. To use the old home all the same, run `tidemark places \
+         promote` on it, with --accept-loss"
+    ))
 }
 
 fn different_databases(one: &Address, other: &Address) -> Error {

@@ -6,7 +6,7 @@ use tidemark_bucket::format::{PlaceInfo, PlaceList};
 use tidemark_bucket::{Address, Error};
 
 /// A reason to use nothing, until an operator has chosen between two buckets with one database's id.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum Objection {
     /// The bucket that was `given` is not among the places that it has `listed`. So it is a copy.
     Unlisted {
@@ -23,12 +23,23 @@ pub enum Objection {
     SnapshotAhead(PlaceInfo),
     /// This mirror has tides that counted, and that the home does not have.
     TidesAhead(PlaceInfo),
+    /// This mirror has given no answer, for this reason. It may have been promoted by force.
+    Silent(PlaceInfo, Error),
+    /// This mirror seems to have no manifest, but the process may lack its endpoint, and so may have
+    /// asked the wrong store.
+    Empty(PlaceInfo),
 }
 
 impl Objection {
-    /// Fails with the first of `all`.
+    /// Fails with the first of `all`. The error is [`Error::Unreachable`] if waiting may help.
     pub fn refuse<'a>(all: impl IntoIterator<Item = &'a Self>) -> Result<(), Error> {
-        all.into_iter().next().map_or(Ok(()), |it| Err(Error::Misconfigured(it.to_string())))
+        let may_pass =
+            |it: &Self| matches!(it, Self::Silent(_, Error::Unreachable(_)) | Self::Empty(_));
+        match all.into_iter().min_by_key(|it| may_pass(it)) {
+            Some(it) if may_pass(it) => Err(Error::Unreachable(it.to_string())),
+            Some(it) => Err(Error::Misconfigured(it.to_string())),
+            None => Ok(()),
+        }
     }
 
     /// Whether the home has gone back behind a mirror.
@@ -41,9 +52,11 @@ impl Objection {
         match self {
             Self::Unlisted { given, .. } => !wanted.iter().any(|it| given.is_at(it)),
             Self::Promoted(_) => true,
-            Self::Taken(place) | Self::SnapshotAhead(place) | Self::TidesAhead(place) => {
-                wanted.iter().any(|it| it.url == place.url)
-            }
+            Self::Empty(_) => false,
+            Self::Taken(place)
+            | Self::SnapshotAhead(place)
+            | Self::TidesAhead(place)
+            | Self::Silent(place, _) => wanted.iter().any(|it| it.url == place.url),
         }
     }
 }
@@ -78,6 +91,21 @@ impl fmt::Display for Objection {
                 "{place} belongs to a later home, after a promotion or a copy, so this one was given \
                  up. Give only --bucket {place}. To use the old one all the same, run `tidemark \
                  places set` without that bucket"
+            ),
+            Self::Silent(place, why) => write!(
+                f,
+                "the mirror {place} has not answered, and may have been promoted: {why}. Every \
+                 process needs to read it, with the variables {}*. If you know that it was not \
+                 promoted, run `tidemark places set` without it, or add --allow-silent-mirror {}",
+                PlaceInfo::variable_prefix(&place.name),
+                place.name
+            ),
+            Self::Empty(place) => write!(
+                f,
+                "the mirror {place} has no manifest at the usual endpoint. If it is in another \
+                 store, set the variables {}*. If it was emptied, a running compactor or `tidemark \
+                 places set` fills it again",
+                PlaceInfo::variable_prefix(&place.name),
             ),
             Self::SnapshotAhead(place) | Self::TidesAhead(place) => {
                 write!(

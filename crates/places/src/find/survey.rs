@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::format::{Manifest, PlaceInfo};
-use tidemark_bucket::{Bucket, Error, Result};
+use tidemark_bucket::{Address, Bucket, Error, Result};
 use tokio::time::timeout;
 
 use super::{Baseline, Objection};
@@ -13,49 +13,82 @@ use crate::Root;
 
 /// For a command that would go on without a place, one that has not answered in this time is gone.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A start waits only this long, since a replica must be ready within 10 s while a place hangs.
+/// A place that may be silent gets only this long, since a replica must be ready within 10 s while
+/// it hangs.
 pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Any other gets this long, so that a slow mirror does not prevent every start.
+const REQUIRED_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The mirrors without whose answer a process or command goes on. Any other might have been promoted
+/// by force, and the home would not show that.
+#[derive(Clone, Debug)]
+pub enum MayBeSilent {
+    /// An operator vouches for the mirrors with these names.
+    Named(Vec<String>),
+    /// Nothing will be saved in the database.
+    All,
+}
+
+impl MayBeSilent {
+    /// Every mirror must answer.
+    pub const NONE: Self = Self::Named(Vec::new());
+
+    fn includes(&self, place: &PlaceInfo) -> bool {
+        match self {
+            Self::Named(names) => names.contains(&place.name),
+            Self::All => true,
+        }
+    }
+}
 
 /// What some places have said about a [`Baseline`].
 #[derive(Default)]
 pub struct Survey {
     /// What speaks against using the database.
     pub objections: Vec<Objection>,
-    /// The places that have failed, or have not answered in time.
+    /// The places that may be silent, and have failed or have not answered in time.
     pub(crate) unheard: Vec<PlaceInfo>,
     /// The newest manifest of a quorum that they have.
     pub(super) quorum: Option<Arc<Manifest>>,
 }
 
 impl Baseline<'_> {
-    /// Compares the baseline with each of `others` that answers. `connect` makes their clients.
+    /// Compares the baseline with each of `others`. `connect` makes their clients.
     pub async fn survey(
         &self,
         others: &[PlaceInfo],
+        may_be_silent: &MayBeSilent,
         connect: impl Fn(&PlaceInfo) -> Result<Bucket>,
     ) -> Survey {
+        // A quorum must start while any one place is down.
+        let is_required =
+            |place: &PlaceInfo| !self.manifest.places.is_quorum() && !may_be_silent.includes(place);
         let ask = |place: &PlaceInfo| {
-            let (place, client) = (place.clone(), connect(place));
-            timeout(SURVEY_TIMEOUT, async move {
-                let client = client?;
-                let root = Root::read(&client).await?;
-                let root = Box::pin(root.or_foreign_copy(&client, self.manifest.database)).await?;
-                Result::<_>::Ok((self.compare(&place, &client, &root).await?, root))
-            })
+            let limit = if is_required(place) { REQUIRED_ANSWER_TIMEOUT } else { SURVEY_TIMEOUT };
+            let answer = timeout(limit, self.ask(place.clone(), connect(place)));
+            async move {
+                let late = |_| Err(Error::Unreachable(format!("no answer in {limit:?}")));
+                answer.await.unwrap_or_else(late).map_err(Error::at_first_contact)
+            }
         };
         let answers = join_all(Vec::from_iter(others.iter().map(ask))).await;
         let mut survey = Survey::default();
+        let mut silent = Vec::new();
         for (place, answer) in others.iter().zip(answers) {
-            let (objection, root) = match answer.map(|it| it.map_err(Error::at_first_contact)) {
-                Ok(Ok(answer)) => answer,
-                // A replica needs access to no mirror but its own, so it does not ask again.
-                Ok(Err(Error::Misconfigured(_))) => continue,
-                Ok(Err(_)) | Err(_) => {
-                    survey.unheard.push(place.clone());
+            let (objection, root) = match answer {
+                Ok(answer) => answer,
+                Err(why) => {
+                    silent.push((place.clone(), why));
                     continue;
                 }
             };
             survey.objections.extend(objection);
+            if root.database().is_none()
+                && is_required(place)
+                && Address::from(place).inherits_endpoint()
+            {
+                survey.objections.push(Objection::Empty(place.clone()));
+            }
             if let Root::Home(found) = root
                 && found.database == self.manifest.database
                 && found.places.is_quorum()
@@ -64,6 +97,28 @@ impl Baseline<'_> {
                 survey.quorum = Some(found.into());
             }
         }
+        for (place, why) in silent {
+            match is_required(&place) {
+                true => survey.objections.push(Objection::Silent(place, why)),
+                false => survey.unheard.push(place),
+            }
+        }
         survey
+    }
+
+    async fn ask(
+        &self,
+        place: PlaceInfo,
+        client: Result<Bucket>,
+    ) -> Result<(Option<Objection>, Root)> {
+        let (client, ours) = (client?, self.manifest.database);
+        let root = Box::pin(Root::read(&client).await?.or_foreign_copy(&client, ours)).await?;
+        // A gateway's page looks like a damaged manifest.
+        if let Root::Unreadable(_, why) = &root
+            && !client.stored_databases().await?.iter().eq([&ours])
+        {
+            return Err(Error::Unreachable(why.to_string()));
+        }
+        Ok((self.compare(&place, &client, &root).await?, root))
     }
 }

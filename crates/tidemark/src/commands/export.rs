@@ -80,7 +80,7 @@ impl Args {
         // The standard handle would search every megabyte for line breaks.
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;
         process::run(options.threads, async {
-            let (places, out) = (bucket.places_for_command(Env::system(1)).await?, File::from(out));
+            let (places, out) = (bucket.places_for_reading(Env::system(1)).await?, File::from(out));
             if let (Format::Parquet, Some(to)) = (format, &to) {
                 ensure!(!skip_corrupt, "--skip-corrupt works only with JSON Lines");
                 let exported = bar::with_progress(async |bar| {

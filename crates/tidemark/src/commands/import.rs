@@ -40,7 +40,8 @@ impl Args {
         let (input, size) = self.file.open(&options.temp)?;
         let began = Instant::now();
         process::run(options.threads.min(8), async {
-            let places = self.bucket.places_for_command(Env::system(1)).await?;
+            // No mirror can have been promoted, since one that may lack an import never is.
+            let places = self.bucket.places_for_reading(Env::system(1)).await?;
             let done =
                 bar::with_progress(async |bar| import(places, input, size, &options, bar).await);
             let (done, took) = (done.await?, began.elapsed().as_secs_f64());

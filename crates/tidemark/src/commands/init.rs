@@ -83,7 +83,7 @@ impl Args {
         if !self.places.is_empty() {
             return self.create_quorum(settings);
         }
-        let (bucket, gateway) = (BucketFlag { urls: self.bucket }, self.gateway);
+        let (bucket, gateway) = (BucketFlag::new(self.bucket), self.gateway);
         let [address] = &bucket.addresses()?[..] else {
             bail!(
                 "a database is created in one bucket; add mirrors with `tidemark places set`, or \

@@ -9,7 +9,7 @@ use tidemark_bucket::format::{PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Env};
 use tidemark_places::{Objection, Places};
 
-use crate::flags::BucketFlag;
+use crate::flags::{BucketFlag, SilentMirrors};
 use crate::output::say;
 use crate::{bar, process};
 
@@ -43,6 +43,9 @@ pub struct SetArgs {
     /// The database [default: the one that the places hold]
     #[arg(long, env = "TIDEMARK_BUCKET", value_name = "URL")]
     bucket: Vec<String>,
+
+    #[command(flatten)]
+    silent: SilentMirrors,
 
     /// A region and its bucket, such as london=s3://acme-london/db
     ///
@@ -78,8 +81,12 @@ impl SetArgs {
     async fn run(self) -> Result<()> {
         let env = Env::system(1);
         let (all, objections) = match self.bucket.is_empty() {
-            true => first_database(&self.places, env).await?,
-            false => BucketFlag { urls: self.bucket }.places_with_objections(env).await?,
+            true => first_database(&self.places, &self.silent, env).await?,
+            false => {
+                BucketFlag { urls: self.bucket, silent: self.silent }
+                    .places_with_objections(env)
+                    .await?
+            }
         };
         let wanted = &self.places;
         let changed = match copied_quorum(&objections, wanted) {
@@ -119,9 +126,13 @@ impl QuorumArgs {
 }
 
 /// The database of the first of `places` that has one. `set` examines the others.
-async fn first_database(places: &[PlaceInfo], env: Env) -> Result<(Places, Vec<Objection>)> {
+async fn first_database(
+    places: &[PlaceInfo],
+    silent: &SilentMirrors,
+    env: Env,
+) -> Result<(Places, Vec<Objection>)> {
     for place in places {
-        let flag = BucketFlag { urls: vec![place.to_string()] };
+        let flag = BucketFlag { urls: vec![place.to_string()], silent: silent.clone() };
         let found = flag.places_with_objections(env.clone()).await;
         let found = found.with_context(|| format!("cannot use {place}, so nothing was changed"))?;
         if found.0.quorum().is_some()

@@ -6,8 +6,9 @@ use anyhow::{Context, Result, bail};
 use tidemark_admin::places::{Given, Promoted, Salvage, promote};
 use tidemark_bucket::format::PlaceInfo;
 use tidemark_bucket::{Address, Bucket, Env};
+use tidemark_places::Places;
 
-use crate::flags::BucketFlag;
+use crate::flags::{BucketFlag, SilentMirrors};
 use crate::output::say;
 use crate::{bar, process};
 
@@ -27,6 +28,9 @@ pub struct Args {
     // once the home is known to be gone for good. See journal/promotion.md.
     #[arg(long)]
     accept_loss: bool,
+
+    #[command(flatten)]
+    silent: SilentMirrors,
 }
 
 impl Args {
@@ -38,7 +42,7 @@ impl Args {
             };
             let addresses = match self.bucket.is_empty() {
                 true => Vec::new(),
-                false => BucketFlag { urls: self.bucket.clone() }.addresses()?,
+                false => BucketFlag::new(self.bucket.clone()).addresses()?,
             };
             let given = Given::read(&addresses, connect).await?;
             let place: PlaceInfo = if self.place.contains('=') {
@@ -48,7 +52,8 @@ impl Args {
             } else {
                 given.place(&self.place)?
             };
-            let places = connect(&Address::from(&place))?.into();
+            let places =
+                Places::from(connect(&Address::from(&place))?).allowing(self.silent.allowed());
             let done = bar::with_progress(async |bar| {
                 promote(&places, &place, &given, self.accept_loss, &*bar).await
             });
@@ -100,6 +105,9 @@ fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
             say!("There is a new database in {place}, with no mirrors and no history.");
             say!("It has no named snapshots, and its setting `history` is 0.");
             say!("Restart every replica and compactor with --bucket {place}.");
+            say!(
+                "Let the compactors keep their access to the old home, so that they can close it."
+            );
         }
     }
     Ok(())

@@ -90,6 +90,7 @@ impl Args {
             disk,
             push_gap,
             tide_gap,
+            silent_mirrors: self.bucket.silent.names.clone(),
             ..Config::default()
         };
         config.check().map_err(anyhow::Error::msg)?;

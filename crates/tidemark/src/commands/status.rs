@@ -24,7 +24,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let status = status(self.bucket.places_for_command(Env::system(1)).await?).await?;
+            let status = status(self.bucket.places_for_reading(Env::system(1)).await?).await?;
             let text = match self.json {
                 true => serde_json::to_string_pretty(&status)? + "\n",
                 false => status.to_string(),

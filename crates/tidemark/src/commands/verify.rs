@@ -18,7 +18,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let places = self.bucket.places_for_command(Env::system(process::cores())).await?;
+            let places = self.bucket.places_for_reading(Env::system(process::cores())).await?;
             let report = bar::with_progress(async |bar| verify(&places, bar).await).await?;
             say!(
                 "Checked {} files ({} rows, {} receipts, {}), {} tides and {} segments, up to \

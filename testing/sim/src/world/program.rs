@@ -83,6 +83,7 @@ impl Machine {
             max_row_size: tidemark_crdt::limits::ROW,
             name,
             region,
+            silent_mirrors: Vec::new(),
             hold,
             indexes: if hold == Hold::All { cluster.indexes.clone() } else { Vec::new() },
             memory,

@@ -14,14 +14,6 @@ use super::{MAX_ATTEMPTS, Promoted, TOO_SLOW, Target};
 use crate::places::examine::unfit;
 use crate::{Error, Result};
 
-/// The compactor's name in the manifest that a final one holds, until the move is committed.
-const FROZEN: &str = "promote";
-
-/// The new home's first manifest, if `last` is of a move that can still be undone.
-pub(super) fn frozen(last: &MirrorManifest) -> Option<&Manifest> {
-    last.snapshot.as_ref().filter(|it| last.is_former_home() && it.compactor == FROZEN)
-}
-
 /// Fails unless the database of `manifest` can move to `target`.
 pub(super) fn check_is_mirror(manifest: &Manifest, target: &Target<'_>) -> Result<()> {
     match &manifest.places {
@@ -51,10 +43,8 @@ pub(super) async fn freeze(
         }
         let last = Manifest::decode_valid(&found.value)?;
         check_is_mirror(&last, target)?;
-        let others = last.places.mirrors.iter().filter(|&it| it != target.place).cloned();
-        let (claim, compactor) = (Some(Nonce(home.env().random())), FROZEN.into());
-        let next = Manifest { claim, compactor, ..target.manifest_after(&last, others.collect()) };
-        home.swap(ObjectKey::Manifest, naming(old, next).encode(), &found.revision).await?;
+        let frozen = MirrorManifest::freezing(old, &last, target.place, Nonce(home.env().random()));
+        home.swap(ObjectKey::Manifest, frozen.encode(), &found.revision).await?;
     }
     Err(TOO_SLOW)
 }
@@ -62,14 +52,14 @@ pub(super) async fn freeze(
 /// Makes the move to `next` one that cannot be undone. The copy keeps `repair` from putting an earlier
 /// manifest back.
 pub(super) async fn commit(old: &PlaceInfo, home: &Bucket, next: &Manifest) -> Result<()> {
-    let committed = naming(old, next.clone());
+    let committed = MirrorManifest::naming(old, next.clone());
     for _ in 0..MAX_ATTEMPTS {
         match Root::read_or_final(home).await? {
             Root::Mirror(it) if it.value == committed => {
                 let copy = ObjectKey::ManifestCopy(next.generation);
                 return Ok(home.put(copy, committed.encode()).await?);
             }
-            Root::Mirror(it) if frozen(&it.value).is_some_and(|it| it.claim == next.claim) => {
+            Root::Mirror(it) if it.value.frozen().is_some_and(|it| it.claim == next.claim) => {
                 home.swap(ObjectKey::Manifest, committed.encode(), &it.revision).await?;
             }
             _ => return Err(Error::Refused("another command has undone the promotion".into())),
@@ -130,14 +120,9 @@ pub(super) async fn undo(
     last: &Versioned<MirrorManifest>,
     next: &Manifest,
 ) -> Result<()> {
-    let manifest = target.manifest_after(next, next.places.mirrors.clone());
+    let manifest = next.moved_to(target.place, next.places.mirrors.clone());
     match target.publish(&manifest, &last.revision).await? {
         true => Ok(()),
         false => Err(unfit(target.place, "another command has gone on with the promotion")),
     }
-}
-
-fn naming(old: &PlaceInfo, next: Manifest) -> MirrorManifest {
-    let (database, name, places) = (next.database, old.name.clone(), next.places.clone());
-    MirrorManifest { database, name, places, snapshot: Some(next) }
 }

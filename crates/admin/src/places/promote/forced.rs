@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Entry, History, Manifest, PlaceInfo, PlaceList, Retention, Seal};
-use tidemark_bucket::format::{Tide, TideHeader, TideId, invariants};
+use tidemark_bucket::format::{MirrorManifest, Tide, TideHeader, TideId, invariants};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
 use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
@@ -38,6 +38,7 @@ pub(super) struct Survivor {
 pub(super) async fn promote(
     survivors: &[Survivor],
     target: &Target<'_>,
+    old_home: Option<PlaceInfo>,
     why: String,
     accept_loss: bool,
     progress: &dyn Progress,
@@ -66,9 +67,15 @@ pub(super) async fn promote(
         retention: Retention::default(),
         // The pins are manifests of the old database.
         history: History::default(),
-        ..target.manifest_after(base, Vec::new())
+        ..base.moved_to(target.place, Vec::new())
     };
     let to = &target.bucket.for_database(manifest.database);
+    if old_home.is_some() {
+        let (database, name) = (base.database, target.place.name.clone());
+        let places = PlaceList { home: old_home, ..PlaceList::default() };
+        let predecessor = MirrorManifest { database, name, places, snapshot: None };
+        to.put(ObjectKey::Predecessor, predecessor.encode()).await?;
+    }
     let sources = Vec::from_iter(survivors.iter().map(|it| &it.bucket));
     let slots = slots_of(&base.header, tides).map(|(key, bytes)| put_slot(to, key, bytes));
     futures::try_join!(

@@ -50,5 +50,5 @@ pub(super) async fn promote(
     let gone = lost.iter().filter(|&place| survivors.iter().all(|it| it.place != *place));
     let gone = Vec::from_iter(gone.map(ToString::to_string)).join(" and ");
     let why = format!("the quorum cannot go on without {gone}");
-    forced::promote(&survivors, target, why, accept_loss, progress).await
+    forced::promote(&survivors, target, None, why, accept_loss, progress).await
 }

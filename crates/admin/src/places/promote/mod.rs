@@ -17,14 +17,14 @@ mod last_place;
 mod moving;
 mod slots;
 
-use tidemark_bucket::format::{Features, Manifest, MirrorManifest, PlaceInfo, PlaceList, Terms};
+use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_bucket::{Address, Bucket, Nonce, ObjectKey, Revision};
 use tidemark_crdt::TideNo;
 use tidemark_places::{ANSWER_TIMEOUT, Baseline, Objection, Places, Root};
 use tokio::time::timeout;
 
 pub(super) use self::files::{named_files, sizes_in};
-use self::final_manifest::{check_is_mirror, check_undo, frozen};
+use self::final_manifest::{check_is_mirror, check_undo};
 use self::forced::{Survivor, find_survivors};
 pub use self::given::Given;
 use super::examine::unfit;
@@ -112,7 +112,7 @@ pub async fn promote(
         }
         Root::Home(manifest) if manifest.places.home.as_ref() == Some(place) => {
             let baseline = Baseline { bucket: &target.bucket, manifest };
-            let survey = baseline.survey(&list.mirrors, |it| places.connect(it)).await;
+            let survey = places.survey(baseline, &list.mirrors).await;
             Objection::refuse(&survey.objections)?;
             // An earlier run may have stopped just before this.
             let manifest = target.bucket.manifest().await?.value;
@@ -120,7 +120,7 @@ pub async fn promote(
             return Ok(Promoted::AlreadyHome);
         }
         Root::Mirror(last) if last.value.is_former_home() && last.value.name == place.name => {
-            if let Some((next, abandoned)) = frozen(&last.value).zip(list.home.clone()) {
+            if let Some((next, abandoned)) = last.value.frozen().zip(list.home.clone()) {
                 let undone = check_undo(places, abandoned, next, accept_loss).await?;
                 return final_manifest::undo(&target, last, next).await.map(|()| undone);
             }
@@ -165,7 +165,8 @@ pub async fn promote(
             Some(later) if later.list.home.as_ref() != Some(place) => list = later.list.clone(),
             _ => {
                 forced::keep_history_of(place, &mut survivors);
-                return forced::promote(&survivors, &target, why, accept_loss, progress).await;
+                return forced::promote(&survivors, &target, Some(old), why, accept_loss, progress)
+                    .await;
             }
         }
     }
@@ -198,7 +199,7 @@ impl Promotion<'_> {
         };
         match root {
             Root::Mirror(it)
-                if it.value.places.home.as_ref() != Some(place) && frozen(&it.value).is_some() =>
+                if it.value.places.home.as_ref() != Some(place) && it.value.frozen().is_some() =>
             {
                 let to =
                     it.value.places.home.as_ref().map_or_else(String::new, PlaceInfo::to_string);
@@ -248,7 +249,7 @@ impl Promotion<'_> {
         check_is_mirror(manifest, self.target)?;
         let others =
             Vec::from_iter(manifest.places.mirrors.iter().filter(|it| it != place).cloned());
-        let survey = baseline.survey(&others, |it| self.places.connect(it)).await;
+        let survey = self.places.survey(baseline, &others).await;
         Objection::refuse(own.iter().chain(&survey.objections))?;
         Ok(false)
     }
@@ -286,20 +287,6 @@ impl Target<'_> {
         }
         self.bucket.for_database(manifest.database).store_manifest_copy(manifest).await?;
         Ok(true)
-    }
-
-    /// The manifest that follows `old` here, with these `mirrors`. No compactor holds its epoch.
-    fn manifest_after(&self, old: &Manifest, mirrors: Vec<PlaceInfo>) -> Manifest {
-        let (version, home) = (old.places.version + 1, Some(self.place.clone()));
-        Manifest {
-            generation: old.generation + 1,
-            epoch: old.epoch + 1,
-            compactor: String::new(),
-            places: PlaceList { version, home, mirrors, ..PlaceList::default() },
-            features: old.features.without(Features::QUORUM),
-            terms: Terms::default(),
-            ..old.clone()
-        }
     }
 }
 

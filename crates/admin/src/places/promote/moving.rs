@@ -23,7 +23,7 @@ use tidemark_places::{ANSWER_TIMEOUT, Root};
 use tokio::time::timeout;
 
 use super::files::{copy_loss_reports, copy_missing, named_files};
-use super::final_manifest::{check_is_mirror, commit, freeze, frozen};
+use super::final_manifest::{check_is_mirror, commit, freeze};
 use super::slots::{copy_kept_tides, copy_slot, seal_log, seal_tides};
 use super::{
     COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target, is_mirror_before,
@@ -193,7 +193,7 @@ async fn may_have_lost_writes(
 ) -> Result<bool> {
     // A rival may commit at any time, so the seal is read last.
     let is_frozen =
-        matches!(Root::read(home).await?, Root::Mirror(it) if frozen(&it.value).is_some());
+        matches!(Root::read(home).await?, Root::Mirror(it) if it.value.frozen().is_some());
     let is_committed = match root {
         Root::Mirror(_) => home.head(ObjectKey::ManifestCopy(next.generation)).await?.is_some(),
         _ => !is_frozen,

@@ -32,7 +32,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let rows = self.rows.selection()?;
         process::run(4, async {
-            let places = self.bucket.places_for_command(Env::system(1)).await?;
+            let places = self.bucket.places_for_reading(Env::system(1)).await?;
             let out = BufWriter::new(io::stdout());
             match changes::print(&places, &self.from, self.to.as_ref(), &rows, out).await {
                 // As in `tidemark changes | head`, where the reader has seen enough.

@@ -34,7 +34,7 @@ impl Args {
         let (threads, began) = (process::cores(), Instant::now());
         process::run(threads.min(8), async {
             let env = Env::system(threads);
-            let source = self.bucket.places_for_command(env.clone()).await?;
+            let source = self.bucket.places_for_reading(env.clone()).await?;
             check_outside_databases(&source, address.place.as_deref(), &address.url).await?;
             let target = Bucket::connect_to(address, env)?.retrying_while_throttled();
             let work = async |bar: std::sync::Arc<_>| {

@@ -41,7 +41,10 @@ impl Command {
         let (Self::Create { bucket, .. } | Self::List { bucket, .. } | Self::Drop { bucket, .. }) =
             &self;
         process::run(4, async {
-            let places = bucket.places_for_command(Env::system(1)).await?;
+            let places = match self {
+                Self::List { .. } => bucket.places_for_reading(Env::system(1)).await?,
+                _ => bucket.places_for_command(Env::system(1)).await?,
+            };
             match &self {
                 Self::Create { name, .. } => {
                     let made = snapshots::create(&places, name.as_deref()).await?;
