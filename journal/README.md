@@ -44,6 +44,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [mirrors](mirrors.md) | A copy of the snapshot in each region, and what a reader does when it fails. |
 | [promotion](promotion.md) | Making a mirror the home, with and without the old one. |
 | [identity-and-order](identity-and-order.md) | One check that a bucket is the right place, and not behind another. |
+| [silent-mirrors](silent-mirrors.md) | No start without every mirror's answer, and closing a home that was given up. |
 | [tides-in-places](tides-in-places.md) | Early tides in mirrors, the proof of a tide in a quorum, and the order of its PUTs. |
 | [quorum-or-active-active](quorum-or-active-active.md) | Outliving a region by a quorum, and not by a database in each region. |
 | [quorum](quorum.md) | How three places fit beneath the logs, and when one counts as silent. |

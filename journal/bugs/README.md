@@ -451,6 +451,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [standby_prepares_again_during_a_download](standby_prepares_again_during_a_download.md) | A standby's preparations kept it from downloading the next tide |
 | [standby_swaps_old_manifest](standby_swaps_old_manifest.md) | A process that never read the newer manifest went on with an old one |
+| [start_misses_a_silent_promoted_mirror](start_misses_a_silent_promoted_mirror.md) | A server started on the old home while the promoted mirror was silent or denied access |
 | [start_misses_a_promoted_mirror_without_a_manifest](start_misses_a_promoted_mirror_without_a_manifest.md) | A start missed a promoted mirror that had lost its manifest |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |

@@ -22,7 +22,7 @@ rig.store.thaw()
 london = rig.stores["london"].port
 for name, fault in ("denied", '{"denied": 1}'), ("busy", '{"unavailable": 1}'):
     premise(call(london, "PUT", f"/_store/faults/{name}", fault)[0] in (200, 204), "a fault")
-page = Proxy(rig, lambda request, forward: Answer(200, [], b"<html>Sign in</html>"))
+page = Proxy(rig, lambda request, forward: Answer(200, {}, b"<html>Sign in</html>"))
 servers = {
     "denied": rig.replica("denied"),
     "busy": rig.compactor("busy"),
