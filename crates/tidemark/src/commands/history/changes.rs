@@ -40,7 +40,7 @@ impl Args {
         let rows = self.rows.selection()?;
         let show = if self.lost { Show::AlsoLost } else { Show::Effects };
         process::run(4, async {
-            let places = self.bucket.places_for_command(Env::system(1)).await?;
+            let places = self.bucket.places_for_reading(Env::system(1)).await?;
             let out = BufWriter::new(io::stdout());
             match changes::print(&places, &self.from, self.to.as_ref(), &rows, show, out).await {
                 // As in `tidemark changes | head`, where the reader has seen enough.
