@@ -4,8 +4,8 @@ FROM rust:1.95-bookworm AS build
 ARG TIDEMARK_COMMIT
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked -p tidemark --no-default-features \
-    && deploy/container/make-root target/release/tidemark /image
+RUN cargo build --profile shipped --locked -p tidemark --no-default-features \
+    && deploy/container/make-root target/shipped/tidemark /image
 
 FROM scratch
 COPY --from=build /image /

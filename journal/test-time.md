@@ -49,3 +49,16 @@ development profile, which the tests already run real clusters with. The second 
 The end-to-end test on Azurite failed in two full runs in a row, at load averages of 80 to 100: a session was not caught up in time, and `verify` got no answer in 4 s. No promise about data was broken.
 Azurite's one thread is at 100% while that test's load runs, and the tests of the clients now run beside it with ten processes where they had four. So `testing/acceptance` runs after the other parts. No test changed.
 Whether the racing of PUTs has added to Azurite's load was not measured.
+
+## Compiling each task once
+
+A release build took eleven minutes, nearly all of it in link-time optimisation on one core. That is now the profile `shipped`, and `--release` has none.
+
+Without it, the program's own crate was still the longest step: 98 s of 202 s in a development build on a busy machine, and it cannot begin before all libraries are done. The compiler's statistics of instantiated functions showed why.
+The body of an `async fn` is compiled where it is polled, even if it is not generic. So the whole engine and every command were compiled in the program, and again in the simulator and in each test program.
+
+| Change | Effect |
+|---|---|
+| `Replica::launch` and `Compactor::launch` return boxed futures | The program's crate took 74 s for 98 s, on the same busy machine. It costs one allocation at each start. |
+| The commands in `admin` do too, through an attribute | They are compiled beside the engine, and no longer after it. |
+| Boxing reads and writes | Not done. It would cost an allocation for each request. |

@@ -80,6 +80,7 @@ async fn wait_until(
 /// reaches only what the snapshot has, so this first waits until that has every saved write.
 ///
 /// Returns the snapshot's last tide if it does not get them in time. The request is stored anyway.
+#[crate::boxed]
 pub async fn request_full_compaction(places: &Places) -> Result<Option<TideNo>> {
     /// At the usual rate, that pays for a snapshot of 400 TB.
     const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);

@@ -36,6 +36,9 @@ pub mod user_file;
 pub mod verify;
 mod walk;
 
+// An `async fn` is compiled in each program that awaits it, after all libraries. With this attribute it
+// returns a boxed future, and is compiled once, here. See `journal/test-time.md`.
+use async_recursion::async_recursion as boxed;
 pub use error::{Error, Result};
 pub use progress::Progress;
 pub use salvage::LostRange;

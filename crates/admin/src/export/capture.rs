@@ -59,6 +59,7 @@ impl From<CapturedSst> for Fetched {
 }
 
 /// Copies as much of the version as `format` needs of the selected rows.
+#[crate::boxed]
 pub(super) async fn capture(
     store: &Store,
     options: &Options,

@@ -106,6 +106,7 @@ async fn is_before_import(places: &Places, from: &At) -> Result<bool> {
 
 /// Those of `rows` that have been deleted since the tide `after`, whether or not they exist again. The
 /// saved deletes in the segments of `known` are left out: a snapshot may have them ahead of the tides.
+#[crate::boxed]
 pub async fn deleted_since(
     places: &Places,
     after: TideNo,

@@ -32,6 +32,7 @@ pub async fn last_shared_tide(places: &Places, at: &At) -> Result<TideNo> {
 }
 
 impl Point {
+    #[crate::boxed]
     pub async fn find(places: &Places, at: &At) -> Result<Self> {
         let (shared, head) = Box::pin(last_tide(places, at)).await?;
         let mut point = Self { shared, head, doubt: None, snapshot: None };

@@ -61,6 +61,7 @@ pub async fn drop(places: &Places, name: &str) -> Result<()> {
 
 /// Makes a snapshot that has every write which was saved before this call. Without a `name`, it is
 /// named by the time.
+#[crate::boxed]
 pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
     let (bucket, store) = (places.home(), &places.into());
     let mut manifest = bucket.manifest().await?.value;

@@ -59,6 +59,7 @@ impl Tides {
     }
 
     /// Fails with [`Error::NotKept`] if the next tide is not kept any more.
+    #[crate::boxed]
     pub async fn next(&mut self) -> Result<Option<Tide>> {
         while self.span.after < self.span.upto {
             match self.reading.next().await {

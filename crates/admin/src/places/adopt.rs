@@ -16,6 +16,7 @@ use crate::{Error, Progress, Result};
 
 /// Makes `wanted` a quorum of their own. Each holds a copy of the place of its name in `original`, but
 /// one may be empty. `places` only makes the clients.
+#[crate::boxed]
 pub async fn adopt_copies(
     places: &Places,
     original: &PlaceList,

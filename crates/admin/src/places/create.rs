@@ -13,6 +13,7 @@ use crate::{Error, Result};
 
 /// Tests the buckets `wanted`, and creates an empty database in them. `places` only makes the clients.
 /// Returns the first manifest.
+#[crate::boxed]
 pub async fn create_quorum(
     places: &Places,
     wanted: &[PlaceInfo],

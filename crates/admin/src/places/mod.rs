@@ -43,6 +43,7 @@ pub struct Changed {
 
 /// Makes `wanted` the database's places. It must include the home, or two places of a quorum. Returns
 /// once every place is full.
+#[crate::boxed]
 pub async fn set(
     places: &Places,
     wanted: &[PlaceInfo],

@@ -96,6 +96,7 @@ pub async fn repair(
     Ok(findings)
 }
 
+#[crate::boxed]
 async fn repair_objects(
     store: Store,
     accept_loss: bool,

@@ -66,6 +66,7 @@ impl Upgrade {
 
 /// Finds the processes that lack a feature in `known`. If there are none and it is told to `act`,
 /// switches all of `known` on.
+#[crate::boxed]
 pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgrade> {
     let before = bucket.manifest().await?.value.features;
     let mut upgrade = Upgrade { before, known, outdated: Vec::new(), applied: false };

@@ -27,6 +27,7 @@ pub async fn earlier_format(bucket: &Bucket) -> Result<Option<u8>> {
 }
 
 /// Gives the database the present format, unless it has that, and fences every older process.
+#[crate::boxed(?Send)]
 pub async fn migrate(places: &Places) -> Result<()> {
     let store = Store::from(places);
     if earlier_format(store.home()).await?.is_some() {

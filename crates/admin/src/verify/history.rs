@@ -47,6 +47,7 @@ pub(crate) struct History {
 }
 
 impl History {
+    #[crate::boxed]
     pub async fn check(store: &Store, progress: &dyn Progress) -> Result<Self> {
         Self::check_after(store, None, progress).await
     }

@@ -29,6 +29,7 @@ pub(crate) struct Kept {
 }
 
 impl Kept {
+    #[crate::boxed]
     pub async fn check(store: &Store, progress: &dyn Progress) -> Result<Self> {
         let (places, manifest) = (store.places(), store.manifest().await?);
         let mut pins = hold_pins(places, &manifest).await?;

@@ -174,6 +174,7 @@ fn count_found(objects: &BTreeMap<ObjectKey, Content>) -> usize {
 
 /// What is wrong with the manifest, if it cannot be used, and the objects of its database. Those are
 /// other than `store` if only a vote has led to a quorum. Fails if there never was a database.
+#[crate::boxed]
 pub(crate) async fn check_manifest(mut store: Store) -> Result<(Store, Option<Problem>)> {
     let mut problem = None;
     if store.quorum().is_none()

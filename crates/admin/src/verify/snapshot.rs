@@ -36,6 +36,7 @@ struct FileDamage {
 }
 
 impl Snapshot {
+    #[crate::boxed]
     pub async fn check(store: &Store, progress: &dyn Progress) -> Result<Self> {
         let mut files = FileProgress::new("snapshot", MAX_CONCURRENT_FILES);
         let check = |file, _| check_file(store.clone(), file);

@@ -51,6 +51,7 @@ struct Counts {
 
 /// Makes a database in `target` that has the rows and receipts of `source` at the version `at`. It
 /// only reads from `source`. Called again after any failure, it goes on where it stopped.
+#[crate::boxed]
 pub async fn restore(
     source: &Places,
     at: &At,

@@ -26,6 +26,7 @@ use crate::newest_tide::NewestTide;
 use crate::{Error, Progress, Result};
 
 /// Makes the home and its two mirrors a quorum. Returns once any one of them can be lost.
+#[crate::boxed]
 pub async fn make_quorum(places: &Places, progress: &dyn Progress) -> Result<Changed> {
     let old = places.home().manifest().await?.value;
     if !old.places.is_quorum() {

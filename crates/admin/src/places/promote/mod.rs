@@ -87,6 +87,7 @@ enum Step {
 /// `places` only makes the clients.
 ///
 /// If the old home cannot be used, this changes nothing unless it may `accept_loss`.
+#[crate::boxed]
 pub async fn promote(
     places: &Places,
     place: &PlaceInfo,
