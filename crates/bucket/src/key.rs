@@ -14,7 +14,7 @@ use tidemark_crdt::{LogId, Position, Seq, TideNo};
 const TIDE_PREFIX_SHARDS: u64 = 4;
 
 /// A random id, used once: for a database, a gatherer's term, a join request or a file.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Nonce(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Nonce {
@@ -50,6 +50,15 @@ impl FileName {
     pub fn keys(self) -> [ObjectKey; 2] {
         [ObjectKey::File(self), ObjectKey::FileTwin(self)]
     }
+}
+
+/// Names one list of a quorum's places. A place's id is this and its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ListId {
+    /// The list's [version](crate::format::PlaceList::version).
+    pub version: u32,
+    /// The list's [nonce](crate::format::PlaceList::nonce).
+    pub nonce: Nonce,
 }
 
 /// Names an object within its database.
@@ -113,11 +122,11 @@ pub enum ObjectKey {
     /// A command's request that the compactor leave it time to swap the manifest. It is stored among
     /// the copies, which an operator may write.
     TurnRequest,
-    /// The [marks](crate::format::Continuity) that show whether a place of a quorum has gone back,
-    /// under this version of the list of places. They and their twin sort after all other twins, and
-    /// before the vote, the logs and the tides. So a deletion in order of key reaches them before it
-    /// has taken both objects of a slot.
+    /// What format 4 had in place of a mark, under this version of the list. Only the upgrade reads it.
     Continuity(u32),
+    /// The [mark](crate::format::Mark) of one place of a quorum, in this list. It and its twin sort
+    /// before all other objects, so a deletion in order of key takes them first.
+    Mark(ListId),
     /// A second object in the same place of a quorum, so that the loss of one changes no answer of
     /// that place. It is stored among the copies, and is encoded as its original is.
     Twin(Original),
@@ -132,6 +141,7 @@ pub enum Original {
     TideCopy(TideNo, Nonce),
     Vote(u32),
     Continuity(u32),
+    Mark(ListId),
 }
 
 impl Original {
@@ -143,6 +153,7 @@ impl Original {
             Self::TideCopy(tide, term) => ObjectKey::TideCopy(tide, term),
             Self::Vote(version) => ObjectKey::Vote(version),
             Self::Continuity(version) => ObjectKey::Continuity(version),
+            Self::Mark(list) => ObjectKey::Mark(list),
         }
     }
 }
@@ -156,6 +167,7 @@ impl ObjectKey {
             Self::TideCopy(tide, term) => Original::TideCopy(tide, term),
             Self::Vote(version) => Original::Vote(version),
             Self::Continuity(version) => Original::Continuity(version),
+            Self::Mark(list) => Original::Mark(list),
             _ => return None,
         }))
     }
@@ -222,6 +234,11 @@ impl ObjectKey {
                 ["unbroken", "continuity", version, "twin"] => {
                     Self::Twin(Original::Continuity(version.parse().ok()?))
                 }
+                ["0", "continuity", version, nonce, ref twin @ ..] => {
+                    let list =
+                        ListId { version: version.parse().ok()?, nonce: Nonce::parse(nonce)? };
+                    Self::Mark(list).with_twin()[usize::from(!twin.is_empty())]
+                }
                 ["whole"] => Self::WholeSnapshot,
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
@@ -287,6 +304,9 @@ impl fmt::Display for ObjectKey {
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::Vote(version) => write!(f, "copies/vote-{version}"),
             Self::Continuity(version) => write!(f, "copies/unbroken-continuity-{version}"),
+            Self::Mark(ListId { version, nonce }) => {
+                write!(f, "copies/0-continuity-{version}-{nonce}")
+            }
             Self::Twin(original) => match original {
                 Original::Segment(Position { log, seq }) => {
                     write!(f, "copies/twin-log-{log}-{seq:012}")
@@ -296,7 +316,7 @@ impl fmt::Display for ObjectKey {
                     write!(f, "copies/twin-adopted-{term}-{tide:012}")
                 }
                 Original::Vote(version) => write!(f, "copies/twin-ballot-{version}"),
-                Original::Continuity(_) => write!(f, "{}-twin", original.key()),
+                Original::Continuity(_) | Original::Mark(_) => write!(f, "{}-twin", original.key()),
             },
             Self::TurnRequest => write!(f, "copies/turn"),
             Self::NewestCopy => write!(f, "copies/newest"),

@@ -165,6 +165,7 @@ impl StatusTracker {
                 | ObjectKey::TurnRequest
                 | ObjectKey::Vote(_)
                 | ObjectKey::Continuity(_)
+                | ObjectKey::Mark(_)
                 | ObjectKey::LossReport(_)
                 | ObjectKey::OrphanMark(..)
                 | ObjectKey::Scratch(_)

@@ -122,6 +122,11 @@ impl Places {
         self.clients.quorum(list, own, &model.home)
     }
 
+    /// The quorum of a `list` to which the database may move.
+    pub fn proposed(&self, list: &PlaceList) -> Quorum {
+        self.quorum_of(list, self.list())
+    }
+
     fn fixed_at(&self, list: Arc<List>) -> Self {
         Self { first: list, is_fixed: true, ..self.clone() }
     }

@@ -6,7 +6,7 @@
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList, Settings};
 use tidemark_bucket::{InitError, Nonce, ObjectKey};
-use tidemark_places::{Places, Root};
+use tidemark_places::{Places, Root, Subset};
 
 use super::examine::{Candidate, check_separate, unfit};
 use crate::{Error, Result};
@@ -33,7 +33,7 @@ pub async fn create_quorum(
     let opened = wanted.iter().map(|it| Candidate::open(places, it, manifest.database));
     let candidates = try_join_all(Vec::from_iter(opened)).await?;
     if candidates.iter().all(|it| it.is_home) {
-        let was_interrupted = begin_continuity(places, &manifest).await?;
+        let was_interrupted = begin_marks(places, &manifest).await?;
         return was_interrupted
             .then_some(manifest)
             .ok_or_else(|| unfit(&wanted[0], InitError::Exists));
@@ -51,13 +51,14 @@ pub async fn create_quorum(
             return Err(unfit(place, InitError::Exists));
         }
     }
-    begin_continuity(places, &manifest).await?;
+    begin_marks(places, &manifest).await?;
     Ok(manifest)
 }
 
-/// Without marks, an emptied place would count until a compactor has reached all three (rule Q27).
-/// Returns whether any were lacking.
-async fn begin_continuity(places: &Places, first: &Manifest) -> Result<bool> {
+/// No place counts before it has its mark (rule Q27). Returns whether this has made them all sound.
+async fn begin_marks(places: &Places, first: &Manifest) -> Result<bool> {
     let places = places.clone().in_quorum(first, 0)?;
-    Ok(places.quorum().expect("the manifest names one").begin_continuity().await?)
+    let quorum = places.quorum().expect("the manifest names one");
+    let were_sound = quorum.are_all_sound().await?;
+    Ok(quorum.begin_marks(Subset::ALL).await? && !were_sound)
 }

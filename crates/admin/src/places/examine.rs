@@ -173,9 +173,7 @@ pub(crate) async fn enclosing_place(places: &Places, place: &PlaceInfo) -> Optio
 async fn foreign_object(bucket: &Bucket, database: Nonce) -> Result<Option<String>, BucketError> {
     let is_foreign = |name: &str| match ObjectKey::parse_stored(name) {
         Some((Some(id), ObjectKey::File(_))) => id != database,
-        Some((Some(id), key)) if matches!(key.original(), ObjectKey::Continuity(_)) => {
-            id != database
-        }
+        Some((Some(id), key)) if matches!(key.original(), ObjectKey::Mark(_)) => id != database,
         Some((_, ObjectKey::Scratch(_) | ObjectKey::Manifest)) => false,
         _ => true,
     };

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, Terms};
 use tidemark_places::{Place, Quorum};
 
@@ -62,7 +61,7 @@ pub(super) async fn choose_manifest(
 /// read before that.
 pub(super) async fn give_up_silent_place(store: &Store) -> Result<Vec<Finding>> {
     let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
-    let key = ObjectKey::Continuity(quorum.version());
+    let key = quorum.mark_key();
     let finding = |place: &Place| Finding {
         problem: Problem::in_place(place, key, Damage::Missing),
         remedy: Remedy::TrustPlace,

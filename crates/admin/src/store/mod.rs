@@ -323,7 +323,9 @@ impl Store {
 
 /// The twin of a slot, or of a tide's copy.
 fn slot_twin(key: ObjectKey) -> Option<ObjectKey> {
-    key.twin().filter(|_| !matches!(key, ObjectKey::Vote(_) | ObjectKey::Continuity(_)))
+    key.twin().filter(|_| {
+        !matches!(key, ObjectKey::Vote(_) | ObjectKey::Continuity(_) | ObjectKey::Mark(_))
+    })
 }
 
 /// Makes the twin of a slot agree with the `bytes` that a command has put in that slot.

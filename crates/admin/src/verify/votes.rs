@@ -46,7 +46,7 @@ impl Register {
         let [votes, twins] = key.with_twin().map(read);
         let (votes, twins, unfit) = futures::try_join!(votes, twins, quorum.unfit_places())?;
         let unfit = unfit.into_iter().filter(|it| it.1 == Unfit::GoneBack);
-        let marks = ObjectKey::Continuity(quorum.version());
+        let marks = quorum.mark_key();
         let gone_back = unfit.map(|(index, _)| (quorum.places()[index].clone(), marks)).collect();
         Ok(Self {
             published,

@@ -57,11 +57,18 @@ async fn a_command_that_was_interrupted_before_the_marks_is_completed() {
     let stores = [(); 3].map(|()| InMemory::new());
     create(&stores, Settings::DEFAULT).await.unwrap();
     let first = Manifest::decode(&manifest_in(&stores[2]).await.unwrap()).unwrap();
-    let last = client(&stores[2]).for_database(first.database);
-    let marks = ObjectKey::Continuity(0).with_twin();
-    last.delete(&marks).await.unwrap();
+    let places = stores.each_ref().map(|it| client(it).for_database(first.database));
+    let marks = ObjectKey::Mark(first.places.id()).with_twin();
+    // The others have a record of this place, so it has been emptied, and must stay unsound.
+    places[2].delete(&marks).await.unwrap();
+    assert!(create(&stores, Settings::DEFAULT).await.unwrap_err().contains("already a database"));
+    assert_eq!(places[2].head(marks[0]).await.unwrap(), None);
+
+    for place in &places {
+        place.delete(&marks).await.unwrap();
+    }
     create(&stores, Settings::DEFAULT).await.unwrap();
-    for key in marks {
-        assert!(last.head(key).await.unwrap().is_some());
+    for (place, key) in places.iter().flat_map(|place| marks.map(|key| (place, key))) {
+        assert!(place.head(key).await.unwrap().is_some());
     }
 }

@@ -414,7 +414,7 @@ async fn a_place_that_refuses_writes_is_not_spare() {
     };
     let places = Places::new(rig.direct(0), connect).in_quorum(&*rig.manifest().await, 0).unwrap();
     for _ in 0..4 {
-        places.quorum().unwrap().keep_continuity().await.unwrap();
+        places.quorum().unwrap().keep_continuity().await.unwrap_err();
     }
     assert_eq!(spare(&rig).await, (Some(0), 0));
 }

@@ -13,7 +13,7 @@ use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Prefix};
 use tidemark_compactor::Compactor;
 use tidemark_crdt::{Position, RowValue};
 use tidemark_lsm::CompactionOptions;
-use tidemark_places::Places;
+use tidemark_places::{Places, Subset};
 use tidemark_replica::{Config, Hold, Pull, Replica, RequestOptions};
 use tokio::time::sleep;
 
@@ -44,6 +44,7 @@ impl Rig {
         for &place in ALL {
             rig.direct(place).put(ObjectKey::Manifest, rig.first.encode()).await.unwrap();
         }
+        rig.connect().quorum().unwrap().begin_marks(Subset::ALL).await.unwrap();
         let (compactor, owner) = (rig.compactor().await, rig.replica().await);
         for (key, millis) in KEYS.into_iter().zip([11_000, 1000, 1000, 2500]) {
             save(&owner, &[key.into()]).await.unwrap();

@@ -93,7 +93,7 @@ impl Bucket {
     }
 
     /// The same client, for the requests that find out what its bucket is.
-    pub(super) fn unchecked(&self) -> Self {
+    pub fn unchecked(&self) -> Self {
         Self { identity: None, ..self.clone() }
     }
 

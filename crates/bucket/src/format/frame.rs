@@ -51,6 +51,7 @@ pub(crate) enum Kind {
     Vote = b'V',
     RestorePlan = b'P',
     Continuity = b'C',
+    Mark = b'N',
 }
 
 impl Kind {

@@ -16,6 +16,10 @@ use crate::{FileName, Nonce, ObjectKey, Result};
 /// The manifest, its [`PlaceList::leaving`], and the term of [`Manifest::encode_marked`].
 type Stored = (Manifest, Option<Box<PlaceList>>, Option<Nonce>);
 
+/// The extensions with the [nonce](PlaceList::nonce) of the list of places, and of the one that it leaves.
+const LIST_NONCE: u16 = 10;
+const LEAVING_NONCE: u16 = 11;
+
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -160,12 +164,12 @@ impl Manifest {
         }
     }
 
-    /// Begins a move to the quorum of these `places`.
-    pub fn begin_move(&mut self, places: Vec<PlaceInfo>) {
-        assert!(!self.places.is_moving(), "the last move has not ended");
-        let (version, leaving) = (self.places.version + 1, Some(self.places.clone().into()));
-        self.places = PlaceList { version, quorum: places, leaving, ..PlaceList::default() };
-        self.features = self.features.union(Features::QUORUM);
+    /// Begins a move to `list`, if that is [moving](PlaceList::moving_to) from this manifest's list.
+    pub fn begin_move(&mut self, list: &PlaceList) {
+        if list.leaving.as_deref() == Some(&self.places) {
+            self.places = list.clone();
+            self.features = self.features.union(Features::QUORUM);
+        }
     }
 
     /// Whether no compactor holds the current epoch, so that a standby need not wait.
@@ -195,7 +199,13 @@ impl Manifest {
 
     fn encode_with(&self, mark: Option<Nonce>) -> Bytes {
         let value = (self, &self.places.leaving, mark);
-        frame::pack(ObjectKey::Manifest, Kind::Manifest, self.features, &value)
+        let leaving_nonce = self.places.leaving.as_ref().map(|it| it.nonce).unwrap_or_default();
+        let extensions = [
+            frame::extension(LIST_NONCE, &self.places.nonce),
+            frame::extension(LEAVING_NONCE, &leaving_nonce),
+        ];
+        let plain = frame::serialize_with(self.features, &value, extensions);
+        frame::pack_serialized(ObjectKey::Manifest, Kind::Manifest, &plain)
     }
 
     /// Decodes the object, and checks its checksum and its [invariants].
@@ -212,8 +222,13 @@ impl Manifest {
         if frame::is_format_3(bytes) {
             return format3::manifest(bytes);
         }
-        let (mut manifest, leaving, _): Stored =
-            frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
+        let (plain, _) = frame::open(ObjectKey::Manifest, Kind::Manifest, bytes)?;
+        let ((mut manifest, mut leaving, _), extensions): (Stored, _) =
+            frame::deserialize_extended(ObjectKey::Manifest, &plain)?;
+        manifest.places.nonce = extensions.get(LIST_NONCE)?;
+        if let Some(leaving) = &mut leaving {
+            leaving.nonce = extensions.get(LEAVING_NONCE)?;
+        }
         manifest.places.leaving = leaving;
         Ok(manifest)
     }

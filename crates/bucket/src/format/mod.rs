@@ -6,8 +6,8 @@
 
 mod clocks;
 pub(crate) mod column;
-mod continuity;
 mod features;
+mod fences;
 mod format3;
 pub(crate) mod frame;
 mod header;
@@ -15,6 +15,7 @@ mod history;
 pub mod invariants;
 mod live_logs;
 mod manifest;
+mod mark;
 mod owners;
 mod places;
 mod restore_plan;
@@ -31,12 +32,13 @@ mod vote;
 mod write_times;
 
 pub use clocks::{Clocks, Reading, TimeNote};
-pub use continuity::Continuity;
 pub use features::Features;
+pub use fences::{Fences, Writer};
 pub use frame::VERSION;
 pub use header::{GathererInfo, Owner, REPAIR_GATHERER, Role, TideHeader, TideId};
 pub use history::{History, Pack, Pin};
 pub use manifest::{Ages, File, Manifest, Run, Settings};
+pub use mark::Mark;
 pub use owners::Owners;
 pub use places::{MirrorManifest, PlaceInfo, PlaceList};
 pub use restore_plan::RestorePlan;

@@ -4,8 +4,8 @@ use std::fmt::Write;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    File, JoinRequest, Manifest, MirrorManifest, RestorePlan, SavedMark, Segment, Signal, Slot,
-    Tide, Vote,
+    File, JoinRequest, Manifest, Mark, MirrorManifest, RestorePlan, SavedMark, Segment, Signal,
+    Slot, Tide, Vote,
 };
 use tidemark_bucket::sst::{InMemorySst, KeyHash, Source, Value};
 use tidemark_bucket::{Error, ObjectKey, Result};
@@ -97,9 +97,8 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
             format!("{:?}", SavedMark::decode(key, &bytes)?)
         }
         ObjectKey::Vote(_) => format!("{:?}", Vote::decode(key, &bytes)?),
-        ObjectKey::Continuity(_) => {
-            format!("{:?}", tidemark_bucket::format::Continuity::decode(key, &bytes)?)
-        }
+        ObjectKey::Continuity(version) => format!("{:?}", Mark::decode_format_4(version, &bytes)?),
+        ObjectKey::Mark(list) => format!("{:?}", Mark::decode(list, &bytes)?),
         ObjectKey::Twin(original) => read(original.key(), &bytes)?,
         RestorePlan::KEY => format!("{:?}", RestorePlan::decode(&bytes)?),
         ObjectKey::Segment(position) => {

@@ -116,7 +116,7 @@ fn mirror_manifest() -> MirrorManifest {
 fn vote() -> Vote {
     let list = |last| ["a=s3://a/db", "b=az://b/db", last].map(|it| it.parse().unwrap()).into();
     let mut manifest = empty_manifest().in_quorum(list("c=gs://c"));
-    manifest.begin_move(list("d=gs://d"));
+    manifest.begin_move(&manifest.places.moving_to(list("d=gs://d"), Nonce(0)));
     let last = manifest.header.tide;
     Arc::make_mut(&mut manifest.header).placement.move_to(1, 2, last);
     let term = Term { id: Nonce(0xa2), first: last + 1, version: 1, home: 0 };

@@ -20,7 +20,7 @@ use tidemark_bucket::{Bucket, Env, Error, Nonce, ObjectKey};
 use tidemark_compactor::Compactor;
 use tidemark_gatherer::usual_tide_gap;
 use tidemark_lsm::CompactionOptions;
-use tidemark_places::Places;
+use tidemark_places::{Places, Subset};
 use tidemark_replica::{Hold, Replica};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -112,6 +112,12 @@ impl Trial {
         }
         for place in &places {
             (self.connect)(&place.name)?.create(ObjectKey::Manifest, manifest.encode()).await?;
+        }
+        if self.layout == Layout::Quorum {
+            let connect = self.connect.clone();
+            let direct = Places::new(connect(&places[0].name)?, move |place| connect(&place.name));
+            let direct = direct.in_quorum(&manifest, 0)?;
+            direct.quorum().expect("the manifest names one").begin_marks(Subset::ALL).await?;
         }
         Ok(manifest)
     }

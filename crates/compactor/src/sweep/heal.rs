@@ -127,7 +127,7 @@ impl PlaceHealer {
     }
 
     async fn has_lost_marks(&self) -> bool {
-        let marks = ObjectKey::Continuity(self.quorum.version());
+        let marks = self.quorum.mark_key();
         matches!(self.place.bucket().head(marks).await, Ok(None))
     }
 

@@ -103,6 +103,8 @@ impl<'a> SweepRules<'a> {
                 Verdict::Needed
             }
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
+            ObjectKey::Mark(list) if self.manifest.places.may_use(list) => Verdict::Needed,
+            ObjectKey::Mark(_) | ObjectKey::Continuity(_) => Verdict::Garbage,
             // The sweeper remembers it, and a reader that still needs it stores it again.
             ObjectKey::Lease => Verdict::Garbage,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
@@ -113,7 +115,6 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Manifest
             | ObjectKey::NewestCopy
             | ObjectKey::Vote(_)
-            | ObjectKey::Continuity(_)
             | ObjectKey::LossReport(_)
             | ObjectKey::OrphanMark(..)
             | ObjectKey::IndexFile(_)

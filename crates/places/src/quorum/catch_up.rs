@@ -11,11 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Seal, Segment, Slot, Tide, may_be_seal};
+use tidemark_bucket::format::{Manifest, Mark, Seal, Segment, Slot, Tide, may_be_seal};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
 use tokio::time::{sleep, timeout};
 
-use super::continuity::Marks;
+use super::continuity::{last_round, raise_counters};
+use super::marks::Marks;
 use super::place::DOWN_AFTER;
 use super::{Place, Quorum, Subset, Unfit};
 
@@ -32,11 +33,10 @@ impl Quorum {
     /// that were refilled, and which may still lack files.
     pub async fn keep_continuity(&self) -> Result<Subset> {
         self.admit_emptied_place().await?;
-        let reads = self.places().iter().map(|it| Marks::read(it.clone(), self.version));
-        let all = try_join_all(reads).await?;
-        let advanced = join_all(all.iter().map(|it| self.advance(it, &all))).await;
-        advanced.into_iter().collect::<Result<()>>()?;
-        Ok(all.iter().filter(|it| it.has_gone_back(&all)).map(|it| it.place().index()).collect())
+        let all = self.read_marks().await?;
+        let (raised, refilled) = futures::join!(raise_counters(&all), self.refill(&all));
+        raised?;
+        Ok(refilled?.iter().map(Place::index).collect())
     }
 
     /// Takes a bucket that shows nothing of the database for a place that has been emptied, so that it
@@ -77,13 +77,13 @@ impl Quorum {
     }
 
     async fn read_patiently(&self) -> Vec<Marks> {
-        let read = |it: &Place| timeout(LAST_CHANCE, Marks::read(it.clone(), self.version));
+        let read = |it: &Place| timeout(LAST_CHANCE, Marks::read(it.clone()));
         join_all(self.places().iter().map(read)).await.into_iter().flatten().flatten().collect()
     }
 
     async fn refill(&self, all: &[Marks]) -> Result<Vec<Place>> {
         let mut refilled = Vec::new();
-        for marks in all.iter().filter(|it| it.has_gone_back(all)) {
+        for marks in all.iter().filter(|it| !it.is_whole()) {
             self.advance(marks, all).await?;
             refilled.push(marks.place().clone());
         }
@@ -91,23 +91,25 @@ impl Quorum {
     }
 
     async fn advance(&self, marks: &Marks, all: &[Marks]) -> Result<()> {
-        let (place, mut pinned) = (marks.place(), None);
-        if marks.has_gone_back(all) || marks.is_half_gone() {
-            tracing::warn!(place = place.name(), "a place has gone back, and is being refilled");
-            pinned = Some(marks.pin(all, self.version).await?);
-            sleep(REFILL_DELAY).await;
-            let manifest = self.own().bucket().manifest().await?.value;
-            // A rollback of all places must not be healed over.
-            self.check_votes().await.or_else(|it| if it.is_fatal() { Err(it) } else { Ok(()) })?;
-            for source in all.iter().map(Marks::place).filter(|it| it.index() != place.index()) {
-                copy_slots(source, place, &manifest).await?;
-                self.copy_vote(source, place).await?;
-            }
-            place.bucket().publish_manifest(&manifest).await?;
+        let place = marks.place();
+        place.bucket().head(ObjectKey::Manifest).await?;
+        tracing::warn!(place = place.name(), "a place has gone back, and is being refilled");
+        // Marks that stayed absent could not show that the place is emptied once more.
+        marks.create().await?;
+        sleep(REFILL_DELAY).await;
+        let manifest = self.own().bucket().manifest().await?.value;
+        // A rollback of all places must not be healed over.
+        self.check_votes().await.or_else(|it| if it.is_fatal() { Err(it) } else { Ok(()) })?;
+        for source in all.iter().map(Marks::place).filter(|it| it.index() != place.index()) {
+            copy_slots(source, place, &manifest).await?;
+            self.copy_vote(source, place).await?;
         }
-        let late = Error::Unreachable(format!("{} is slow to take a write", place.name()));
-        let marks = pinned.as_ref().unwrap_or(marks);
-        timeout(2 * DOWN_AFTER, marks.advance(all)).await.unwrap_or(Err(late))
+        place.bucket().publish_manifest(&manifest).await?;
+        let admit = |mark: &mut Mark| {
+            all.iter().flat_map(Marks::intact).for_each(|other| mark.fences.join(&other.fences));
+            mark.raise(place.index(), last_round(all) + 1);
+        };
+        place.update_mark(admit).await.map(drop)
     }
 }
 

@@ -3,13 +3,15 @@
 //! A place that is in two lists has one client, and so keeps its connections and its silence.
 //! It counts only once its bucket has shown the database (rule Q29), as a home that was in use has.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Ballot, PlaceInfo, PlaceList};
-use tidemark_bucket::{Bucket, Error, Result};
+use tidemark_bucket::{Bucket, Error, ListId, Result};
 use tokio::time::Instant;
 
+use super::marks::View;
 use super::register::QuorumRegister;
 use super::{Place, Quorum};
 use crate::mirror::Connect;
@@ -21,14 +23,15 @@ pub(crate) struct Clients {
     /// The client of the database's home, unless the process has begun with a quorum.
     home: Option<Bucket>,
     places: Mutex<Vec<(PlaceInfo, Place)>>,
+    views: Mutex<BTreeMap<ListId, Vec<Arc<View>>>>,
     /// The last swap that was seen between its steps, and when it was first seen so.
     pub(super) unfinished_swap: Mutex<Option<(Ballot, Instant)>>,
 }
 
 impl Clients {
     pub fn new(connect: Arc<Connect>, home: Option<Bucket>) -> Arc<Self> {
-        let (places, unfinished_swap) = Default::default();
-        Arc::new(Self { connect, home, places, unfinished_swap })
+        let (places, views, unfinished_swap) = Default::default();
+        Arc::new(Self { connect, home, places, views, unfinished_swap })
     }
 
     /// The same `client`, which reads and swaps a quorum's manifest through these clients.
@@ -44,7 +47,8 @@ impl Clients {
     ) -> Result<()> {
         PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
         for (index, info) in list.quorum.iter().enumerate() {
-            let place = Place::new(index, &info.name, connect(info)?.expecting(info));
+            let client = connect(info)?.expecting(info);
+            let place = Place::new(index, &info.name, client, self.view(list, index));
             self.places.lock().push((info.clone(), place));
         }
         Ok(())
@@ -61,10 +65,19 @@ impl Clients {
         Quorum { places, own, version: list.version, clients: self.clone() }
     }
 
+    fn view(&self, list: &PlaceList, index: usize) -> Arc<View> {
+        let new_views = || {
+            let (places, records) = (list.quorum.iter().cloned().enumerate(), Arc::default());
+            let view = |(index, place)| View::new(list.id(), index, place, Arc::clone(&records));
+            places.map(view).map(Arc::new).collect()
+        };
+        self.views.lock().entry(list.id()).or_insert_with(new_views)[index].clone()
+    }
+
     fn place(&self, list: &PlaceList, index: usize, model: &Bucket) -> Place {
         let (info, mut known) = (&list.quorum[index], self.places.lock());
         if let Some((_, place)) = known.iter().find(|it| it.0 == *info && it.1.index() == index) {
-            return place.clone();
+            return place.with_view(self.view(list, index));
         }
         let was_home = list.leaving.as_ref().is_some_and(|old| old.home.as_ref() == Some(info));
         let connect = || {
@@ -79,7 +92,7 @@ impl Clients {
             tracing::error!(place = info.name, %error, "this process cannot use a new place");
             Bucket::unusable(error, model.env().clone())
         });
-        let place = Place::new(index, &info.name, client);
+        let place = Place::new(index, &info.name, client, self.view(list, index));
         known.push((info.clone(), place.clone()));
         place
     }

@@ -10,7 +10,7 @@ use futures::future::OptionFuture;
 use tidemark_bucket::Result;
 use tokio::time::{Instant, sleep_until};
 
-use super::continuity::CHECK_TTL;
+use super::last_check::CHECK_TTL;
 use super::place::DOWN_AFTER;
 use super::{Answers, Kind, Place, Quorum, Subset};
 

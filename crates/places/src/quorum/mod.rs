@@ -11,7 +11,8 @@
 //! - `lateness` says how long the last place may take.
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
 //! - `decide` says when the answers of two places may show an absence.
-//! - `continuity` finds a place that has been emptied or rolled back, and `catch_up` refills it.
+//! - `marks` says whether a place is sound, and `continuity` keeps the counters that show it.
+//! - `catch_up` refills a place that is not, and `upgrade` gives those of format 4 their marks.
 //! - `trust` says whose answers may prove a tide.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
@@ -26,7 +27,9 @@ mod continuity;
 mod decide;
 mod files;
 mod gauges;
+mod last_check;
 mod lateness;
+mod marks;
 mod place;
 mod register;
 mod signals;
@@ -35,11 +38,12 @@ mod spare;
 #[cfg(test)]
 mod tests;
 mod trust;
+mod upgrade;
 
 use std::sync::Arc;
 
 use tidemark_bucket::format::{Manifest, PlaceList};
-use tidemark_bucket::{Bucket, Env, Result};
+use tidemark_bucket::{Bucket, Env, ObjectKey, Result};
 
 pub use self::ask::{Answers, Rest};
 pub(crate) use self::clients::Clients;
@@ -126,6 +130,11 @@ impl Quorum {
             Some((known, _)) if known.places.version != self.version => self.of(&known.places),
             _ => self.clone(),
         }
+    }
+
+    /// The key of each place's mark.
+    pub fn mark_key(&self) -> ObjectKey {
+        self.own().view().keys()[0]
     }
 
     fn of(&self, list: &PlaceList) -> Self {

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
 
-use super::continuity::LastCheck;
+use super::last_check::LastCheck;
 use super::lateness::Transfer;
+use super::marks::View;
 use super::trust::Trust;
 use crate::silence::Silence;
 use crate::spill::{Spill, SpillRate};
@@ -93,6 +94,8 @@ pub struct Place {
     index: usize,
     bucket: Bucket,
     shared: Arc<Shared>,
+    /// Unlike `shared`, this belongs to one list of places.
+    view: Arc<View>,
     /// Present in the value that is given to one request.
     transfer: Option<Arc<Transfer>>,
 }
@@ -146,15 +149,24 @@ struct Failure {
 }
 
 impl Place {
-    pub(super) fn new(index: usize, name: &str, bucket: Bucket) -> Self {
+    pub(super) fn new(index: usize, name: &str, bucket: Bucket, view: Arc<View>) -> Self {
         bucket.widen_for_quorum();
         let (kinds, spill, last_check, trust) = Default::default();
         let shared = Shared { name: name.into(), kinds, spill, last_check, trust };
-        Self { index, bucket, shared: Arc::new(shared), transfer: None }
+        Self { index, bucket, shared: Arc::new(shared), view, transfer: None }
     }
 
     pub(super) fn with_client(&self, bucket: Bucket) -> Self {
         Self { bucket, ..self.clone() }
+    }
+
+    /// The same place, in the list of `view`.
+    pub(super) fn with_view(&self, view: Arc<View>) -> Self {
+        Self { view, ..self.clone() }
+    }
+
+    pub(super) fn view(&self) -> &Arc<View> {
+        &self.view
     }
 
     /// The place's position in the manifest's list.

@@ -183,7 +183,7 @@ async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
     quorum.keep_continuity().await.unwrap();
     quorum.fill_slot(KEY, segment.clone(), Subset::from_iter([0, 2]), || ()).await;
     let emptied = quorum.own().bucket();
-    let [marks, twin] = ObjectKey::Continuity(0).with_twin();
+    let [marks, twin] = quorum.mark_key().with_twin();
     emptied.delete(&[marks]).await.unwrap();
     quorum.check_without(2).await.unwrap();
 

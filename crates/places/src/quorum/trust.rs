@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 
-use super::continuity::Marks;
+use super::marks::Marks;
 use super::{Place, Quorum};
 
 /// What the checks have shown of one place.
@@ -61,13 +61,13 @@ impl Quorum {
 
     /// Judges the places as soon as two have answered, and again with the third.
     async fn check_trust(&self, sent: Instant) {
-        let reads = self.places().iter().map(|it| Marks::read(it.clone(), self.version));
+        let reads = self.places().iter().map(|it| Marks::read(it.clone()));
         let (mut reads, mut all) = (FuturesUnordered::from_iter(reads), Vec::new());
         while let Some(read) = reads.next().await {
             all.extend(read);
             if all.len() >= self.majority() {
                 for marks in &all {
-                    marks.place().trust().lock().note(sent, !marks.has_gone_back(&all));
+                    marks.place().trust().lock().note(sent, marks.is_sound());
                 }
             }
         }

@@ -78,6 +78,10 @@ impl MirrorOracle {
                 Ok(())
             }
             ObjectKey::Scratch(_) => Ok(()),
+            // A move to a quorum stores its marks before it begins.
+            _ if matches!(key.original(), ObjectKey::Mark(_)) && &*sender.name == OPERATOR => {
+                Ok(())
+            }
             _ => bail!(Bounded, "{key} was stored in the mirror {region:?}"),
         }
     }

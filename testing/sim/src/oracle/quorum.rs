@@ -278,10 +278,10 @@ impl Oracle {
                 tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => self.keeps(key),
-            _ => matches!(
-                key.original(),
-                ObjectKey::Manifest | ObjectKey::Vote(_) | ObjectKey::Continuity(_)
-            ),
+            ObjectKey::Mark(list) | ObjectKey::Twin(Original::Mark(list)) => {
+                manifest.places.may_use(list)
+            }
+            _ => matches!(key.original(), ObjectKey::Manifest | ObjectKey::Vote(_)),
         };
         ensure!(!is_needed, Manifest, "{key} was deleted while it was still needed");
         Ok(())

@@ -42,7 +42,8 @@ impl World {
     fn may_stay_in_quorum(&self, key: ObjectKey, is_seal: bool) -> bool {
         match key {
             ObjectKey::Manifest | ObjectKey::Vote(_) | ObjectKey::Scratch(_) => true,
-            ObjectKey::WholeSnapshot | ObjectKey::Continuity(_) => true,
+            ObjectKey::WholeSnapshot => true,
+            ObjectKey::Mark(list) => self.manifest().places.may_use(list),
             ObjectKey::Twin(original) => self.may_stay_in_quorum(original.key(), is_seal),
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
             // These few are left from the time when the place was the home.

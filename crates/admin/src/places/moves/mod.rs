@@ -1,7 +1,7 @@
 //! Moving a database that is in use to a quorum: from another quorum, or from a home with two mirrors
 //! (rules Q16 and Q17 in `docs/protocol.md`).
 //!
-//! 1. The new places are tested, and get the snapshot's files.
+//! 1. The new places are tested, and get the snapshot's files and the new list's marks.
 //! 2. One swap of the manifest names the new list, and keeps the old one as `leaving`.
 //! 3. The servers do the rest by themselves: the gatherer begins a term in the new list, and each log
 //!    follows. `end` waits for that, and lets the old list go.
@@ -14,8 +14,9 @@ mod end;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
+use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
-use tidemark_places::Places;
+use tidemark_places::{Places, Subset};
 
 pub(super) use self::copy::copy_files;
 use self::end::end_move;
@@ -131,13 +132,14 @@ async fn examine(
 }
 
 async fn begin_move(places: &Places, from: &PlaceList, to: &[PlaceInfo]) -> Result<()> {
-    let change = |manifest: &mut Manifest| {
-        if manifest.places == *from && !from.is_moving() {
-            manifest.begin_move(to.to_vec());
-        }
-    };
-    let home = places.home().clone();
-    let begun = change_places(places, change).await?;
+    let (home, list) =
+        (places.home().clone(), from.moving_to(to.to_vec(), Nonce(places.env().random())));
+    // The swap of a rival, or of an interrupted run, may have landed meanwhile.
+    let has_begun = places.version() >= list.version;
+    if !has_begun && !places.proposed(&list).begin_marks(Subset::ALL).await? {
+        return Err(Error::BadPlaces("a bucket is losing its objects; run this again".into()));
+    }
+    let begun = change_places(places, |manifest| manifest.begin_move(&list)).await?;
     if begun.places.quorum != to {
         return Err(OVERTAKEN);
     }

@@ -8,7 +8,11 @@ use tidemark_bucket::format::{PlaceInfo, Term};
 use tidemark_bucket::{Env, Nonce};
 use tokio::time::sleep;
 
+use tidemark_bucket::ListId;
+use tidemark_bucket::format::Mark;
+
 use super::*;
+use crate::Subset;
 
 const VOTE: ObjectKey = ObjectKey::Vote(0);
 
@@ -23,8 +27,16 @@ impl Database {
         let first = Manifest::new(Nonce(1), Nonce(2), Default::default()).in_quorum(places);
         let stores = ["a", "b", "c"].map(|name| (name.into(), InMemory::new())).into();
         let database = Self { first, stores };
-        for place in database.connect("").await.places() {
+        let quorum = database.connect("").await;
+        quorum.begin_marks(Subset::ALL).await.unwrap();
+        for place in quorum.places() {
             place.bucket().put(ObjectKey::Manifest, database.first.encode()).await.unwrap();
+            // This is for the list of `choose_move`, whose new place never answers.
+            let list = ListId { version: 1, nonce: Nonce(0) };
+            let mark = Mark { place: place.index(), counters: vec![1; 3], ..Mark::default() };
+            for key in ObjectKey::Mark(list).with_twin() {
+                place.bucket().put(key, mark.encode(list)).await.unwrap();
+            }
         }
         database
     }
@@ -211,7 +223,8 @@ async fn choose_move(quorum: &Quorum) -> Arc<Manifest> {
     let promise = quorum.promise(quorum.read_votes().await.unwrap(), 0, |_| true).await.unwrap();
     let change = |old: &Manifest| {
         let mut new = Manifest { generation: old.generation + 1, ..old.clone() };
-        new.begin_move(["a=s3://a", "b=s3://b", "d=s3://d"].map(|it| it.parse().unwrap()).into());
+        let list = ["a=s3://a", "b=s3://b", "d=s3://d"].map(|it| it.parse().unwrap()).into();
+        new.begin_move(&new.places.moving_to(list, Nonce(0)));
         Some(new)
     };
     quorum.choose(promise.unwrap(), change).await.unwrap().unwrap()

@@ -1,0 +1,206 @@
+//! Reading and changing one place's mark (rule Q27 in `docs/protocol.md`).
+//!
+//! Each place has a mark and its twin for each list that it is in. They are created before the list is
+//! first used, and then changed only by compare-and-swap, so nothing brings them back once they are
+//! gone. A place is *sound* while either has a counter above 0 that no other place's record exceeds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Mark, PlaceInfo};
+use tidemark_bucket::{Bucket, Error, ListId, Nonce, ObjectKey, Result, Versioned};
+
+use super::Place;
+
+/// A change is given up after this many lost races.
+const MAX_ATTEMPTS: usize = 8;
+
+/// The mark that was last read in each place of one list, by its index.
+pub(super) type Records = Mutex<BTreeMap<usize, Arc<Mark>>>;
+
+/// The mark or its twin. It has no value if it is damaged, or is another place's.
+type Object = Versioned<Option<Arc<Mark>>>;
+
+/// What this process has seen of one place's mark, in one list.
+pub(super) struct View {
+    list: ListId,
+    index: usize,
+    place: PlaceInfo,
+    records: Arc<Records>,
+    /// This saves the read before a change.
+    last_seen: Mutex<BTreeMap<ObjectKey, Object>>,
+}
+
+impl View {
+    pub fn new(list: ListId, index: usize, place: PlaceInfo, records: Arc<Records>) -> Self {
+        Self { list, index, place, records, last_seen: Mutex::default() }
+    }
+
+    /// The keys of the mark and of its twin.
+    pub fn keys(&self) -> [ObjectKey; 2] {
+        ObjectKey::Mark(self.list).with_twin()
+    }
+
+    /// The highest counter that the other places have recorded for this one.
+    pub fn record(&self) -> u64 {
+        let records = self.records.lock();
+        let others = records.iter().filter(|(index, _)| **index != self.index);
+        others.map(|(_, mark)| mark.counter(self.index)).max().unwrap_or(0)
+    }
+
+    fn is_sound(&self, mark: &Mark) -> bool {
+        // A PUT that created the mark may land again after the place has been emptied.
+        mark.counter(self.index) >= self.record().max(1)
+    }
+
+    fn unsound(&self) -> Error {
+        let (name, prefix) = (&self.place.name, PlaceInfo::variable_prefix(&self.place.name));
+        Error::Unreachable(format!(
+            "{name} has been emptied or rolled back, or this is not its bucket, so it does not \
+             count. Check the variables {prefix}*, above all the endpoint. If they are right, a \
+             compactor replaces {name} once all places answer. If another is lost for good, run \
+             `tidemark repair --accept-loss`"
+        ))
+    }
+
+    fn note(&self, key: ObjectKey, object: Option<&Object>) {
+        let Some(object) = object else { return drop(self.last_seen.lock().remove(&key)) };
+        self.last_seen.lock().insert(key, object.clone());
+        if let Some(mark) = object.value.as_ref().filter(|it| it.counter(self.index) > 0) {
+            self.records.lock().insert(self.index, mark.clone());
+        }
+    }
+
+    async fn read(&self, bucket: &Bucket, key: ObjectKey) -> Result<Option<Object>> {
+        let found = bucket.get_versioned(key).await?;
+        let decode = |bytes: &Bytes| Mark::decode(self.list, bytes);
+        let object = bucket.decode_or_confirm_damage(key, found, decode).await?.map(|held| {
+            let value = held.value.filter(|mark| mark.place == self.index).map(Arc::new);
+            Object { value, revision: held.revision }
+        });
+        self.note(key, object.as_ref());
+        Ok(object)
+    }
+
+    async fn check(&self, bucket: &Bucket) -> Result<Arc<Mark>> {
+        for key in self.keys() {
+            let mark = self.read(bucket, key).await?.and_then(|it| it.value);
+            if let Some(mark) = mark.filter(|it| self.is_sound(it)) {
+                return Ok(mark);
+            }
+        }
+        Err(self.unsound())
+    }
+
+    /// Returns what `key` holds once `change` leaves that as it is, unless it is missing or damaged.
+    async fn update(
+        &self,
+        bucket: &Bucket,
+        key: ObjectKey,
+        change: &impl Fn(&mut Mark),
+    ) -> Result<Option<Arc<Mark>>> {
+        let changed = |old: &Mark| {
+            let mut new = old.clone();
+            change(&mut new);
+            (new != *old).then(|| Arc::new(new))
+        };
+        // Only a swap that succeeds shows that the object is still as it was last seen.
+        let needs_swap = |it: &Object| {
+            it.value.as_ref().is_some_and(|it| self.is_sound(it) && changed(it).is_some())
+        };
+        let mut last_seen = self.last_seen.lock().get(&key).cloned().filter(needs_swap);
+        for _ in 0..MAX_ATTEMPTS {
+            let held = match last_seen.take() {
+                None => self.read(bucket, key).await?,
+                last_seen => last_seen,
+            };
+            let Some(Object { value: Some(old), revision }) = held else { return Ok(None) };
+            let Some(new) = changed(&old) else { return Ok(Some(old)) };
+            if let Some(revision) = bucket.swap(key, new.encode(self.list), &revision).await? {
+                self.note(key, Some(&Object { value: Some(new.clone()), revision }));
+                return Ok(Some(new));
+            }
+        }
+        Err(Error::Unreachable(format!("{key} changes each time that it is read")))
+    }
+}
+
+impl Place {
+    /// Reads the place's mark, or its twin if that is of no use. Fails if the place is unsound.
+    pub async fn check_mark(&self) -> Result<Arc<Mark>> {
+        self.view().check(&self.bucket().unchecked()).await
+    }
+
+    /// Whether `mark`, which was just read here, is not behind what the other places showed when they
+    /// were last read. A process knows no record before its first read of another place.
+    pub fn is_sound(&self, mark: &Mark) -> bool {
+        self.view().is_sound(mark)
+    }
+
+    /// Makes the mark and its twin show `change`, if they exist and are intact. Fails if the place is
+    /// unsound. The change may be applied more than once.
+    pub async fn update_mark(&self, change: impl Fn(&mut Mark)) -> Result<Arc<Mark>> {
+        let (view, bucket) = (self.view(), self.bucket().unchecked());
+        let both = try_join_all(view.keys().map(|key| view.update(&bucket, key, &change)));
+        let sound = both.await?.into_iter().flatten().find(|it| view.is_sound(it));
+        sound.ok_or_else(|| view.unsound())
+    }
+}
+
+/// What one place holds under the key of its mark, and under its twin's.
+pub(super) struct Marks {
+    place: Place,
+    objects: Vec<Option<Object>>,
+}
+
+impl Marks {
+    pub async fn read(place: Place) -> Result<Self> {
+        let (view, bucket) = (place.view(), place.bucket().unchecked());
+        let objects = try_join_all(view.keys().map(|key| view.read(&bucket, key))).await?;
+        Ok(Self { place, objects })
+    }
+
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
+    pub fn intact(&self) -> impl Iterator<Item = &Mark> {
+        self.objects.iter().filter_map(|it| it.as_ref()?.value.as_deref())
+    }
+
+    fn sound(&self) -> impl Iterator<Item = &Mark> {
+        self.intact().filter(|it| self.place.is_sound(it))
+    }
+
+    /// The counter that the place keeps whichever object it loses, unless it is unsound.
+    pub fn counter(&self) -> Option<u64> {
+        self.sound().map(|it| it.counter(self.place.index())).min()
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.counter().is_some()
+    }
+
+    /// Whether the place would still be sound without either object.
+    pub fn is_whole(&self) -> bool {
+        self.sound().count() == self.objects.len()
+    }
+
+    /// Stores a new mark in place of each object that is missing or damaged. That makes no place sound.
+    pub async fn create(&self) -> Result<()> {
+        let (view, bucket) = (self.place.view(), self.place.bucket().unchecked());
+        let new =
+            Mark { place: view.index, creator: Nonce(bucket.env().random()), ..Mark::default() };
+        let objects = view.keys().into_iter().zip(&self.objects);
+        let lacking =
+            objects.filter(|(_, object)| object.as_ref().is_none_or(|it| it.value.is_none()));
+        let creations = lacking.map(|(key, damaged)| {
+            let old = damaged.as_ref().map(|it| it.revision.clone());
+            bucket.swap_or_create(key, new.encode(view.list), old)
+        });
+        try_join_all(Vec::from_iter(creations)).await.map(drop)
+    }
+}
