@@ -30,6 +30,13 @@ pub async fn earlier_format(bucket: &Bucket) -> Result<Option<u8>> {
 pub async fn migrate(places: &Places) -> Result<()> {
     let store = Store::from(places);
     if earlier_format(store.home()).await?.is_some() {
+        if store.manifest().await?.places.is_moving() {
+            return Err(Error::NeedsOldMove);
+        }
+        // No place counts without its mark, so this comes first. Old processes ignore those objects.
+        if let Some(quorum) = store.quorum() {
+            quorum.upgrade_marks().await?;
+        }
         check_tides(&store).await?;
     }
     // No process has run on a database that is not opened, and a seal would keep an import out.
@@ -63,9 +70,6 @@ pub(super) fn is_old(features: Features) -> bool {
 /// Fails if a tide is lost or damaged. Only the old program can rebuild every tide of its format,
 /// and the swap of the manifest would lock it out.
 async fn check_tides(store: &Store) -> Result<()> {
-    if store.manifest().await?.places.is_moving() {
-        return Err(Error::NeedsOldMove);
-    }
     let mut walk = Walk::to_end(store, &mut ()).await?;
     let mut grown = 0;
     // An old gatherer that still runs may keep ahead of this for ever.

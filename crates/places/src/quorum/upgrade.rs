@@ -16,8 +16,8 @@ struct Past {
 
 impl Quorum {
     /// Makes each place sound, unless it shows that it has been emptied or rolled back. All must answer,
-    /// and no process may run. It may be repeated. Returns the names of the places that are left unsound.
-    pub async fn upgrade_marks(&self) -> Result<Vec<String>> {
+    /// and no process may run. It may be repeated.
+    pub async fn upgrade_marks(&self) -> Result<()> {
         let pasts = try_join_all(self.places().iter().map(|it| self.past_of(it))).await?;
         let is_fit = |&index: &usize| {
             let counter_in = |past: &Past| past.counters.get(index).copied();
@@ -39,7 +39,7 @@ impl Quorum {
                 unsound.join(" and ")
             )));
         }
-        Ok(unsound)
+        Ok(())
     }
 
     async fn past_of(&self, place: &Place) -> Result<Past> {

@@ -4,12 +4,9 @@ use futures::future::join_all;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tidemark_bucket::format::{PlaceInfo, Term};
-use tidemark_bucket::{Env, Nonce};
+use tidemark_bucket::format::{Mark, PlaceInfo, Term};
+use tidemark_bucket::{Env, ListId, Nonce};
 use tokio::time::sleep;
-
-use tidemark_bucket::ListId;
-use tidemark_bucket::format::Mark;
 
 use super::*;
 use crate::Subset;
