@@ -35,4 +35,4 @@ A write with `if_exists` at another replica can be saved and then overruled (`lo
 ## Tests
 
 The laws of `crdt` draw both kinds of write, and so do the simulator's runs with expiry. `fixed/checked_delete_erases_another_replicas_write.py` uses real processes.
-The planted bugs are `checked_delete_overrules` and `checked_delete_spares_all`.
+The planted bugs are `checked_delete_overrules`, `checked_delete_spares_all` and `checked_unset_wins`. The laws catch each.
