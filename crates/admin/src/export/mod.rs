@@ -35,7 +35,7 @@ pub use self::rows::Rows;
 pub(crate) use self::ungathered::Ungathered;
 use crate::Store;
 pub use crate::backup::incomplete_path;
-use crate::backup::{BackupWriter, LACKS_KEYS, Origin};
+use crate::backup::{BackupWriter, Origin};
 use crate::history::At;
 use crate::{Error, LostRange, Progress, Result, Selection};
 
@@ -99,18 +99,13 @@ pub struct Exported {
 /// whether a last write counts, which nobody else has done.
 pub async fn export(
     store: impl Into<Store>,
-    mut out: impl Write + Send + 'static,
+    out: impl Write + Send + 'static,
     options: &Options,
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
     let store = &store.into();
     let version = capture::capture(store, options, Format::JsonLines, &*progress).await?;
-    let lacks_keys = version.has_plain_keys();
-    if lacks_keys {
-        out.write_all(LACKS_KEYS).map_err(Error::Output)?;
-    }
-    let exported = write_rows(store, version, Format::JsonLines, out, options, &*progress).await?;
-    Ok(Exported { lacks_keys, ..exported })
+    write_rows(store, version, Format::JsonLines, out, options, &*progress).await
 }
 
 /// As [`export`], but into a backup file that an import can check, and that has the receipts of
@@ -161,15 +156,7 @@ async fn write_rows(
         )),
         printed => printed,
     }?;
+    let lacks_keys = rows > 0 && format.lacks_keys_of(&version);
     let Version { tide, vector, lost: skipped, stopped_at, in_doubt, .. } = version;
-    Ok(Exported {
-        rows,
-        tide,
-        vector,
-        skipped,
-        stopped_at,
-        in_doubt,
-        is_part: false,
-        lacks_keys: false,
-    })
+    Ok(Exported { rows, tide, vector, skipped, stopped_at, in_doubt, is_part: false, lacks_keys })
 }

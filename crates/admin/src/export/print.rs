@@ -12,7 +12,7 @@ use super::Options;
 use super::capture::Version;
 use super::captured_sst::CapturedLayer;
 use super::line::LineWriter;
-use crate::backup::receipt;
+use crate::backup::{LACKS_KEYS, receipt};
 use crate::salvage::overlap;
 use crate::{Error, Progress, Result, Selection};
 
@@ -35,6 +35,12 @@ pub(super) enum Format {
     JsonLines,
     /// Rows, and the receipts that have not expired.
     Backup,
+}
+
+impl Format {
+    pub fn lacks_keys_of(self, version: &Version) -> bool {
+        self == Self::JsonLines && version.has_plain_keys()
+    }
 }
 
 /// Writes out every row of `version`, and says how many there were.
@@ -85,13 +91,20 @@ pub(super) async fn print(
         }
         Ok(total)
     };
+    let mark = if format.lacks_keys_of(version) { LACKS_KEYS } else { &[] };
     let (total, written) =
-        futures::join!(produce, crate::run_blocking(|| write_all(receiver, out)));
+        futures::join!(produce, crate::run_blocking(|| write_all(mark, receiver, out)));
     written.map_err(Error::Output).and(total)
 }
 
-fn write_all(mut texts: mpsc::Receiver<Vec<u8>>, mut out: impl Write) -> io::Result<()> {
+/// Writes `mark` only before a first row, since it would otherwise be a line that is no row.
+fn write_all(
+    mut mark: &[u8],
+    mut texts: mpsc::Receiver<Vec<u8>>,
+    mut out: impl Write,
+) -> io::Result<()> {
     while let Some(text) = texts.blocking_recv() {
+        out.write_all(std::mem::take(&mut mark))?;
         out.write_all(&text)?;
     }
     out.flush()

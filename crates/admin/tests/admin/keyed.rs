@@ -164,4 +164,7 @@ async fn a_plain_export_that_loses_a_plain_key_is_imported_only_on_request() {
         assert_eq!(new.import(&text, &forgetting).await.unwrap().rows, 1);
         assert_eq!(new.export().await.unwrap(), text.trim_start());
     }
+    let rows = Selection::new(Some("empty"), "").unwrap();
+    let options = export::Options { rows, ..Default::default() };
+    assert_eq!(export_with(&db.bucket, &options, Arc::new(())).await.unwrap().0, "");
 }
