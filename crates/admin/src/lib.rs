@@ -3,7 +3,8 @@
 //! - [`import`] loads rows in bulk into a new database, and [`export`] writes them out again.
 //!   `backup` is the file format by which an import knows that it has all of an export.
 //! - [`history`] makes named snapshots, and restores or lists what the database has kept of its past.
-//! - [`verify`] looks for damage, and [`repair`] lets a stalled database continue.
+//! - [`verify`] looks for damage, and [`repair`] lets a stalled database continue. [`stranded`]
+//!   has what both do about writes that a log has ended without.
 //! - [`status`] says who is doing what, [`configure`] changes a setting, and [`upgrade`] switches
 //!   new format features on. [`places`] adds and removes mirrors.
 //!
@@ -31,6 +32,7 @@ mod scratch;
 mod selection;
 pub mod status;
 mod store;
+pub mod stranded;
 pub mod upgrade;
 pub mod user_file;
 pub mod verify;

@@ -43,6 +43,7 @@ pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::votes::Register;
 use crate::Store;
 use crate::store::is_due_to_move;
+use crate::stranded::{self, KeptWrites};
 use crate::{Error, Progress, Result};
 
 /// What was checked, and what was found.
@@ -66,6 +67,8 @@ pub struct Report {
     pub segments: usize,
     /// The bad objects. The database is intact if there are none.
     pub problems: Vec<Problem>,
+    /// The writes that no tide has, although they may have been saved.
+    pub kept_writes: Vec<KeptWrites>,
     /// Whether all the bad objects only wait for the sweeper, so that `repair` has nothing to do.
     pub is_harmless: bool,
     /// Whether the votes and the second copies of slots were not checked, because of a move.
@@ -147,6 +150,7 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
     }
     let database = walk.manifest.database;
     problems.iter_mut().for_each(|problem| problem.database = Some(database));
+    let kept_writes = stranded::find(store).await?;
     let other_databases = other_databases(store, database).await?;
     let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
     Ok(Report {
@@ -159,6 +163,7 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
         tides,
         segments,
         problems,
+        kept_writes,
         is_harmless,
         is_moving,
         other_databases,

@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{KeyWindow, Span, TideNo};
+use tidemark_crdt::{KeyWindow, LogId, Span, TideNo};
 
 use super::frame::{self, Kind};
 use super::{Features, History, MirrorManifest, PlaceInfo, PlaceList, Retention, Term, Terms};
-use super::{TideHeader, format3, invariants};
+use super::{Gathered, LogEnds, TideHeader, format3, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
 /// The manifest, its [`PlaceList::leaving`], and the term of [`Manifest::encode_marked`].
 type Stored = (Manifest, Option<Box<PlaceList>>, Option<Nonce>);
+
+/// The extension that holds [`Manifest::log_ends`].
+const LOG_ENDS_TAG: u16 = 20;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,9 @@ pub struct Manifest {
     pub places: PlaceList,
     /// The terms of a quorum.
     pub terms: Terms,
+    /// Where the logs ended that `header` has retired.
+    #[serde(skip)]
+    pub log_ends: LogEnds,
 }
 
 /// The times on which a full compaction depends. They affect its cost, and never its correctness.
@@ -146,6 +152,7 @@ impl Manifest {
             ages: Ages::default(),
             places: PlaceList::default(),
             terms: Terms::default(),
+            log_ends: LogEnds::default(),
         }
     }
 
@@ -195,7 +202,9 @@ impl Manifest {
 
     fn encode_with(&self, mark: Option<Nonce>) -> Bytes {
         let value = (self, &self.places.leaving, mark);
-        frame::pack(ObjectKey::Manifest, Kind::Manifest, self.features, &value)
+        let extensions = [frame::extension(LOG_ENDS_TAG, &self.log_ends)];
+        let plain = frame::serialize_with(self.features, &value, extensions);
+        frame::pack_serialized(ObjectKey::Manifest, Kind::Manifest, &plain)
     }
 
     /// Decodes the object, and checks its checksum and its [invariants].
@@ -212,8 +221,10 @@ impl Manifest {
         if frame::is_format_3(bytes) {
             return format3::manifest(bytes);
         }
-        let (mut manifest, leaving, _): Stored =
-            frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
+        let (plain, _) = frame::open(ObjectKey::Manifest, Kind::Manifest, bytes)?;
+        let ((mut manifest, leaving, _), extensions): (Stored, _) =
+            frame::deserialize_extended(ObjectKey::Manifest, &plain)?;
+        manifest.log_ends = extensions.get(LOG_ENDS_TAG)?;
         manifest.places.leaving = leaving;
         Ok(manifest)
     }
@@ -230,6 +241,11 @@ impl Manifest {
             ObjectKey::Tide(_, tide) => tide <= self.header.tide,
             _ => false,
         }
+    }
+
+    /// How much of `log` the snapshot has, if it has retired that log.
+    pub fn gathered_of(&self, log: LogId) -> Option<Gathered> {
+        self.header.vector.is_retired(log).then(|| self.log_ends.of(log))
     }
 
     /// Whether `other` has the same epoch, tide and files. Nothing else is compared, since a

@@ -199,13 +199,17 @@ impl PlaceHealer {
             Err(Error::Corrupt { .. }) => bucket.head(key).await?,
             Err(error) => return Err(error),
         };
+        let is_entry = size.is_some_and(|size| !may_be_seal(size));
+        // A segment may be the last copy of its writes, so it stays until it is swept (rule S4).
+        if is_entry && matches!(key, ObjectKey::Segment(_)) {
+            return Ok(());
+        }
         // The listings may be old, and the owner may have deleted its seals since.
         let others = self.quorum.places().iter().filter(|it| it.index() != self.place.index());
         let others = others.filter(|it| !it.is_silent(Kind::read_of(key)));
         let held = join_all(others.map(|it| it.bucket().get(key))).await;
         let seals = Vec::from_iter(held.into_iter().filter_map(|it| decode(&it.ok()??).ok()));
         // One seal may never have ended a log, so it does not replace an entry.
-        let is_entry = size.is_some_and(|size| !may_be_seal(size));
         if seals.len() > usize::from(is_entry) {
             self.publish(manifest).await?;
             match size {

@@ -1,4 +1,4 @@
-//! Which objects may be deleted (rules S1, S2 and H4 in `docs/protocol.md`). No I/O, and no clock.
+//! Which objects may be deleted (rules S1, S2, S4 and H4 in `docs/protocol.md`). No I/O, and no clock.
 //!
 //! A delete can take effect at any time after it is sent, even after its sender has been replaced.
 //! So an object is garbage only if nothing that can still happen would make it needed again.
@@ -11,11 +11,13 @@ use tidemark_bucket::{FileName, Listed, Nonce, ObjectKey, generation_marks};
 
 use super::pins::PinnedFiles;
 
-/// The decision about an object. All but `Needed` are safe to delete at once.
+/// The decision about an object. All but the first two are safe to delete at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     /// The object must stay.
     Needed,
+    /// The object lies behind the end of a retired log. Only its contents show whether it may go.
+    Stranded,
     /// Nobody will read the object.
     Garbage,
     /// The snapshot has the object's contents, but keeping it saves work for a reader that is
@@ -65,7 +67,10 @@ impl<'a> SweepRules<'a> {
             {
                 Verdict::Needed
             }
-            ObjectKey::Segment(_) => Verdict::Garbage,
+            ObjectKey::Segment(position) => match self.manifest.gathered_of(position.log) {
+                Some(gathered) if !gathered.includes(position.seq) => Verdict::Stranded,
+                _ => Verdict::Garbage,
+            },
             ObjectKey::Twin(original) => {
                 match self.verdict(Listed { key: original.key(), ..object }) {
                     Verdict::Superseded => Verdict::Garbage,
@@ -142,7 +147,7 @@ mod tests {
         FileName { epoch, id: Nonce(id) }
     }
 
-    /// Epoch 5, up to tide 100. Log 1 is retired, log 2 is covered up to 10, and log 3 is to come.
+    /// Epoch 5, up to tide 100. Log 1 has ended at 7, log 2 is covered up to 10, and log 3 is to come.
     fn verdict(key: ObjectKey, size: u64) -> Verdict {
         let mut manifest = Manifest::new(Nonce(0), Nonce(0), Settings::default());
         (manifest.epoch, manifest.generation) = (5, 7);
@@ -154,6 +159,8 @@ mod tests {
             owners: [(2, Owner::new(90, Nonce(22), JoinRequest::default()))].into(),
             ..TideHeader::first(Nonce(0))
         });
+        let before = VersionVector { next_log: 3, logs: [(1, 7), (2, 10)].into() };
+        manifest.log_ends.record(&before, &manifest.header.vector);
         SweepRules::new(&manifest, [name(5, HELD)].into()).verdict(Listed { key, size })
     }
 
@@ -164,6 +171,7 @@ mod tests {
         assert_eq!([slot(2, 11, DATA), slot(2, 11, SEAL)], [Needed, Needed]);
         assert_eq!([slot(3, 1, DATA), slot(3, 1, SEAL)], [Needed, Needed]);
         assert_eq!([slot(1, 7, DATA), slot(1, 7, SEAL)], [Garbage, Needed]);
+        assert_eq!([slot(1, 8, DATA), slot(1, 8, SEAL)], [Stranded, Needed]);
         assert_eq!(slot(1, 7, 0), Needed, "a truncated seal still fences its owner off");
     }
 

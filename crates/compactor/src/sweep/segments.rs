@@ -18,7 +18,7 @@ use super::rules::{SweepRules, Verdict};
 use super::{BACKOFF, DELETE_CONCURRENCY, SweepTask, listing_interval};
 
 /// S3's limit on keys in one bulk delete, and in one page of a listing.
-const MAX_BATCH: usize = 1000;
+pub(super) const MAX_BATCH: usize = 1000;
 /// Covered segments are deleted with one more concurrent batch for each this many live logs. These
 /// logs fill a batch in about four seconds, so the sweeper keeps up even if a delete takes that
 /// long.
@@ -66,11 +66,16 @@ impl SweepTask {
             // seal between being listed and being judged.
             let mut manifest = swept.borrow().clone();
             let (rules, mut seals) = (SweepRules::new(&manifest, BTreeSet::new()), 0);
+            let mut stranded = Vec::new();
             let garbage = |page: Vec<Listed>| {
+                stranded.extend(keys_with(Verdict::Stranded, &page, &rules));
                 seals += page.iter().filter(|object| may_be_seal(object.size)).count();
-                garbage_among(&page, &rules)
+                keys_with(Verdict::Garbage, &page, &rules)
             };
             let complete = self.sweep_folder(Prefix::Logs, garbage).await;
+            if complete {
+                self.sweep_stranded(Prefix::Logs, &manifest, stranded).await;
+            }
             let (settings, pages_of_seals) = (manifest.settings, seals / MAX_BATCH);
             let usual = listing_interval(settings).max(3 * settings.snapshot_every);
             let due = match complete {
@@ -95,16 +100,15 @@ impl SweepTask {
         for log in logs {
             let mut listing = self.bucket.listing(Prefix::Log(log));
             while let Some(page) = listing.next_page().await? {
-                self.delete(garbage_among(&page, &rules)).await?;
+                self.delete(keys_with(Verdict::Garbage, &page, &rules)).await?;
             }
         }
         Ok(())
     }
 }
 
-fn garbage_among(page: &[Listed], rules: &SweepRules) -> Vec<ObjectKey> {
-    let garbage = page.iter().filter(|&&it| rules.verdict(it) == Verdict::Garbage);
-    garbage.map(|object| object.key).collect()
+fn keys_with(verdict: Verdict, page: &[Listed], rules: &SweepRules) -> Vec<ObjectKey> {
+    page.iter().filter(|&&it| rules.verdict(it) == verdict).map(|object| object.key).collect()
 }
 
 fn newly_retired(old: &VersionVector, new: &VersionVector) -> Vec<LogId> {

@@ -1,11 +1,17 @@
 //! `tidemark repair`
 
-use anyhow::{Result, ensure};
-use tidemark_admin::Store;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_admin::{Store, stranded};
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
 use tidemark_bucket::Env;
+use tidemark_crdt::LogId;
 use tidemark_places::Objection;
+use tidemark_replica::{Config, Hold, Replica, RequestOptions};
+
+use tokio::time::timeout;
 
 use crate::flags::BucketFlag;
 use crate::output::say;
@@ -13,6 +19,7 @@ use crate::{bar, process};
 
 /// The most findings to print that need no action. A lost history can leave thousands.
 const MAX_MINOR_FINDINGS: usize = 20;
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -25,6 +32,12 @@ pub struct Args {
     // cannot be restored from elsewhere. See journal/repair.md.
     #[arg(long, env = "TIDEMARK_ACCEPT_LOSS")]
     accept_loss: bool,
+
+    /// Send the writes again that this log has ended without, and repair nothing else
+    // This brings back writes that the sweeper has kept. Off because they count as new writes, and
+    // one without a key may have been sent again. See journal/last-copies.md.
+    #[arg(long, value_name = "LOG")]
+    restore_log: Option<LogId>,
 }
 
 impl Args {
@@ -40,6 +53,11 @@ impl Args {
                 accept_manifest_from_before_upgrade(places.home()).await?;
             }
             let store = Store::from(&places);
+            if let Some(log) = self.restore_log {
+                return restore_log(&store, &self.bucket.to_string(), log).await;
+            }
+            // This run may end a log, and what the plan has not shown waits for the next.
+            let kept_writes = stranded::find(&store).await.unwrap_or_default();
             let findings =
                 bar::with_progress(async |bar| repair(store.clone(), self.accept_loss, bar).await);
             let findings = findings.await?;
@@ -58,7 +76,16 @@ impl Args {
                     say!("It may have what the others lack. If it can come back, wait for it.");
                 }
             }
-            if !self.accept_loss && findings.iter().any(Finding::is_repairable) {
+            for kept in &kept_writes {
+                if self.accept_loss {
+                    bar::with_progress(async |bar| kept.give_up(&store, &*bar).await).await?;
+                } else {
+                    let log = kept.log();
+                    say!("{kept}  Plan: give them up. To restore them, use --restore-log {log}.\n");
+                }
+            }
+            let has_plan = findings.iter().any(Finding::is_repairable) || !kept_writes.is_empty();
+            if !self.accept_loss && has_plan {
                 say!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());
             }
@@ -70,7 +97,7 @@ impl Args {
                 !findings.iter().any(|it| matches!(it.remedy, Remedy::Unknown(_))),
                 "some writes may be lost; check their rows, and then run `tidemark verify`"
             );
-            if findings.iter().any(|finding| finding.applied) {
+            if findings.iter().any(|finding| finding.applied) || !kept_writes.is_empty() {
                 say!("The database is repaired.");
             } else {
                 Objection::refuse(&objections)?;
@@ -79,4 +106,25 @@ impl Args {
             Ok(())
         })
     }
+}
+
+/// Sends the kept writes of `log` through a replica of this command's own.
+async fn restore_log(store: &Store, url: &str, log: LogId) -> Result<()> {
+    let kept = stranded::find(store).await?.into_iter().find(|it| it.log() == log);
+    let kept = kept.with_context(|| format!("no writes of log {log} are kept"))?;
+    say!("{kept}");
+    let data = tempfile::tempdir()?;
+    let config = Config { name: "repair".into(), hold: Hold::Hot, ..Config::default() };
+    let replica = Replica::open(url, data.path(), config).await?;
+    let options = RequestOptions { timeout: RESTORE_TIMEOUT, ..RequestOptions::default() };
+    timeout(RESTORE_TIMEOUT, replica.ready()).await.context("the database takes no writes")?;
+    let send = async |key, batch| {
+        let answer = replica.write_keyed(&key, batch, false, &options).await;
+        answer.result.map(drop).map_err(|why| why.to_string())
+    };
+    let restored = kept.restore(store, send).await;
+    replica.shutdown().await;
+    restored?;
+    say!("The writes are restored.");
+    Ok(())
 }

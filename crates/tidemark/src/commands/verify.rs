@@ -61,11 +61,19 @@ impl Args {
                      its tides and segments, were not checked."
                 );
             }
+            report.kept_writes.iter().for_each(|kept| say!("{kept}"));
             let is_exposed = !report.uncopied.is_empty() || !report.in_one_place.is_empty();
             let mut problems = report.problems;
             problems.sort_by_key(|problem| !problem.needed);
             problems.iter().for_each(|problem| say!("{problem}"));
+            if let Some(kept) = report.kept_writes.iter().find(|it| it.were_saved()) {
+                bail!("saved writes of log {} are missing; `tidemark repair` restores them", kept.log());
+            }
             let damaged = match &problems[..] {
+                [] if !report.kept_writes.is_empty() => {
+                    say!("Nothing is damaged. `tidemark repair` restores those writes, or gives them up.");
+                    return Ok(());
+                }
                 [] if report.is_moving => {
                     say!("Nothing is found to be lost. Run this again when the move has ended.");
                     return Ok(());

@@ -179,6 +179,16 @@ impl Oracle {
         self.newest_tide().vector.is_retired(position.log) && !is_owed
     }
 
+    /// Whether the segment at `position` may stay until `repair`, as the last copy of a write. It must lie
+    /// behind its log's end, and the slot at that end must have counted, or be among those that some bucket
+    /// `has`. A log that was only killed or fenced has neither.
+    pub fn may_leave_segment(&self, position: Position, has: impl Fn(Position) -> bool) -> bool {
+        let Some(log) = self.logs.get(&position.log) else { return false };
+        let Some(end) = log.retired_at.map(|seq| Position { seq, ..position }) else { return false };
+        let has_carrier = !self.is_quorum() && has(end.next());
+        position >= end && (log.next_slot() > end.seq || has(end) || has_carrier)
+    }
+
     /// Records that `sender` has stored `bytes`, and that the bucket now holds `objects`.
     pub fn stored(
         &mut self,

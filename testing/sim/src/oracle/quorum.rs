@@ -105,7 +105,10 @@ impl Oracle {
         match key {
             // A decision may take an entry that only a twin has. It makes no place a holder.
             ObjectKey::Twin(Original::Segment(at)) => {
-                let is_copy = self.copies.holders.contains_key(&key.original());
+                // A segment from before the home became a quorum has no holders.
+                let first = self.logs.get(&at.log).and_then(|log| log.first.get(&at.seq));
+                let is_copy =
+                    self.copies.holders.contains_key(&key.original()) || first == Some(bytes);
                 self.copies.note_bytes(key.original(), bytes)?;
                 if is_copy { Ok(()) } else { self.note_segment(at, bytes, sender) }
             }

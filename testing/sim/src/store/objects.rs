@@ -155,6 +155,10 @@ impl Objects {
         self.0.get(&key).map(|object| object.bytes.len() as u64)
     }
 
+    pub fn has_entry(&self, key: ObjectKey) -> bool {
+        self.contains(key) && !self.is_seal(key)
+    }
+
     pub fn is_seal(&self, key: ObjectKey) -> bool {
         self.0.get(&key).is_some_and(|object| Seal::decode(original(key), &object.bytes).is_ok())
     }

@@ -260,7 +260,11 @@ impl World {
             ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::LossReport(_) => true,
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => oracle.keeps(key),
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
-            ObjectKey::Segment(position) => is_seal && oracle.may_leave_seal(position),
+            ObjectKey::Segment(position) if is_seal => oracle.may_leave_seal(position),
+            ObjectKey::Segment(position) => {
+                let objects = self.context.home().objects.lock();
+                oracle.may_leave_segment(position, |at| objects.has_entry(ObjectKey::Segment(at)))
+            }
             ObjectKey::GenerationMark(mark) => {
                 tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().generation)
             }

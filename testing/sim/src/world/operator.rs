@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_admin::configure::{Configured, set_remember};
 use tidemark_admin::repair::{Finding, repair};
+use tidemark_admin::stranded::{self, KeptWrites};
 use tidemark_admin::verify::{Problem, verify};
 use tidemark_bucket::{Bucket, ObjectKey};
 use tidemark_places::Places;
@@ -32,6 +33,24 @@ impl World {
         let problems = self.run_command(command).await.map(|report| report.problems);
         tracing::info!("verify finds {problems:?}");
         problems
+    }
+
+    /// Runs the real `verify`, and returns the writes that it names as kept.
+    pub async fn kept_writes(&self) -> tidemark_admin::Result<Vec<KeptWrites>> {
+        let command = |places| async move { verify(&places, Arc::new(())).await };
+        self.run_command(command).await.map(|report| report.kept_writes)
+    }
+
+    /// Gives those writes up, as `repair --accept-loss` does.
+    pub async fn give_up_kept_writes(&self) -> tidemark_admin::Result<()> {
+        let command = |places| async move {
+            let store = (&places).into();
+            for kept in stranded::find(&store).await? {
+                kept.give_up(&store, &()).await?;
+            }
+            Ok(())
+        };
+        self.run_command(command).await
     }
 
     /// Checks that `verify` finds nothing wrong with any object that is still needed.

@@ -25,7 +25,7 @@ impl World {
         let are_clean = || {
             suspects.iter_mut().try_for_each(|(region, keys)| {
                 let (manifest, objects) =
-                    (self.manifest(), self.bucket(*region).network.objects.lock());
+                    (self.manifest(), self.bucket(*region).network.objects.lock().clone());
                 let is_missing = |key, size| objects.size_of(key) != Some(size);
                 if let Some(file) = manifest.files().find(|it| is_missing(it.key(), it.size())) {
                     return Err(format!("{region:?} lacks {}", file.key()));
@@ -52,7 +52,18 @@ impl World {
             }
             ObjectKey::File(_) => self.context.oracle.lock().keeps(key),
             // The owner does not wait for a silent place when it deletes its seals.
-            ObjectKey::Segment(at) => is_seal && self.newest_tide().vector.is_retired(at.log),
+            ObjectKey::Segment(at) if is_seal => self.newest_tide().vector.is_retired(at.log),
+            ObjectKey::Segment(at) => {
+                // Nobody can tell what a destroyed place has had.
+                let may_have = |region, key: ObjectKey| {
+                    let (bucket, keys) = (self.bucket(region), key.with_twin());
+                    let objects = bucket.network.objects.lock();
+                    keys.iter().any(|&it| objects.has_entry(it)) || bucket.is_destroyed()
+                };
+                let has = |at| Region::ALL.into_iter().any(|it| may_have(it, ObjectKey::Segment(at)));
+                self.context.oracle.lock().may_leave_segment(at, has)
+            }
+            ObjectKey::LossReport(_) => true,
             _ => false,
         }
     }

@@ -25,6 +25,7 @@ mod holes;
 mod indexes;
 mod keyed;
 mod large_tides;
+mod last_copies;
 mod late_recovery;
 mod links;
 mod log_ends;

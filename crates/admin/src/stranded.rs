@@ -1,0 +1,144 @@
+//! The writes that the sweeper keeps because no tide has them, although they may have been saved (rule
+//! S4 in `docs/protocol.md`). `verify` names them, and `repair` restores them or gives them up.
+
+use std::fmt;
+
+use tidemark_bucket::format::{Gathered, LogEnds, Tide, TideHeader, may_be_seal};
+use tidemark_bucket::{Nonce, ObjectKey, Prefix};
+use tidemark_crdt::{Batch, LogId, Position, Seq, WriteKey};
+use tidemark_log::{Stranded, WasSaved, may_be_saved};
+
+use crate::walk::{Visitor, Walk};
+use crate::{Error, Progress, Result, Store};
+
+/// The stranded segments of one log that may hold saved writes.
+#[derive(Clone, Debug)]
+pub struct KeptWrites(Stranded);
+
+/// Finds the kept writes of every log.
+pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
+    let (logs, copies) = futures::try_join!(store.list(Prefix::Logs), store.list(Prefix::Copies))?;
+    let mut later_ends = LogEnds::default();
+    let walk = Walk::to_end(store, &mut later_ends).await?;
+    let mut ends = walk.manifest.log_ends.clone();
+    ends.append(later_ends);
+    let gathered = |log| walk.decided().vector.is_retired(log).then(|| ends.of(log));
+    // In a quorum's listing, a seal in one place hides a segment in another.
+    let may_be_segment = |size| store.quorum().is_some() || !may_be_seal(size);
+    let listed = logs.into_iter().chain(copies).filter(|it| may_be_segment(it.size));
+    let mut kept = Vec::new();
+    for (log, slots) in Stranded::among(listed.map(|it| it.key), gathered) {
+        let stranded = Stranded::read(store.places(), (log, ends.of(log)), slots).await?;
+        kept.extend((stranded.was_saved() != WasSaved::No).then_some(KeptWrites(stranded)));
+    }
+    Ok(kept)
+}
+
+impl Visitor for LogEnds {
+    fn restart(&mut self) {
+        *self = Self::default();
+    }
+
+    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
+        self.record(&before.vector, &tide.header.vector);
+        Ok(())
+    }
+}
+
+impl KeptWrites {
+    /// The log.
+    pub fn log(&self) -> LogId {
+        self.0.log
+    }
+
+    /// Whether the bucket shows that some of the writes were reported as saved.
+    pub fn were_saved(&self) -> bool {
+        self.0.was_saved() == WasSaved::Yes
+    }
+
+    /// Passes each write to `send`, in order, and then deletes the segments.
+    ///
+    /// A write has its client's idempotency key, or else one that is made from its place in the log. So
+    /// it counts once, even if its client has sent it again, or this is interrupted and repeated.
+    pub async fn restore(
+        &self,
+        store: &Store,
+        mut send: impl AsyncFnMut(WriteKey, Batch) -> Result<(), String>,
+    ) -> Result<()> {
+        let log = self.log();
+        let refused = |why| Error::Refused(format!("log {log} is not wholly restored: {why}"));
+        if self.0.gathered == Gathered::Unknown {
+            return Err(refused("the database may have its writes already".into()));
+        }
+        self.require_all_places()?;
+        for &seq in &self.0.readable {
+            let segment = self.0.segment(store.places(), seq).await?;
+            for (index, write) in segment.writes.iter().enumerate() {
+                if !may_be_saved(write) || write.ops.is_empty() {
+                    continue;
+                }
+                let own_key = write.commit_mode.receipts().find_map(|(row, _)| WriteKey::of_receipt(row));
+                let name = format!("tidemark-repair-{log}-{seq}-{index}");
+                let key = own_key.map_or_else(|| WriteKey::from_bytes(name.as_bytes()), Ok);
+                let request = key.and_then(|key| Ok((key, Batch::new(write.ops.clone())?)));
+                let (key, batch) = request.map_err(|why| refused(why.to_string()))?;
+                send(key, batch).await.map_err(refused)?;
+            }
+        }
+        self.delete(store).await
+    }
+
+    /// Names the writes in a report in the bucket, and then deletes their segments.
+    pub async fn give_up(&self, store: &Store, progress: &dyn Progress) -> Result<()> {
+        self.require_all_places()?;
+        let text = format!("{self}  They are given up.\n");
+        progress.announce(&text);
+        store.put(ObjectKey::LossReport(Nonce(store.env().random())), text.into()).await?;
+        self.delete(store).await
+    }
+
+    /// A silent place may have more of the log, which could no longer be told from garbage.
+    fn require_all_places(&self) -> Result<()> {
+        let why = || format!("the writes of log {} stay until every place answers", self.log());
+        self.0.is_complete.then_some(()).ok_or_else(|| Error::Refused(why()))
+    }
+
+    /// The first slot goes last. Without it, the sweeper would take the others for garbage.
+    async fn delete(&self, store: &Store) -> Result<()> {
+        let key = |&seq: &Seq| ObjectKey::Segment(Position { log: self.log(), seq });
+        for key in self.0.filled.iter().rev().map(key) {
+            for bucket in store.places().deciding_places() {
+                // Another place may have a seal in this slot, which must stay (rule L5).
+                for key in [key.twin().filter(|_| store.quorum().is_some()), Some(key)].into_iter().flatten() {
+                    if bucket.head(key).await?.is_some_and(|size| !may_be_seal(size)) {
+                        bucket.delete(&[key]).await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whole lines.
+impl fmt::Display for KeptWrites {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Stranded { log, writes, rows, readable, gathered, .. } = &self.0;
+        let (first, last) = (self.0.first(), readable.last().copied().unwrap_or(0));
+        if *gathered == Gathered::Unknown {
+            writeln!(f, "Log {log} ended long ago, and the database may lack {writes} of its writes.")?;
+        } else {
+            let saved = if self.were_saved() { "Some were" } else { "They may have been" };
+            writeln!(
+                f,
+                "Log {log} ended without slots {first} to {last}, so the database lacks {writes} of \
+                 its writes. {saved} reported as saved."
+            )?;
+            if let gone @ 1.. = (first..last).filter(|seq| !readable.contains(seq)).count() {
+                writeln!(f, "  Any further writes in {gone} of those slots cannot be read.")?;
+            }
+        }
+        writeln!(f, "  The writes are kept in the bucket, and change these rows:")?;
+        rows.iter().try_for_each(|row| writeln!(f, "    {row:?}"))
+    }
+}
