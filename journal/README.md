@@ -25,6 +25,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [one-detector](one-detector.md) | A failure detector without I/O, and one count of false takeovers. |
 | [strong-reads](strong-reads.md) | The drain, a read barrier over all logs. **Partly superseded** by [positive-facts](positive-facts.md). |
 | [sweeping](sweeping.md) | Garbage collection that is safe when a DELETE takes effect late. |
+| [last-copies](last-copies.md) | Keeping the segments and files that may be all that is left of a saved write. |
 | [keyed-writes](keyed-writes.md) | Writes that take effect once: receipts, proposals and homes. **Partly superseded** by [no-clock](no-clock.md). |
 | [conditional-writes](conditional-writes.md) | Linearizable conditions on top of proposals, and how slow one row is. |
 | [bulk-writes](bulk-writes.md) | Tying the writes of `revert`, `load` and `delete --prefix` to their reads. |

@@ -7,14 +7,14 @@ use tidemark_bucket::format::{Manifest, TideHeader};
 use tidemark_bucket::{Error as BucketError, ObjectKey};
 use tidemark_log::TideReader;
 use tidemark_places::Places;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
-use crate::Result;
 use crate::status::{NEXT_TIDE_TIMEOUT, is_gathering};
 use crate::walk::Walk;
+use crate::{Error, Result};
 
-/// A reader of a quorum gets this long for each step, before the command gives up.
-const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+/// A reader of a quorum gets this long for each tide that it is behind, and then to confirm the last.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The newest tide of a database, as of the last look.
 pub(crate) struct NewestTide<'a> {
@@ -30,27 +30,29 @@ enum Source {
 
 impl<'a> NewestTide<'a> {
     pub async fn find(places: &'a Places) -> Result<Self> {
+        let (newest, is_confirmed) = Self::find_some(places).await?;
+        is_confirmed.then_some(newest).ok_or_else(unconfirmed)
+    }
+
+    /// The newest tide that can be read, and whether enough places say that there is no later one.
+    pub async fn find_some(places: &'a Places) -> Result<(Self, bool)> {
         if places.quorum().is_none() {
             let walk = Walk::to_end(&places.into(), &mut ()).await?;
-            return Ok(Self { places, source: Source::Home(walk) });
+            return Ok((Self { places, source: Source::Home(walk) }, true));
         }
         let manifest = places.home().manifest().await?.value;
-        let reader = TideReader::new(places.clone(), manifest.header.clone()).keeping_fresh();
-        let mut newest = Self { places, source: Source::Quorum(manifest, reader.into()) };
-        newest.look_again().await.map(|()| newest)
+        let mut reader = TideReader::new(places.clone(), manifest.header.clone()).keeping_fresh();
+        let is_confirmed = confirm(&mut reader).await;
+        Ok((Self { places, source: Source::Quorum(manifest, reader.into()) }, is_confirmed))
     }
 
     pub async fn look_again(&mut self) -> Result<()> {
-        let reader = match &mut self.source {
-            Source::Home(walk) => return walk.resume(&self.places.into(), &mut ()).await,
-            Source::Quorum(_, reader) => reader,
-        };
-        let began = Instant::now();
-        while reader.confirmed_at() < Some(began) {
-            let stuck = |_| BucketError::Unreachable("no two places show the next tide".into());
-            timeout(STEP_TIMEOUT, reader.next()).await.map_err(stuck)?;
+        match &mut self.source {
+            Source::Home(walk) => walk.resume(&self.places.into(), &mut ()).await,
+            Source::Quorum(_, reader) => {
+                confirm(reader).await.then_some(()).ok_or_else(unconfirmed)
+            }
         }
-        Ok(())
     }
 
     pub fn header(&self) -> Arc<TideHeader> {
@@ -75,13 +77,37 @@ impl<'a> NewestTide<'a> {
 
     /// Whether another tide of the same term soon comes.
     pub async fn sees_another(mut self) -> Result<bool> {
-        if let Source::Home(walk) = &self.source {
-            return is_gathering(&self.places.into(), walk).await;
-        }
         let (last, deadline) = (self.header().id(), Instant::now() + NEXT_TIDE_TIMEOUT);
-        while self.header().id() == last && Instant::now() < deadline {
-            self.look_again().await?;
+        let reader = match &mut self.source {
+            Source::Home(walk) => return is_gathering(&self.places.into(), walk).await,
+            Source::Quorum(_, reader) => reader,
+        };
+        while reader.progress().borrow().header.id() == last && Instant::now() < deadline {
+            confirm(reader).await;
         }
         Ok(self.header().id() != last && self.header().term == last.term)
     }
+}
+
+/// Reads on until enough places say that `reader` has the newest tide. Returns whether they did in time.
+async fn confirm(reader: &mut TideReader) -> bool {
+    let (began, progress) = (Instant::now(), reader.progress());
+    let mut deadline = began + STEP_TIMEOUT;
+    while reader.confirmed_at() < Some(began) {
+        let before = progress.borrow().header.tide;
+        if timeout_at(deadline, reader.next()).await.is_err() {
+            return false;
+        }
+        // Only a backlog earns more time. Probes and new tides can go on for ever.
+        let at = progress.borrow();
+        if at.header.tide > before && at.current_at < Some(began) {
+            deadline = Instant::now() + STEP_TIMEOUT;
+        }
+    }
+    true
+}
+
+fn unconfirmed() -> Error {
+    let why = "too few places answer to tell which tide is the newest; see `tidemark status`";
+    BucketError::Unreachable(why.into()).into()
 }

@@ -77,7 +77,8 @@ impl KeptWrites {
                 if !may_be_saved(write) || write.ops.is_empty() {
                     continue;
                 }
-                let own_key = write.commit_mode.receipts().find_map(|(row, _)| WriteKey::of_receipt(row));
+                let own_key =
+                    write.commit_mode.receipts().find_map(|(row, _)| WriteKey::of_receipt(row));
                 let name = format!("tidemark-repair-{log}-{seq}-{index}");
                 let key = own_key.map_or_else(|| WriteKey::from_bytes(name.as_bytes()), Ok);
                 let request = key.and_then(|key| Ok((key, Batch::new(write.ops.clone())?)));
@@ -109,7 +110,10 @@ impl KeptWrites {
         for key in self.0.filled.iter().rev().map(key) {
             for bucket in store.places().deciding_places() {
                 // Another place may have a seal in this slot, which must stay (rule L5).
-                for key in [key.twin().filter(|_| store.quorum().is_some()), Some(key)].into_iter().flatten() {
+                for key in [key.twin().filter(|_| store.quorum().is_some()), Some(key)]
+                    .into_iter()
+                    .flatten()
+                {
                     if bucket.head(key).await?.is_some_and(|size| !may_be_seal(size)) {
                         bucket.delete(&[key]).await?;
                     }
@@ -126,7 +130,10 @@ impl fmt::Display for KeptWrites {
         let Stranded { log, writes, rows, readable, gathered, .. } = &self.0;
         let (first, last) = (self.0.first(), readable.last().copied().unwrap_or(0));
         if *gathered == Gathered::Unknown {
-            writeln!(f, "Log {log} ended long ago, and the database may lack {writes} of its writes.")?;
+            writeln!(
+                f,
+                "Log {log} ended long ago, and the database may lack {writes} of its writes."
+            )?;
         } else {
             let saved = if self.were_saved() { "Some were" } else { "They may have been" };
             writeln!(

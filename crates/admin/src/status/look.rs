@@ -35,10 +35,10 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
         list(Prefix::Joins),
         list(Prefix::Copies)
     )?;
-    let newest = NewestTide::find(places).await?;
+    let (newest, is_tide_confirmed) = NewestTide::find_some(places).await?;
     let (manifest, head) = (&newest.manifest(), &newest.header());
     let corrupt = newest.damaged_slot().map(|key| bucket.name_of(key));
-    let gatherer = gatherer(newest).await?;
+    let gatherer = gatherer(newest, is_tide_confirmed).await?;
     let history = HistoryStatus::read(places, manifest).await?;
     // A move may have begun meanwhile.
     let known = bucket.known_manifest().map_or_else(|| manifest.clone(), |(known, _)| known);
@@ -60,6 +60,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     Ok(Status {
         database: manifest.database.to_string(),
         tide: head.tide,
+        is_tide_confirmed,
         tidemark: head.tidemark,
         corrupt,
         gatherer,
@@ -81,7 +82,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     })
 }
 
-async fn gatherer(newest: NewestTide<'_>) -> Result<Option<GathererStatus>> {
+async fn gatherer(newest: NewestTide<'_>, may_watch: bool) -> Result<Option<GathererStatus>> {
     let head = newest.header();
     // A new or restored database begins at a tide which nobody gathered.
     if head.lineage.is_empty() && head.gatherer.name.is_empty() {
@@ -91,7 +92,7 @@ async fn gatherer(newest: NewestTide<'_>) -> Result<Option<GathererStatus>> {
         name: head.gatherer.name.to_string(),
         role: head.gatherer.role,
         term: head.term.to_string(),
-        alive: newest.sees_another().await?,
+        alive: may_watch && newest.sees_another().await?,
     }))
 }
 

@@ -24,6 +24,8 @@ pub struct Status {
     pub database: String,
     /// The newest tide.
     pub tide: TideNo,
+    /// False if too few places of a quorum answer to rule out a later tide.
+    pub is_tide_confirmed: bool,
     /// Every write still to come has seen the tides up to this one.
     pub tidemark: TideNo,
     /// The slot after the newest tide, if it is damaged.

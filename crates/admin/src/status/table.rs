@@ -22,6 +22,12 @@ impl fmt::Display for Status {
         )?;
         self.roles(f)?;
         writeln!(f, "Tide       {}", self.tide)?;
+        if !self.is_tide_confirmed {
+            writeln!(
+                f,
+                "           or later: TOO FEW PLACES ANSWER to tell, or to see the gatherer"
+            )?;
+        }
         if let Some(slot) = &self.corrupt {
             writeln!(f, "           {slot} is CORRUPT; run `tidemark repair`")?;
         }

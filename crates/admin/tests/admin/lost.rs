@@ -41,6 +41,20 @@ async fn a_lost_segment_costs_only_its_own_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_empty_segment_does_not_lift_the_tidemark_past_a_write_that_has_waited() {
+    let mut db = TestDb::in_use().await;
+    let owner = db.header.owners.get_mut(&1).unwrap();
+    let oldest_seen = owner.oldest_seen;
+    owner.floor = oldest_seen + 1;
+    db.tide().await;
+    let lost = db.push(1, vec![incr("gone", 1)]).await;
+    db.push_behind(1, db.header.tide - oldest_seen, vec![incr("waited", 1)]).await;
+    db.lose(&[lost]).await;
+    assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
+    assert_eq!(Segment::decode(lost, db.bytes(lost).await).unwrap().oldest_seen, oldest_seen);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_segment_is_left_to_an_owner_that_writes_it_again() {
     let mut db = TestDb::in_use().await;
     let lost = db.push(1, vec![incr("a", 1)]).await;

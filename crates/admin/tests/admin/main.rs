@@ -28,6 +28,7 @@ mod restored;
 mod returning;
 mod status;
 mod store;
+mod stranded;
 mod test_db;
 mod three_stores;
 mod ungathered;

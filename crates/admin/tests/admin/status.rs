@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use object_store::ObjectStore;
 use serde_json::json;
 use tidemark_admin::status::status;
 
+use crate::quorum_rig::Rig;
 use crate::test_db::{TestDb, incr};
 
 #[tokio::test(start_paused = true)]
@@ -44,4 +47,16 @@ async fn a_new_tide_shows_a_live_gatherer_and_a_seal_does_not() {
         let (status, _) = tokio::join!(status(&bucket), fill_next_slot);
         assert_eq!(status.unwrap().gatherer.unwrap().alive, !sealed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_is_shown_with_one_place_emptied_and_another_down() {
+    let rig = Rig::new().await;
+    let paths = rig.stores[1].list(None).map(|it| it.map(|it| it.location)).boxed();
+    rig.stores[1].delete_stream(paths).count().await;
+    rig.cut_off(Some(2));
+    let shown = tokio::time::timeout(Duration::from_secs(60), status(rig.connect())).await;
+    let shown = shown.expect("it hangs").unwrap();
+    assert!(!shown.is_tide_confirmed && shown.spare_places == Some(0));
+    assert!(shown.to_string().contains("TOO FEW PLACES ANSWER"));
 }

@@ -83,9 +83,8 @@ impl SweepTask {
 
     async fn is_anywhere(&self, file: File) -> bool {
         let (key, size) = (file.key(), file.size());
-        let has_it = move |bucket: Result<Bucket>| async move {
-            Ok(bucket?.head(key).await? == Some(size))
-        };
+        let has_it =
+            move |bucket: Result<Bucket>| async move { Ok(bucket?.head(key).await? == Some(size)) };
         let Some(quorum) = self.places.quorum() else {
             let mirrors = self.places.mirrors();
             let answers = join_all(mirrors.iter().map(|it| has_it(it.bucket().cloned()))).await;

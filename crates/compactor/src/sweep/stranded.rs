@@ -34,7 +34,8 @@ impl RetiredLogs {
     /// Whether none of so many `places` has a segment of `log` any more.
     pub fn is_swept(&self, log: LogId, places: usize) -> bool {
         let listings = self.0.lock();
-        let is_clean = |it: &Listing| it.header.vector.is_retired(log) && !it.left.contains_key(&log);
+        let is_clean =
+            |it: &Listing| it.header.vector.is_retired(log) && !it.left.contains_key(&log);
         listings.len() == 2 * places && listings.values().all(is_clean)
     }
 

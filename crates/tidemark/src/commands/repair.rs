@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidemark_admin::{Store, stranded};
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
+use tidemark_admin::{Store, stranded};
 use tidemark_bucket::Env;
 use tidemark_crdt::LogId;
 use tidemark_places::Objection;
@@ -56,8 +56,6 @@ impl Args {
             if let Some(log) = self.restore_log {
                 return restore_log(&store, &self.bucket.to_string(), log).await;
             }
-            // This run may end a log, and what the plan has not shown waits for the next.
-            let kept_writes = stranded::find(&store).await.unwrap_or_default();
             let findings =
                 bar::with_progress(async |bar| repair(store.clone(), self.accept_loss, bar).await);
             let findings = findings.await?;
@@ -76,8 +74,12 @@ impl Args {
                     say!("It may have what the others lack. If it can come back, wait for it.");
                 }
             }
+            // Other damage comes first, since its repair can change where a log ends.
+            let is_whole = !findings.iter().any(Finding::is_open);
+            let kept_writes = if is_whole { stranded::find(&store).await? } else { Vec::new() };
+            let was_shown = !findings.iter().any(|finding| finding.applied);
             for kept in &kept_writes {
-                if self.accept_loss {
+                if self.accept_loss && was_shown {
                     bar::with_progress(async |bar| kept.give_up(&store, &*bar).await).await?;
                 } else {
                     let log = kept.log();
@@ -92,7 +94,11 @@ impl Args {
             if findings.iter().any(|it| it.is_open() && it.remedy.loses_anything()) {
                 say!("Some of the plan was not carried out. To accept it, run the repair again.");
             }
-            ensure!(!findings.iter().any(Finding::is_open), "the database is still damaged");
+            ensure!(is_whole, "the database is still damaged");
+            ensure!(
+                was_shown || kept_writes.is_empty(),
+                "to accept that plan, run the repair again"
+            );
             ensure!(
                 !findings.iter().any(|it| matches!(it.remedy, Remedy::Unknown(_))),
                 "some writes may be lost; check their rows, and then run `tidemark verify`"

@@ -67,11 +67,16 @@ impl Args {
             problems.sort_by_key(|problem| !problem.needed);
             problems.iter().for_each(|problem| say!("{problem}"));
             if let Some(kept) = report.kept_writes.iter().find(|it| it.were_saved()) {
-                bail!("saved writes of log {} are missing; `tidemark repair` restores them", kept.log());
+                bail!(
+                    "saved writes of log {} are missing; `tidemark repair` restores them",
+                    kept.log()
+                );
             }
             let damaged = match &problems[..] {
                 [] if !report.kept_writes.is_empty() => {
-                    say!("Nothing is damaged. `tidemark repair` restores those writes, or gives them up.");
+                    say!(
+                        "Nothing is damaged. `tidemark repair` restores those writes, or gives them up."
+                    );
                     return Ok(());
                 }
                 [] if report.is_moving => {

@@ -184,7 +184,9 @@ impl Oracle {
     /// `has`. A log that was only killed or fenced has neither.
     pub fn may_leave_segment(&self, position: Position, has: impl Fn(Position) -> bool) -> bool {
         let Some(log) = self.logs.get(&position.log) else { return false };
-        let Some(end) = log.retired_at.map(|seq| Position { seq, ..position }) else { return false };
+        let Some(end) = log.retired_at.map(|seq| Position { seq, ..position }) else {
+            return false;
+        };
         let has_carrier = !self.is_quorum() && has(end.next());
         position >= end && (log.next_slot() > end.seq || has(end) || has_carrier)
     }

@@ -43,7 +43,7 @@ impl World {
 
     /// Gives those writes up, as `repair --accept-loss` does.
     pub async fn give_up_kept_writes(&self) -> tidemark_admin::Result<()> {
-        let command = |places| async move {
+        let command = |places: Places| async move {
             let store = (&places).into();
             for kept in stranded::find(&store).await? {
                 kept.give_up(&store, &()).await?;

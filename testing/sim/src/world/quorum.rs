@@ -60,7 +60,8 @@ impl World {
                     let objects = bucket.network.objects.lock();
                     keys.iter().any(|&it| objects.has_entry(it)) || bucket.is_destroyed()
                 };
-                let has = |at| Region::ALL.into_iter().any(|it| may_have(it, ObjectKey::Segment(at)));
+                let has =
+                    |at| Region::ALL.into_iter().any(|it| may_have(it, ObjectKey::Segment(at)));
                 self.context.oracle.lock().may_leave_segment(at, has)
             }
             ObjectKey::LossReport(_) => true,

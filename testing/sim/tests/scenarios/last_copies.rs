@@ -38,14 +38,14 @@ fn segments_that_return_after_their_log_has_ended_are_kept_until_they_are_given_
             sleep(secs(1)).await;
             world.compactors.iter().for_each(Node::pause);
             sleep(millis(200)).await;
+            let mut saved = Vec::new();
             for name in names {
-                world.client().write(owner, set(name, "booked")).await.unwrap();
+                saved
+                    .push(world.client().write(owner, set(name, "booked")).await.unwrap().position);
             }
             owner.kill();
             sleep(millis(200)).await;
-            let is_ungathered = |key: &ObjectKey| {
-                matches!(key, ObjectKey::Segment(at) if !world.newest_tide().vector.includes(*at))
-            };
+            let is_ungathered = |key: &ObjectKey| *key >= ObjectKey::Segment(saved[0]);
             let hidden = Vec::from_iter(segments_of(world, log).into_iter().filter(is_ungathered));
             let backup = world.back_up();
             hidden.iter().for_each(|&key| world.lose(key));
@@ -108,8 +108,11 @@ fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
             let places = if quorum { &[UsEast, London, Sydney][..] } else { &[UsEast] };
             let backup = world.back_up();
             let lost = Vec::from_iter(world.manifest().files().flat_map(|file| file.name.keys()));
-            for &place in places {
-                lost.iter().for_each(|&key| world.bucket(place).lose(key));
+            for &key in &lost {
+                match quorum {
+                    true => places.iter().for_each(|&it| world.bucket(it).lose(key)),
+                    false => world.lose(key),
+                }
             }
             sleep(secs(40)).await;
             assert!(places.iter().all(|&it| world.bucket(it).objects().contains(&replaced)));

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
     Effect, Failure, Level, Node, PartialFault, Partition, Plan, Promise, Region, ReplicaPlan,
-    RequestKind, Violation, Workload, World, simulate,
+    Request, RequestKind, Violation, Workload, World, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +53,32 @@ fn throttling_that_has_ended_does_not_double_the_wait_behind_half_a_seal() {
 #[test]
 fn a_larger_far_fleet_recovers_in_time_from_half_a_seal_after_throttling() {
     recovers_from_half_a_seal(9);
+}
+
+/// From the random run `restore` 430456953.
+#[test]
+fn the_logs_of_a_crash_loop_do_not_delay_a_takeover_after_throttling() {
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        world.compactors.iter().for_each(Node::pause);
+        for _ in 0..30 {
+            let replica = &world.replicas[0];
+            replica.restart();
+            let is_join = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Join(_), .. });
+            replica.pause_at(true, is_join).await;
+        }
+        world.replicas[0].restart();
+        world.compactors.iter().for_each(Node::restart);
+        sleep(secs(10)).await;
+        let clients = Workload::default().start(world);
+        world.compactors.iter().for_each(|it| it.impair(throttling(RequestKind::Get, "", 0.3)));
+        sleep(secs(8)).await;
+        world.compactors.iter().for_each(Node::kill);
+        world.client().write(&world.replicas[1], Vec::new()).await.ok();
+        drop(clients);
+        world.catches_up_within(secs(10)).await
+    };
+    check_each(0..12, |seed| simulate(seed, far_replicas(2), Level::INFO, scenario));
 }
 
 /// Still open. The replica catches up, waits out the silence, takes over and drains, and each step
