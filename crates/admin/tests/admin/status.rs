@@ -52,9 +52,12 @@ async fn a_new_tide_shows_a_live_gatherer_and_a_seal_does_not() {
 #[tokio::test(start_paused = true)]
 async fn a_quorum_is_shown_with_one_place_emptied_and_another_down() {
     let rig = Rig::new().await;
+    let _compactor = rig.compactor().await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
     let paths = rig.stores[1].list(None).map(|it| it.map(|it| it.location)).boxed();
     rig.stores[1].delete_stream(paths).count().await;
     rig.cut_off(Some(2));
+    tokio::time::sleep(Duration::from_secs(3)).await;
     let shown = tokio::time::timeout(Duration::from_secs(60), status(rig.connect())).await;
     let shown = shown.expect("it hangs").unwrap();
     assert!(!shown.is_tide_confirmed && shown.spare_places == Some(0));

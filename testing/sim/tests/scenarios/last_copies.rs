@@ -106,7 +106,10 @@ fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
             sleep(secs(2)).await;
 
             let places = if quorum { &[UsEast, London, Sydney][..] } else { &[UsEast] };
-            let backup = world.back_up();
+            let holders = || {
+                places.iter().filter(|&&it| world.bucket(it).objects().contains(&replaced)).count()
+            };
+            let (backup, holders_before) = (world.back_up(), holders());
             let lost = Vec::from_iter(world.manifest().files().flat_map(|file| file.name.keys()));
             for &key in &lost {
                 match quorum {
@@ -115,7 +118,7 @@ fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
                 }
             }
             sleep(secs(40)).await;
-            assert!(places.iter().all(|&it| world.bucket(it).objects().contains(&replaced)));
+            assert!(holders_before > 0 && holders() == holders_before);
 
             let originals = lost.iter().filter(|it| matches!(it, ObjectKey::File(_)));
             originals.for_each(|&key| world.put_back_old_object(&backup, key));

@@ -6,8 +6,8 @@ use futures::future::try_join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    Effect, Failure, Level, Node, PartialFault, Partition, Plan, Promise, Region, ReplicaPlan,
-    Request, RequestKind, Violation, Workload, World, simulate,
+    Effect, Failure, FaultRates, Level, Node, PartialFault, Partition, Plan, Promise, Region,
+    ReplicaPlan, Request, RequestKind, Violation, Workload, World, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -71,14 +71,15 @@ fn the_logs_of_a_crash_loop_do_not_delay_a_takeover_after_throttling() {
         world.compactors.iter().for_each(Node::restart);
         sleep(secs(10)).await;
         let clients = Workload::default().start(world);
-        world.compactors.iter().for_each(|it| it.impair(throttling(RequestKind::Get, "", 0.3)));
+        world.set_fault_rates(FaultRates { unavailable: 0.3, ..FaultRates::default() });
         sleep(secs(8)).await;
         world.compactors.iter().for_each(Node::kill);
-        world.client().write(&world.replicas[1], Vec::new()).await.ok();
+        world.set_fault_rates(FaultRates::default());
         drop(clients);
+        sleep(millis(200)).await;
         world.catches_up_within(secs(10)).await
     };
-    check_each(0..12, |seed| simulate(seed, far_replicas(2), Level::INFO, scenario));
+    check_each(0..20, |seed| simulate(seed, far_replicas(1), Level::INFO, scenario));
 }
 
 /// Still open. The replica catches up, waits out the silence, takes over and drains, and each step
