@@ -123,6 +123,7 @@ impl<'a> SweepRules<'a> {
             | ObjectKey::OrphanMark(..)
             | ObjectKey::IndexFile(_)
             | ObjectKey::WholeSnapshot
+            | ObjectKey::Predecessor
             | ObjectKey::Scratch(_) => Verdict::Needed,
         }
     }
