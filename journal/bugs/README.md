@@ -457,6 +457,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [start_misses_a_silent_promoted_mirror](start_misses_a_silent_promoted_mirror.md) | A server started on the old home while the promoted mirror was silent or denied access |
 | [start_misses_a_promoted_mirror_without_a_manifest](start_misses_a_promoted_mirror_without_a_manifest.md) | A start missed a promoted mirror that had lost its manifest |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
+| [status_hangs_in_a_quorum](status_hangs_in_a_quorum.md) | `status` hung in a quorum |
 | [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |

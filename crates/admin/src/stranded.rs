@@ -5,7 +5,7 @@ use std::fmt;
 
 use tidemark_bucket::format::{Gathered, LogEnds, Tide, TideHeader, may_be_seal};
 use tidemark_bucket::{Nonce, ObjectKey, Prefix};
-use tidemark_crdt::{Batch, LogId, Position, Seq, WriteKey};
+use tidemark_crdt::{Batch, Dot, Invalid, LogId, Position, Seq, Write, WriteKey};
 use tidemark_log::{Stranded, WasSaved, may_be_saved};
 
 use crate::walk::{Visitor, Walk};
@@ -14,6 +14,32 @@ use crate::{Error, Progress, Result, Store};
 /// The stranded segments of one log that may hold saved writes.
 #[derive(Clone, Debug)]
 pub struct KeptWrites(Stranded);
+
+/// One of those writes, to be sent again.
+#[derive(Clone, Debug)]
+pub struct KeptWrite {
+    /// Its client's idempotency key, if it had one. That client may have sent the write again.
+    pub client_key: Option<WriteKey>,
+    /// A key that is made from its place in the log, for a restore that is interrupted and repeated.
+    pub own_key: WriteKey,
+    /// Its operations.
+    pub batch: Batch,
+}
+
+impl KeptWrite {
+    fn new(
+        Dot { position: Position { log, seq }, index }: Dot,
+        write: &Write,
+    ) -> Result<Self, Invalid> {
+        Ok(Self {
+            client_key: write.commit_mode.receipts().find_map(|(row, _)| WriteKey::of_receipt(row)),
+            own_key: WriteKey::from_bytes(
+                format!("tidemark-repair-{log}-{seq}-{index}").as_bytes(),
+            )?,
+            batch: Batch::new(write.ops.clone())?,
+        })
+    }
+}
 
 /// Finds the kept writes of every log.
 pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
@@ -57,13 +83,10 @@ impl KeptWrites {
     }
 
     /// Passes each write to `send`, in order, and then deletes the segments.
-    ///
-    /// A write has its client's idempotency key, or else one that is made from its place in the log. So
-    /// it counts once, even if its client has sent it again, or this is interrupted and repeated.
     pub async fn restore(
         &self,
         store: &Store,
-        mut send: impl AsyncFnMut(WriteKey, Batch) -> Result<(), String>,
+        mut send: impl AsyncFnMut(KeptWrite) -> Result<(), String>,
     ) -> Result<()> {
         let log = self.log();
         let refused = |why| Error::Refused(format!("log {log} is not wholly restored: {why}"));
@@ -74,16 +97,11 @@ impl KeptWrites {
         for &seq in &self.0.readable {
             let segment = self.0.segment(store.places(), seq).await?;
             for (index, write) in segment.writes.iter().enumerate() {
-                if !may_be_saved(write) || write.ops.is_empty() {
-                    continue;
+                if may_be_saved(write) {
+                    let kept =
+                        KeptWrite::new(Dot { position: Position { log, seq }, index }, write);
+                    send(kept.map_err(|why| refused(why.to_string()))?).await.map_err(refused)?;
                 }
-                let own_key =
-                    write.commit_mode.receipts().find_map(|(row, _)| WriteKey::of_receipt(row));
-                let name = format!("tidemark-repair-{log}-{seq}-{index}");
-                let key = own_key.map_or_else(|| WriteKey::from_bytes(name.as_bytes()), Ok);
-                let request = key.and_then(|key| Ok((key, Batch::new(write.ops.clone())?)));
-                let (key, batch) = request.map_err(|why| refused(why.to_string()))?;
-                send(key, batch).await.map_err(refused)?;
             }
         }
         self.delete(store).await

@@ -35,7 +35,9 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
         list(Prefix::Joins),
         list(Prefix::Copies)
     )?;
-    let (newest, is_tide_confirmed) = NewestTide::find_some(places).await?;
+    let mut newest = NewestTide::begin(places).await?;
+    let is_tide_confirmed = newest.confirm().await.is_ok();
+    bucket.check_not_halted()?;
     let (manifest, head) = (&newest.manifest(), &newest.header());
     let corrupt = newest.damaged_slot().map(|key| bucket.name_of(key));
     let gatherer = gatherer(newest, is_tide_confirmed).await?;

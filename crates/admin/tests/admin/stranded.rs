@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_admin::Store;
-use tidemark_admin::stranded::KeptWrites;
+use tidemark_admin::stranded::{KeptWrite, KeptWrites};
 use tidemark_admin::verify::verify;
 use tidemark_bucket::{ObjectKey, Prefix};
 use tidemark_crdt::Position;
@@ -42,8 +42,8 @@ async fn a_restore_that_is_repeated_sends_the_same_keys_and_only_then_deletes_th
     let db = with_segments_in(&[2, 4], false).await;
     let (store, mut sent) = (Store::from(&db.bucket), Vec::new());
     for is_saved in [false, true] {
-        let send = async |key, batch: tidemark_crdt::Batch| {
-            sent.push((key, batch.into_ops()));
+        let send = async |write: KeptWrite| {
+            sent.push((write.own_key, write.batch.into_ops()));
             (is_saved || sent.len() < 2).then_some(()).ok_or("a timeout".to_owned())
         };
         assert_eq!(kept(&db).await[0].restore(&store, send).await.is_ok(), is_saved);

@@ -205,6 +205,7 @@ pub fn header(tide: u64) -> TideHeader {
 fn manifest(bottom: File, upper: File) -> Manifest {
     let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
     Manifest {
+        log_ends: Default::default(),
         history: Default::default(),
         retention: Retention {
             tides: vec![Retained { what: 30, remaining_ms: 250_000 }],

@@ -18,6 +18,7 @@ mod places;
 mod promote;
 mod repair;
 mod replica;
+mod restore_log;
 mod shell;
 mod status;
 #[cfg(feature = "dev")]

@@ -1,25 +1,20 @@
 //! `tidemark repair`
 
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
 use tidemark_admin::{Store, stranded};
 use tidemark_bucket::Env;
 use tidemark_crdt::LogId;
 use tidemark_places::Objection;
-use tidemark_replica::{Config, Hold, Replica, RequestOptions};
 
-use tokio::time::timeout;
-
+use super::restore_log::restore_log;
 use crate::flags::BucketFlag;
 use crate::output::say;
 use crate::{bar, process};
 
 /// The most findings to print that need no action. A lost history can leave thousands.
 const MAX_MINOR_FINDINGS: usize = 20;
-const RESTORE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -38,6 +33,12 @@ pub struct Args {
     // one without a key may have been sent again. See journal/last-copies.md.
     #[arg(long, value_name = "LOG")]
     restore_log: Option<LogId>,
+
+    /// Restore a write even if the database can no longer tell whether its key has counted
+    // Off because such a write counts twice if its client has sent it again. Turn it on after
+    // reading its rows. See journal/last-copies.md.
+    #[arg(long, requires = "restore_log")]
+    forget_keys: bool,
 }
 
 impl Args {
@@ -54,7 +55,8 @@ impl Args {
             }
             let store = Store::from(&places);
             if let Some(log) = self.restore_log {
-                return restore_log(&store, &self.bucket.to_string(), log).await;
+                let url = self.bucket.to_string();
+                return restore_log(&store, &url, log, self.forget_keys).await;
             }
             let findings =
                 bar::with_progress(async |bar| repair(store.clone(), self.accept_loss, bar).await);
@@ -112,25 +114,4 @@ impl Args {
             Ok(())
         })
     }
-}
-
-/// Sends the kept writes of `log` through a replica of this command's own.
-async fn restore_log(store: &Store, url: &str, log: LogId) -> Result<()> {
-    let kept = stranded::find(store).await?.into_iter().find(|it| it.log() == log);
-    let kept = kept.with_context(|| format!("no writes of log {log} are kept"))?;
-    say!("{kept}");
-    let data = tempfile::tempdir()?;
-    let config = Config { name: "repair".into(), hold: Hold::Hot, ..Config::default() };
-    let replica = Replica::open(url, data.path(), config).await?;
-    let options = RequestOptions { timeout: RESTORE_TIMEOUT, ..RequestOptions::default() };
-    timeout(RESTORE_TIMEOUT, replica.ready()).await.context("the database takes no writes")?;
-    let send = async |key, batch| {
-        let answer = replica.write_keyed(&key, batch, false, &options).await;
-        answer.result.map(drop).map_err(|why| why.to_string())
-    };
-    let restored = kept.restore(store, send).await;
-    replica.shutdown().await;
-    restored?;
-    say!("The writes are restored.");
-    Ok(())
 }
