@@ -167,13 +167,7 @@ impl Standing {
     fn lacks_reads(self, at: &Progress) -> bool {
         let was_throttled = at.send_timing.pressure & SendTiming::THROTTLED != 0;
         // A replica that keeps crashing at its start leaves many logs without a segment.
-        let standbys = at
-            .header
-            .vector
-            .logs
-            .values()
-            .filter(|&&segments| segments > 0 || std::env::var("NOFIX").is_ok())
-            .count();
+        let standbys = at.header.vector.logs.values().filter(|&&segments| segments > 0).count();
         self.are_checks_limited || was_throttled && standbys > FEW_STANDBYS
     }
 

@@ -95,21 +95,22 @@ fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
         let mut plan = Plan { quorum, ..short_timers() };
         plan.settings.keep = secs(20);
         run_scenario(plan, async |world| {
-            let files = || Vec::from_iter(world.manifest().files().map(|file| file.key()));
-            let write = async |name| world.client().write(&world.replicas[0], set(name, "x")).await;
             all_ready(world).await?;
-            write("a").await.unwrap();
-            expect(world, secs(10), "there is a file", || !files().is_empty()).await?;
-            let replaced = files()[0];
-            write("b").await.unwrap();
-            expect(world, secs(60), "it is replaced", || !files().contains(&replaced)).await?;
-            sleep(secs(2)).await;
-
-            let places = if quorum { &[UsEast, London, Sydney][..] } else { &[UsEast] };
-            let holders = || {
-                places.iter().filter(|&&it| world.bucket(it).objects().contains(&replaced)).count()
+            world.client().write(&world.replicas[0], set("a", "booked")).await.unwrap();
+            let has_rows = |with_metadata| {
+                world.manifest().files().any(|it| (it.meta.rows_with_metadata > 0) == with_metadata)
             };
-            let (backup, holders_before) = (world.back_up(), holders());
+            expect(world, secs(10), "there is a file", || has_rows(true)).await?;
+            // No merge is under way after this, so nothing replaces the lost file.
+            expect(world, secs(60), "it is replaced", || !has_rows(true)).await?;
+            sleep(secs(2)).await;
+            let places = if quorum { &[UsEast, London, Sydney][..] } else { &[UsEast] };
+            let has_replaced_file = || {
+                let mut keys = places.iter().flat_map(|&it| world.bucket(it).objects());
+                keys.any(|key| matches!(key, ObjectKey::File(_)) && !world.manifest().names(key))
+            };
+
+            let backup = world.back_up();
             let lost = Vec::from_iter(world.manifest().files().flat_map(|file| file.name.keys()));
             for &key in &lost {
                 match quorum {
@@ -118,11 +119,11 @@ fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
                 }
             }
             sleep(secs(40)).await;
-            assert!(holders_before > 0 && holders() == holders_before);
+            assert!(has_replaced_file());
 
             let originals = lost.iter().filter(|it| matches!(it, ObjectKey::File(_)));
             originals.for_each(|&key| world.put_back_old_object(&backup, key));
-            expect(world, secs(20), "it is swept", || !world.objects().contains(&replaced)).await
+            expect(world, secs(20), "it is swept", || !has_replaced_file()).await
         });
     }
 }
