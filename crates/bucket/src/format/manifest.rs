@@ -16,8 +16,11 @@ use crate::{FileName, Nonce, ObjectKey, Result};
 /// The manifest, its [`PlaceList::leaving`], and the term of [`Manifest::encode_marked`].
 type Stored = (Manifest, Option<Box<PlaceList>>, Option<Nonce>);
 
-/// The extension that holds [`Manifest::log_ends`].
-const LOG_ENDS_TAG: u16 = 20;
+/// The extensions with the [nonce](PlaceList::nonce) of the list of places, and of the one that it leaves.
+const LIST_NONCE: u16 = 10;
+const LEAVING_NONCE: u16 = 11;
+/// The extension with [`Manifest::log_ends`].
+const LOG_ENDS: u16 = 20;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,12 +170,12 @@ impl Manifest {
         }
     }
 
-    /// Begins a move to the quorum of these `places`.
-    pub fn begin_move(&mut self, places: Vec<PlaceInfo>) {
-        assert!(!self.places.is_moving(), "the last move has not ended");
-        let (version, leaving) = (self.places.version + 1, Some(self.places.clone().into()));
-        self.places = PlaceList { version, quorum: places, leaving, ..PlaceList::default() };
-        self.features = self.features.union(Features::QUORUM);
+    /// Begins a move to `list`, if that is [moving](PlaceList::moving_to) from this manifest's list.
+    pub fn begin_move(&mut self, list: &PlaceList) {
+        if list.leaving.as_deref() == Some(&self.places) {
+            self.places = list.clone();
+            self.features = self.features.union(Features::QUORUM);
+        }
     }
 
     /// Whether no compactor holds the current epoch, so that a standby need not wait.
@@ -202,7 +205,12 @@ impl Manifest {
 
     fn encode_with(&self, mark: Option<Nonce>) -> Bytes {
         let value = (self, &self.places.leaving, mark);
-        let extensions = [frame::extension(LOG_ENDS_TAG, &self.log_ends)];
+        let leaving_nonce = self.places.leaving.as_ref().map(|it| it.nonce).unwrap_or_default();
+        let extensions = [
+            frame::extension(LIST_NONCE, &self.places.nonce),
+            frame::extension(LEAVING_NONCE, &leaving_nonce),
+            frame::extension(LOG_ENDS, &self.log_ends),
+        ];
         let plain = frame::serialize_with(self.features, &value, extensions);
         frame::pack_serialized(ObjectKey::Manifest, Kind::Manifest, &plain)
     }
@@ -222,9 +230,13 @@ impl Manifest {
             return format3::manifest(bytes);
         }
         let (plain, _) = frame::open(ObjectKey::Manifest, Kind::Manifest, bytes)?;
-        let ((mut manifest, leaving, _), extensions): (Stored, _) =
+        let ((mut manifest, mut leaving, _), extensions): (Stored, _) =
             frame::deserialize_extended(ObjectKey::Manifest, &plain)?;
-        manifest.log_ends = extensions.get(LOG_ENDS_TAG)?;
+        manifest.log_ends = extensions.get(LOG_ENDS)?;
+        manifest.places.nonce = extensions.get(LIST_NONCE)?;
+        if let Some(leaving) = &mut leaving {
+            leaving.nonce = extensions.get(LEAVING_NONCE)?;
+        }
         manifest.places.leaving = leaving;
         Ok(manifest)
     }
