@@ -72,6 +72,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
 | [csv_first_row_is_taken_for_a_header](csv_first_row_is_taken_for_a_header.md) | A CSV file's first row was taken for a header |
 | [csv_plain_numbers_become_text](csv_plain_numbers_become_text.md) | Plain numbers in a CSV file became text |
+| [crash_loop_delays_a_takeover](crash_loop_delays_a_takeover.md) | The logs of a crash loop delayed a takeover |
 | [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
 | [csv_values_of_several_lines_are_refused](csv_values_of_several_lines_are_refused.md) | Valid CSV values of several lines were refused |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
@@ -102,6 +103,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [emptied_place_counts_before_any_compactor_ran](emptied_place_counts_before_any_compactor_ran.md) | An emptied place counted until a compactor had run |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
+| [empty_segment_lifts_the_tidemark](empty_segment_lifts_the_tidemark.md) | An empty segment of `repair` lifted the tidemark past a later write |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
 | [escaped_members_pass_the_limits_of_answers](escaped_members_pass_the_limits_of_answers.md) | Escaped members took answers past their limit |
 | [every_read_of_an_outage_visits_every_region](every_read_of_an_outage_visits_every_region.md) | While the bucket was down, every read waited for each of a client's replicas |
@@ -462,6 +464,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [start_misses_a_silent_promoted_mirror](start_misses_a_silent_promoted_mirror.md) | A server started on the old home while the promoted mirror was silent or denied access |
 | [start_misses_a_promoted_mirror_without_a_manifest](start_misses_a_promoted_mirror_without_a_manifest.md) | A start missed a promoted mirror that had lost its manifest |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
+| [status_hangs_in_a_quorum](status_hangs_in_a_quorum.md) | `status` hung in a quorum |
 | [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
@@ -486,6 +489,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [suspicions](suspicions.md) | What was seen once, or only suspected |
 | [swap_hides_a_rollback](swap_hides_a_rollback.md) | A swap of the manifest hides a rollback that comes just before it |
 | [sweeper_deletes_forked_tides](sweeper_deletes_forked_tides.md) | The sweeper deleted the evidence that the history had forked |
+| [sweeper_deletes_the_last_copy](sweeper_deletes_the_last_copy.md) | The sweeper deleted the last copy of a saved write |
 | [swept_files_starve_reads](swept_files_starve_reads.md) | A slow scan began again for as long as writes went on |
 | [takeover_has_needless_round_trips](takeover_has_needless_round_trips.md) | Two needless round trips could delay a write during a takeover |
 | [takeover_hides_the_shortcut](takeover_hides_the_shortcut.md) | After a takeover, a replica that was behind never moved to the snapshot |

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{KeyWindow, Span, TideNo};
+use tidemark_crdt::{KeyWindow, LogId, Span, TideNo};
 
 use super::frame::{self, Kind};
 use super::{Features, History, MirrorManifest, PlaceInfo, PlaceList, Retention, Term, Terms};
-use super::{TideHeader, format3, invariants};
+use super::{Gathered, LogEnds, TideHeader, format3, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
@@ -19,6 +19,8 @@ type Stored = (Manifest, Option<Box<PlaceList>>, Option<Nonce>);
 /// The extensions with the [nonce](PlaceList::nonce) of the list of places, and of the one that it leaves.
 const LIST_NONCE: u16 = 10;
 const LEAVING_NONCE: u16 = 11;
+/// The extension with [`Manifest::log_ends`].
+const LOG_ENDS: u16 = 20;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,9 @@ pub struct Manifest {
     pub places: PlaceList,
     /// The terms of a quorum.
     pub terms: Terms,
+    /// Where the logs ended that `header` has retired.
+    #[serde(skip)]
+    pub log_ends: LogEnds,
 }
 
 /// The times on which a full compaction depends. They affect its cost, and never its correctness.
@@ -150,6 +155,7 @@ impl Manifest {
             ages: Ages::default(),
             places: PlaceList::default(),
             terms: Terms::default(),
+            log_ends: LogEnds::default(),
         }
     }
 
@@ -203,6 +209,7 @@ impl Manifest {
         let extensions = [
             frame::extension(LIST_NONCE, &self.places.nonce),
             frame::extension(LEAVING_NONCE, &leaving_nonce),
+            frame::extension(LOG_ENDS, &self.log_ends),
         ];
         let plain = frame::serialize_with(self.features, &value, extensions);
         frame::pack_serialized(ObjectKey::Manifest, Kind::Manifest, &plain)
@@ -225,6 +232,7 @@ impl Manifest {
         let (plain, _) = frame::open(ObjectKey::Manifest, Kind::Manifest, bytes)?;
         let ((mut manifest, mut leaving, _), extensions): (Stored, _) =
             frame::deserialize_extended(ObjectKey::Manifest, &plain)?;
+        manifest.log_ends = extensions.get(LOG_ENDS)?;
         manifest.places.nonce = extensions.get(LIST_NONCE)?;
         if let Some(leaving) = &mut leaving {
             leaving.nonce = extensions.get(LEAVING_NONCE)?;
@@ -245,6 +253,11 @@ impl Manifest {
             ObjectKey::Tide(_, tide) => tide <= self.header.tide,
             _ => false,
         }
+    }
+
+    /// How much of `log` the snapshot has, if it has retired that log.
+    pub fn gathered_of(&self, log: LogId) -> Option<Gathered> {
+        self.header.vector.is_retired(log).then(|| self.log_ends.of(log))
     }
 
     /// Whether `other` has the same epoch, tide and files. Nothing else is compared, since a
