@@ -121,6 +121,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [files](files.md) | CSV, gzip and DynamoDB's exports, and loading a live database once. |
 | [history](history.md) | Snapshots, restores, and a watch that resumes from the bucket. |
 | [export](export.md) | A consistent backup while compaction goes on. |
+| [cuts](cuts.md) | Storing the gatherer's decisions, so that a lost tide is made again byte for byte. |
 | [repair](repair.md) | What `repair` can restore, and what it refuses to guess. |
 | [upgrade](upgrade.md) | Switching format features on in a rolling upgrade. |
 | [data-folder](data-folder.md) | Marking and locking the folder that `--data` names. |

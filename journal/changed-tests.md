@@ -1456,6 +1456,19 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
 | `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
 | `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |
+
+## Lost tides are made again from their cuts
+
+[`repair` no longer merges or deduces tides](cuts.md), so the tests of that had to change. None has had a second reader yet.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `lost_proposals.rs` and `repaired_twice.rs` of `admin`, and `a_key_that_was_proposed_in_each_of_two_lost_tides…` | `cuts.rs` replaces them. They allowed a named loss, and it demands the same bytes. | Stricter |
+| The tests in `lost.rs`, `repair.rs` and `quorum.rs` that expected a replay or a deduced tide | They expect a rebuilt one. Those about ending the history use tides without cuts. | As strict, or stricter |
+| `a_repair_that_is_interrupted_after_it_has_kept_later_tides…`, half of `the_loss_of_an_emptied_log_is_named…`, `a_batch_does_not_end_at_a_deduced_tide` and `a_session_that_saw_a_lost_tide…` | They are gone with the code that they tested. | Nothing makes such tides now. |
+| The four scripts about versions among merged tides | They demand the exact rows where they demanded or allowed a refusal. | Stricter. No script has tides that format 4 has merged any more. |
+| `restore_goes_on_across_a_repair`, `revert_misses_deletes_after_a_repair`, `promotion_after_a_repair…`, `lost_log_and_its_tides_leave_no_trace`, `…if_reads_are_slow` and `the_writes_of_a_first_history_are_moved…` | They lose the cuts too, or they would no longer reach their cases. | As strict |
+| `a_takeover_is_not_reported_as_contention` and `a_proposal_that_a_new_gatherer_drops…` | Slow reads made the new gatherer drop proposals, which was a bug. They now lose one of the last tides instead. | The same assertions |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
 
 ## Stranded segments

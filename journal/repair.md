@@ -3,6 +3,8 @@
 A repair runs while replicas do, and some of them may have read the object while it was whole. So it
 must keep the rule that a read is a function of its version vector. Where it cannot, it refuses.
 
+What this page says about deducing tides was replaced by [the cuts](cuts.md).
+
 ## A segment that no tide includes
 
 A corrupt segment used to retire its log. One flipped bit in the first of 8 segments then cost all 8,

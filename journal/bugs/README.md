@@ -36,7 +36,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
 | [changelog_lacks_changes_of_values](changelog_lacks_changes_of_values.md) | The changelog lacked three changes to the libraries' values |
 | [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
-| [changes_refuses_a_snapshot_among_replaced_tides](changes_refuses_a_snapshot_among_replaced_tides.md) | `changes --from` refuses a snapshot whose tides `repair` has replaced (open) |
+| [changes_refuses_a_snapshot_among_replaced_tides](changes_refuses_a_snapshot_among_replaced_tides.md) | `changes --from` refuses a snapshot whose tides `repair` has replaced |
 | [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
 | [checked_delete_erases_a_waiting_conditional_write](checked_delete_erases_a_waiting_conditional_write.md) | A checked delete erased a conditional write that was waiting |
@@ -220,7 +220,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |
 | [lost_gatherer_seal_forks_history](lost_gatherer_seal_forks_history.md) | One lost seal and a paused gatherer forked the history |
 | [lost_last_segment_is_silent](lost_last_segment_is_silent.md) | A saved write was in only one object |
-| [lost_last_tide_drops_a_keyed_write](lost_last_tide_drops_a_keyed_write.md) | A keyed write is gone with a dead gatherer's last tide and its copy (open) |
+| [lost_last_tide_drops_a_keyed_write](lost_last_tide_drops_a_keyed_write.md) | A keyed write is gone with a dead gatherer's last tide and its copy |
 | [lost_log_and_its_tides_leave_no_trace](lost_log_and_its_tides_leave_no_trace.md) | A log that was lost with all tides since its admission left no trace |
 | [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |

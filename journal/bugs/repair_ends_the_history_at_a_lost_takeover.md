@@ -17,4 +17,6 @@ An independent test of this fix found the same loss if that seal survived betwee
 **Left.** The history still ends there if the later tides show two histories, or the places changed among the lost tides, or a log both began and ended in them.
 So it does if a replica was stopped during them (`losses/stopped_replica_in_lost_tides_ends_the_history.py`, from the same test). That deletes its seals, so a proposal that nobody has judged may have landed in their place, and would pass for accepted. No fix was tried. Tides could repeat where each log ended.
 
+**Later fix.** [The cuts](../cuts.md) replaced all of this, and closed what was left: `fixed/stopped_replica_in_lost_tides_ends_the_history.py`, and `a_log_may_begin_and_end_among_the_lost_tides…`.
+
 **Found by** a review of the documented limits.

@@ -20,4 +20,6 @@
 - A log's dropped proposals were left out of the list. Its accepted ones are in doubt only if it has not recorded them, which takes over 1,024 such drops, or a resync.
 - An earlier release was gathering.
 
+**Later fix.** [The cuts](../cuts.md) replaced all of this, and closed what was left: `either_winner_of_two_conditional_writes_wins_again`.
+
 **Found by** a review of the documented limits, and independent tests of `repair`.

@@ -14,4 +14,6 @@
 
 [A term's last tides](repair_guesses_for_a_terms_last_tides.md) and [adds](repair_lets_an_add_outlive_its_remove.md) were fixed later.
 
+**Later fix.** [The cuts](../cuts.md) replaced all of this, and closed what was left: `thousands_of_deletes_and_conflicts_keep_their_tides`.
+
 **Found by** an independent test of `repair`.

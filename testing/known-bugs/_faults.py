@@ -5,7 +5,7 @@ import os
 import time
 
 from launcher import clock_variables
-from losing import create, is_in_log, is_in_tides, is_tide_copy, kill_all, rows_at, slot
+from losing import create, is_cuts, is_in_log, is_in_tides, is_tide_copy, kill_all, rows_at, slot
 from proxy import Proxy
 from rig import call, premise, until
 
@@ -46,6 +46,11 @@ def segments(rig):
 def tides_and_copies(rig, first, last=float("inf")):
     keys = [key for key in rig.listing() if is_in_tides(key) or is_tide_copy(key)]
     return [key for key in keys if first <= slot(key) <= last]
+
+
+def cuts(rig):
+    """Without these, a lost tide can be made again only if a later one repeats its cut."""
+    return [key for key in rig.listing() if is_cuts(key)]
 
 
 def restart_fleet(rig):

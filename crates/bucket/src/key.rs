@@ -83,6 +83,11 @@ pub enum ObjectKey {
     /// The copy of a slot in a term's log, which is stored before the slot. It holds a tide or a
     /// seal. Copies sort by number, whatever their term.
     TideCopy(TideNo, Nonce),
+    /// A batch of [cuts](crate::format::Cut), which ends with this tide. It is stored among the copies,
+    /// once its tides are.
+    Cuts(TideNo, Nonce),
+    /// The same cuts, unless the database has a quorum.
+    CutsTwin(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
     /// A recent manifest whose files were all in this place of a quorum. It is stored among the copies.
@@ -184,6 +189,11 @@ impl ObjectKey {
         if let Self::Twin(original) = self { original.key() } else { self }
     }
 
+    /// The last tide of the batch of cuts that this key or its twin names.
+    pub fn last_cut(self) -> Option<TideNo> {
+        if let Self::Cuts(tide, _) | Self::CutsTwin(tide, _) = self { Some(tide) } else { None }
+    }
+
     /// The key of a second copy of the last report that gives up segments of `log`. Unlike the first,
     /// it can be found without LIST.
     pub fn last_loss_of(log: LogId) -> Self {
@@ -211,6 +221,10 @@ impl ObjectKey {
             ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
+                ["cuts", tide, term] => Self::Cuts(tide.parse().ok()?, Nonce::parse(term)?),
+                ["cuts", tide, term, "twin"] => {
+                    Self::CutsTwin(tide.parse().ok()?, Nonce::parse(term)?)
+                }
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["vote", version] => Self::Vote(version.parse().ok()?),
                 ["newest"] => Self::NewestCopy,
@@ -304,6 +318,8 @@ impl fmt::Display for ObjectKey {
                 write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
             }
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
+            Self::Cuts(tide, term) => write!(f, "copies/cuts-{tide:012}-{term}"),
+            Self::CutsTwin(tide, term) => write!(f, "{}-twin", Self::Cuts(tide, term)),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::Vote(version) => write!(f, "copies/vote-{version}"),
             Self::Continuity(version) => write!(f, "copies/unbroken-continuity-{version}"),

@@ -151,6 +151,8 @@ impl StatusTracker {
             Some(ObjectKey::File(_) | ObjectKey::FileTwin(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)
+                | ObjectKey::Cuts(..)
+                | ObjectKey::CutsTwin(..)
                 | ObjectKey::Twin(_)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)

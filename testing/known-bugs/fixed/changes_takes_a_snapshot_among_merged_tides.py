@@ -1,4 +1,4 @@
-"""`changes` is exact, or refuses, around a snapshot among tides that `repair` has merged (H4).
+"""`changes` is exact around a snapshot among tides that `repair` has rebuilt (H4).
 
 CONTROL=1 loses no tide.
 """
@@ -40,6 +40,6 @@ premise(repair(rig).returncode == 0, "the repair succeeds")
 premise(keys("export", "--at=s") == ["w", "x"], "the snapshot is intact")
 earlier, later = keys("changes", "--from=tide:1", "--to=s"), keys("changes", "--from=s")
 verdict(
-    earlier not in (None, ["w", "x"]) or later not in (None, ["y", "z"]),
+    earlier != ["w", "x"] or later != ["y", "z"],
     f"the snapshot has w and x; --to lists {earlier}, --from {later}",
 )

@@ -6,6 +6,7 @@ import time
 
 from _faults import (
     CONTROL,
+    cuts,
     restart_fleet,
     segments,
     settle,
@@ -23,7 +24,7 @@ time.sleep(3)
 first = max(map(slot, premise(until(lambda: tides_and_copies(rig, 0), 30), "a tide"))) + 1
 settle(rig.replica("a").ready(60))
 kill_all(rig)
-lost = tides_and_copies(rig, first)
+lost = tides_and_copies(rig, first) + cuts(rig)
 lose(rig, *segments(rig), *(filter(is_in_tides, lost) if CONTROL else lost))
 
 fleet = restart_fleet(rig)

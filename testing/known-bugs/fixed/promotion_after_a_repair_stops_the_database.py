@@ -17,7 +17,7 @@ replica.kill()
 compactor.kill()
 if not os.environ.get("CONTROL"):
     for key in rig.listing():
-        if "tide" in key:
+        if "tide" in key or "cuts" in key:
             rig.lose(key)
 rig.must("repair", "--bucket", HOME, "--accept-loss")
 compactor.start()

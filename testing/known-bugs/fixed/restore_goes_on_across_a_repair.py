@@ -2,7 +2,7 @@
 
 import json
 
-from _faults import save, settle, start_gatherer, tides_and_copies
+from _faults import cuts, save, settle, start_gatherer, tides_and_copies
 from losing import kill_all, lose, repair
 from rig import Rig, call, premise, until, verdict
 
@@ -34,7 +34,7 @@ rig.cli("restore", at, "--into", INTO, check=True)
 for key in ["manifest", *rig.listing("copies", "test/restored")]:
     call(rig.store_port, "DELETE", f"/test/restored/{key}")
 kill_all(rig)
-lose(rig, *tides_and_copies(rig, kept + 1))
+lose(rig, *tides_and_copies(rig, kept + 1), *cuts(rig))
 premise(repair(rig).returncode == 0, "the repair succeeds")
 rig.compactor("new")
 write_until(rig.replica("b").ready(60), "new", tide + 1)

@@ -9,7 +9,7 @@ CONTROL=1 loses no tide.
 import json
 import time
 
-from _faults import CONTROL, save, settle, start_gatherer, strong_rows, tides_and_copies
+from _faults import CONTROL, cuts, save, settle, start_gatherer, strong_rows, tides_and_copies
 from losing import kill_all, lose, repair
 from rig import Rig, op, premise, until, verdict
 
@@ -31,7 +31,7 @@ while tide() < first_lost + 100:
 rig.execute("snapshot", "create", "--bucket=s3://test/db", "s", check=True)
 kill_all(rig)
 if not CONTROL:
-    lose(rig, *tides_and_copies(rig, first_lost))
+    lose(rig, *tides_and_copies(rig, first_lost), *cuts(rig))
 premise(repair(rig).returncode == 0, "the repair succeeds")
 
 rig.compactor("new")

@@ -1,7 +1,4 @@
-"""Snapshots before, among and after tides that `repair` has merged serve `changes` and `revert`.
-
-Only `--from` one among them is refused.
-"""
+"""Snapshots before, among and after rebuilt tides serve `changes` and `revert`."""
 
 import json
 
@@ -35,7 +32,7 @@ kill_all(rig)
 lose(rig, *tides_and_copies(rig, tides["w"] + 1, tides["y"]))
 premise(repair(rig).returncode == 0, "the repair succeeds")
 listed = [(keys("--from=tide:1", f"--to={it}"), keys(f"--from={it}")) for it in ROWS]
-expected = [(ROWS[:it], None if it == 2 else ROWS[it:]) for it in (1, 2, 3, 4)]
+expected = [(ROWS[:it], ROWS[it:]) for it in (1, 2, 3, 4)]
 
 rig.compactor("new")
 replica = rig.replica("b").ready(60)

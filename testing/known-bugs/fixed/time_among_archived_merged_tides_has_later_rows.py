@@ -1,4 +1,4 @@
-"""A time among lost tides that `repair` has merged is refused, also once those are archived."""
+"""A time among lost tides that `repair` has rebuilt has its own rows, also in the archive."""
 
 import time
 from datetime import UTC, datetime
@@ -28,9 +28,10 @@ premise(until(lambda: tide() > last + 2, 60), "later tides follow")
 kill_all(rig)
 lose(rig, *tides_and_copies(rig, first, last))
 done = repair(rig)
-premise(done.returncode == 0 and f"tides {first} to" in done.stdout, "the repair merges them")
+premise(done.returncode == 0 and "rebuild it" in done.stdout, "the repair rebuilds them")
 
 save(restart_fleet(rig)[1].ready(60), "new")
 premise(until(lambda: "at tide 1," not in rig.cli("status").stdout, 150), "a snapshot")
 done = rig.cli("export", f"--at={among}")
-verdict("among lost tides" not in done.stderr, f"the export gives: {done.stdout or done.stderr!r}")
+is_right = '"before"' in done.stdout and '"later"' not in done.stdout
+verdict(not is_right, f"the export gives: {done.stdout or done.stderr!r}")

@@ -1,4 +1,4 @@
-"""After `repair` has merged lost tides, a version among them is refused, and others are right."""
+"""After `repair` has rebuilt lost tides, every version among them has its own rows."""
 
 import json
 import time
@@ -26,7 +26,7 @@ def version_after(row):
 def rows(at):
     done = rig.cli("export", f"--at={at}")
     if done.returncode:
-        return "refused" if "among lost tides" in done.stderr else done.stderr
+        return done.stderr
     return sorted({json.loads(it)["key"] for it in done.stdout.splitlines()} & set("wxyz"))
 
 
@@ -42,8 +42,8 @@ premise(repair(rig).returncode == 0, "the repair succeeds")
 
 expected = {
     f"tide:{before}": list("w"),
-    f"tide:{among}": "refused",
-    among_time: "refused",
+    f"tide:{among}": list("wx"),
+    among_time: list("wx"),
     f"tide:{last}": list("wxy"),
     f"tide:{after}": list("wxyz"),
     after_time: list("wxyz"),

@@ -55,7 +55,7 @@ impl LaterObjects {
     pub async fn read_after(&mut self, store: &Store, head: TideNo) -> Result<bool> {
         let is_later = |object: &mut Listed| match object.key {
             ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > head,
-            _ => false,
+            key => key.last_cut() > Some(head),
         };
         let wanted: Vec<_> = self.unread.extract_if(.., is_later).collect();
         let has_read = !wanted.is_empty();

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::JoinRequest;
-use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, RowKey, Seq, TideNo};
 
 use crate::LostRange;
@@ -93,21 +93,9 @@ pub enum Remedy {
         rows: BTreeSet<RowKey>,
         /// Whether segments of those tides may be gone, so that other rows may change too.
         lacks_segments: bool,
-    },
-    /// Store the writes of some lost tides as one tide, and the later tides as they are, in a new term.
-    Replay {
-        /// The lost tides.
-        lost: RangeInclusive<TideNo>,
-        /// The last tide that is kept.
-        kept: TideNo,
-        /// The terms in which all those tides were.
-        terms: Vec<Nonce>,
-        /// The rows that may change.
-        rows: BTreeSet<RowKey>,
-        /// The rows of the keyed writes that are left out, although they may have counted.
-        undecided: BTreeSet<RowKey>,
-        /// Whether saved segments that no kept tide includes are gone.
-        lacks_segments: bool,
+        /// Whether intact tides are among them, and only a cut is missing. The remedy then needs
+        /// [`Consent::EndHistory`](super::Consent::EndHistory).
+        lacks_only_cuts: bool,
     },
     /// Delete what is left of a lost history.
     Discard {
@@ -122,7 +110,7 @@ pub enum Remedy {
         /// The logs whose marks are among them, each with its last saved slot if the mark is intact.
         marks: Vec<(LogId, Option<Seq>)>,
     },
-    /// Make the tide again from the segments.
+    /// Make the tide again from its segments and its cut, and so the lost ones that follow it.
     Rebuild,
     /// Write the seal again.
     Reseal,
@@ -174,7 +162,7 @@ impl LostWrites {
 impl Remedy {
     /// Whether to apply the remedy gives up writes, or their order.
     pub fn loses_anything(&self) -> bool {
-        use Remedy::{Discard, Replay, Restamp, RestoreManifest, Retire, Skip, Truncate};
+        use Remedy::{Discard, Restamp, RestoreManifest, Retire, Skip, Truncate};
         matches!(
             self,
             Retire(_)
@@ -184,7 +172,6 @@ impl Remedy {
                 | Skip { .. }
                 | Restamp { .. }
                 | Truncate { .. }
-                | Replay { .. }
                 | Discard { .. }
                 | RestoreManifest { is_newest: false, .. }
         )
@@ -213,6 +200,10 @@ impl Finding {
 
 const SEGMENTS_ARE_GONE: &str = "  Lost: unknown writes, in any number, whose segments are swept or \
                                  lost. Their rows cannot be named. Prefer a backup, if you have one.\n";
+const CUTS_ARE_GONE: &str = "  Intact tides follow, but the lost ones cannot be made again: their cuts \
+                             are lost too, or they are from before the upgrade. Put them back if the \
+                             bucket keeps old versions. To give up the intact ones instead, add \
+                             --end-history.\n";
 const SNAPSHOT_IS_GIVEN_UP: &str =
     "  Lost: any unknown writes that only the snapshot of that history has.\n";
 const NEWER_SNAPSHOT: &str = "any unknown writes that only a newer snapshot has, whose copy of the \
@@ -301,31 +292,20 @@ impl Finding {
                  {action}refill it from the place that answers."
             ),
             Remedy::RestoreInPlace => write!(f, "  Lost: nothing.\n{action}store it there again."),
-            Remedy::Truncate { after, last, proposals, rows, lacks_segments } => write!(
-                f,
-                "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
+            Remedy::Truncate { after, last, proposals, rows, lacks_segments, lacks_only_cuts } => {
+                write!(
+                    f,
+                    "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
                  still exist, but lose their order across logs. Up to {proposals} keyed writes that \
-                 were saved in log 0 are lost; it is safe to send them again.\n{}{}  \
+                 were saved in log 0 are lost; it is safe to send them again.\n{}{}{}  \
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term after tide {after}, and delete the later tides.",
-                after + 1,
-                if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
-                Rows(rows)
-            ),
-            Remedy::Replay { lost, kept, rows, undecided, lacks_segments, .. } => write!(
-                f,
-                "  Lost: the order across logs of the writes in tides {} to {} and after tide {kept}, \
-                 and any keyed writes that were saved in log 0 after tide {kept}; it is safe to send \
-                 those again. A write that was saved in log 0 counts as a log of its own.\n{}{}{}  \
-                 Every replica and compactor must be stopped first, and none may be only paused.\n\
-                 {action}begin a new term with the writes of the lost tides, keep the later tides \
-                 up to {kept} in it, and delete them from the old term.",
-                lost.start(),
-                lost.end(),
-                Undecided(undecided),
-                if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
-                Rows(rows)
-            ),
+                    after + 1,
+                    if *lacks_segments { SEGMENTS_ARE_GONE } else { "" },
+                    Rows(rows),
+                    if *lacks_only_cuts { CUTS_ARE_GONE } else { "" },
+                )
+            }
             Remedy::Discard { objects, writes, rows, has_snapshot, marks } => {
                 if *has_snapshot {
                     f.write_str(SNAPSHOT_IS_GIVEN_UP)?;
@@ -357,7 +337,10 @@ impl Finding {
                 write!(f, "  Lost: nothing. A running process has repaired it.")
             }
             Remedy::Blocked(why) => write!(f, "  Not repaired: {why}. Then run the repair again."),
-            Remedy::Rebuild => write!(f, "  Lost: nothing.\n{action}rebuild it from the segments."),
+            Remedy::Rebuild => write!(
+                f,
+                "  Lost: nothing.\n{action}rebuild it, and the lost tides right after it, from their segments and cuts."
+            ),
             Remedy::Reseal => write!(f, "  Lost: nothing.\n{action}write the seal again."),
             Remedy::Unneeded => write!(f, "  Lost: nothing. The sweeper will remove it."),
             Remedy::Later => write!(f, "  It can be judged only once the tides are repaired."),
@@ -420,22 +403,6 @@ impl fmt::Display for Rows<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.0.is_empty() {
             writeln!(f, "        These rows may differ from what was saved:")?;
-        }
-        self.0.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
-    }
-}
-
-/// The same for the rows of keyed writes that may have counted.
-struct Undecided<'a>(&'a BTreeSet<RowKey>);
-
-impl fmt::Display for Undecided<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if !self.0.is_empty() {
-            writeln!(
-                f,
-                "  Lost: keyed or conditional writes to these rows, or their expiry, of which \
-                 nothing shows whether they were saved; it is safe to send those writes again:"
-            )?;
         }
         self.0.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
     }

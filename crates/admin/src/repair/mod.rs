@@ -4,11 +4,10 @@
 //! |---|---|---|
 //! | The manifest | `manifest`: put its newest copy back | Nothing |
 //! | That copy | `manifest`: store it again | Nothing |
-//! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
+//! | Tides that the snapshot lacks | `tide`: put their copies back, or `rebuild` them from their cuts | Nothing |
 //! | The copy of such a tide, or of a seal | `tide`: store it again | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
-//! | Lost tides before intact ones | `replay` them as one tide, in a new term | Their own causal order |
-//! | Tides that cannot be recovered | `truncate` the chain, and gather the segments again | Some causal order |
+//! | Tides that lack a cut or a segment too | `truncate` the chain, and gather the segments again | Some causal order, and proposals |
 //! | A missing or corrupt segment that the next one carries | `carried`: store it again from there | Nothing |
 //! | Any other such segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
@@ -40,12 +39,9 @@ mod flush;
 mod ledger;
 mod log_rest;
 mod manifest;
-mod order;
 mod owners;
 mod places;
-mod proposals;
 mod rebuild;
-mod replay;
 mod reports;
 mod reseal;
 mod retire;
@@ -60,8 +56,8 @@ mod verdict;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
 
@@ -80,28 +76,46 @@ const MAX_CONCURRENT_LOGS: usize = 16;
 /// A remedy, and whether it was applied.
 type Outcome = (Remedy, bool);
 
-/// Finds all damage and plans a remedy for each. Applies them only if `accept_loss`.
+/// What the operator allows. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Consent {
+    /// Nothing is changed.
+    PlanOnly,
+    /// The plan is carried out, unless it gives up intact tides whose segments are all there.
+    AcceptLoss,
+    /// The plan is carried out in any case.
+    EndHistory,
+}
+
+impl From<bool> for Consent {
+    fn from(accept_loss: bool) -> Self {
+        if accept_loss { Self::AcceptLoss } else { Self::PlanOnly }
+    }
+}
+
+/// Finds all damage and plans a remedy for each. Applies those that have the operator's `consent`.
 pub async fn repair(
     store: impl Into<Store>,
-    accept_loss: bool,
+    consent: impl Into<Consent>,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
-    let store = store.into();
+    let (store, consent) = (store.into(), consent.into());
     store.admit_emptied_place().await?;
     let mut findings = Vec::new();
-    if accept_loss {
+    if consent > Consent::PlanOnly {
         findings = places::give_up_silent_place(&store).await?;
     }
-    findings.extend(repair_objects(store, accept_loss, progress).await?);
+    findings.extend(repair_objects(store, consent, progress).await?);
     Ok(findings)
 }
 
 #[crate::boxed]
 async fn repair_objects(
     store: Store,
-    accept_loss: bool,
+    consent: Consent,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
+    let accept_loss = consent > Consent::PlanOnly;
     let mut findings: Vec<Finding> = Vec::new();
     let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
     let (store, problem) = &check_manifest(store).await?;
@@ -144,7 +158,7 @@ async fn repair_objects(
             shown.get_or_insert_default();
             continue;
         }
-        let round = Round::new(store, &history, &ledger, accept_loss, &findings, &*progress);
+        let round = Round::new(store, &history, &ledger, consent, &findings, &*progress);
         let mut round = Round { shown: shown.as_ref(), ..round }.repair_all(&findings).await?;
         shown.get_or_insert_with(|| shown_by(&round, &history));
         // What lies after a repaired tide can be judged only now.
@@ -220,8 +234,9 @@ async fn plan_behind(
     let mut history = History::check_after(store, Some(Arc::new(restored)), progress).await?;
     history.problems.retain(|problem| problem.needed || problem.damage == Damage::Foreign);
     let ledger = Ledger::default();
-    let mut plan =
-        Round::new(store, &history, &ledger, false, &[], progress).repair_all(&[]).await?;
+    let mut plan = Round::new(store, &history, &ledger, Consent::PlanOnly, &[], progress)
+        .repair_all(&[])
+        .await?;
     plan.iter_mut().for_each(|finding| finding.problem.database = Some(database));
     let shown = shown_by(&plan, &history);
     Ok((plan, shown))
@@ -247,13 +262,14 @@ struct Round<'a> {
     ledger: &'a Ledger,
     /// Whether to apply the remedies.
     act: bool,
+    consent: Consent,
     /// The objects that may be given up, unless this round's own plan is the one that is shown.
     shown: Option<&'a BTreeSet<ObjectKey>>,
     progress: &'a dyn Progress,
     /// The tide after which an earlier round has truncated the chain.
     truncated_at: Option<TideNo>,
-    /// The last tide that an earlier round has replayed, and the terms that it has replayed.
-    replayed: Option<(TideNo, Vec<Nonce>)>,
+    /// What the next round will give up, once this one has rebuilt the tides before it.
+    foreseen: OnceCell<Finding>,
     /// The result of [`Self::flushed`].
     flushed: OnceCell<Walk>,
     /// What [`Self::wait_for_owner`] has found, for all logs at once.

@@ -8,7 +8,7 @@ use tokio::sync::OnceCell;
 
 use super::ledger::Ledger;
 use super::rows::Written;
-use super::{Finding, MAX_CONCURRENT_LOGS, Outcome, Remedy, Round, announce_in};
+use super::{Consent, Finding, MAX_CONCURRENT_LOGS, Outcome, Remedy, Round, announce_in};
 use crate::verify::{Damage, History, Problem};
 use crate::{Progress, Result, Store};
 
@@ -17,17 +17,12 @@ impl<'a> Round<'a> {
         store: &'a Store,
         history: &'a History,
         ledger: &'a Ledger,
-        act: bool,
+        consent: Consent,
         earlier: &[Finding],
         progress: &'a dyn Progress,
     ) -> Self {
         let truncated_at = earlier.iter().find_map(|finding| match finding.remedy {
             Remedy::Truncate { after, .. } => Some(after),
-            Remedy::Replay { ref lost, .. } => Some(lost.start() - 1),
-            _ => None,
-        });
-        let replayed = earlier.iter().find_map(|finding| match &finding.remedy {
-            Remedy::Replay { kept, terms, .. } => Some((*kept, terms.clone())),
             _ => None,
         });
         let (flushed, waited) = (OnceCell::new(), OnceCell::new());
@@ -35,11 +30,12 @@ impl<'a> Round<'a> {
             store,
             history,
             ledger,
-            act,
+            act: consent > Consent::PlanOnly,
+            consent,
             shown: None,
             progress,
             truncated_at,
-            replayed,
+            foreseen: OnceCell::new(),
             flushed,
             waited,
         }
@@ -89,6 +85,10 @@ impl<'a> Round<'a> {
                 logs.push(Box::pin(async move { self.repair_in_order(log, &mut done).await }));
             }
             findings.extend(stream::iter(logs).buffered(MAX_CONCURRENT_LOGS).try_concat().await?);
+        }
+        if let Some(foreseen) = self.foreseen.get() {
+            findings.retain(|it| it.problem.key != foreseen.problem.key);
+            findings.push(foreseen.clone());
         }
         Ok(findings)
     }

@@ -8,7 +8,6 @@ use tidemark_bucket::{Error as BucketError, ObjectKey};
 use tidemark_crdt::{Position, RowKey, VersionVector};
 
 use super::Round;
-use super::rebuild::decode_rows;
 use crate::Result;
 use crate::Store;
 use crate::verify::{Content, History};
@@ -94,7 +93,7 @@ async fn read(store: &Store, key: ObjectKey, is_carried: bool) -> Result<Written
         }),
         ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
             let rows = match Slot::<Tide>::decode(ObjectKey::Tide(term, tide), bytes)? {
-                Slot::Filled(tide) => decode_rows(&tide)?.into_keys().collect(),
+                Slot::Filled(tide) => rows_of(&tide)?,
                 Slot::Sealed(_) => BTreeSet::new(),
             };
             Ok(Written { rows, ..Written::default() })
@@ -112,6 +111,12 @@ async fn read(store: &Store, key: ObjectKey, is_carried: bool) -> Result<Written
         Err(BucketError::Corrupt { .. }) => Ok(Written::default()),
         found => Ok(found?.unwrap_or_default()),
     }
+}
+
+fn rows_of(tide: &Tide) -> Result<BTreeSet<RowKey>, BucketError> {
+    let blocks = tide.rows.as_ref().map(|rows| rows.decode_all()).transpose()?;
+    let keys = blocks.iter().flatten().flat_map(|block| block.keys()).map(RowKey::from_bytes);
+    keys.collect::<Result<_, _>>().map_err(|why| BucketError::corrupt(tide.header.id().key(), why))
 }
 
 impl Written {

@@ -5,7 +5,8 @@ use tidemark_bucket::format::{Entry, Seal, Slot, Tide, TideId, may_be_seal};
 use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey, read_confirmed};
 use tidemark_log::{FreeSlot, restore_slot};
 
-use super::{Outcome, Remedy, Round, rebuild, reseal};
+use super::rebuild::Rebuilt;
+use super::{Finding, Outcome, Remedy, Round, reseal};
 use crate::Result;
 use crate::verify::{Damage, Problem};
 
@@ -41,36 +42,29 @@ impl Round<'_> {
                 && !matches!(restore_slot(store.home(), slot, true).await?, FreeSlot::Lost);
             return Ok((Remedy::RestoreTide, is_restored));
         }
-        if let Some((remedy, bytes)) = self.recover_slot(damaged, held_tide).await? {
+        if !held_tide
+            && let Some(successor) = reseal::successor(self.history, damaged.unwrap_or(&[]))
+        {
+            let bytes = Seal { successor }.encode(key);
             let is_replaced = self.act && store.replace(key, old, bytes.clone()).await?;
             if is_replaced && walk.follows_seals() {
                 store.put(slot.copy_key(), bytes).await?;
             }
-            return Ok((remedy, is_replaced));
+            return Ok((Remedy::Reseal, is_replaced));
         }
-        self.truncate(old).await
+        let Some(rebuilt) = Rebuilt::make(store, self.history, held_tide).await? else {
+            return self.truncate(old).await;
+        };
+        if let Some(stuck) = rebuilt.stuck_at {
+            let problem = Problem::new(stuck.key(), Damage::Missing);
+            let remedy = self.plan_truncation(&rebuilt.last, stuck.tide).await?;
+            self.foreseen.set(Finding { problem, remedy, applied: false }).ok();
+        }
+        Ok((Remedy::Rebuild, self.act && rebuilt.store(store, walk.follows_seals()).await?))
     }
 
     fn has_walked(&self, term: Nonce) -> bool {
         self.history.walk.terms.contains(&term)
-    }
-
-    /// What the slot held, if that can be determined from its `damaged` bytes and the other
-    /// objects.
-    async fn recover_slot(
-        &self,
-        damaged: Option<&[u8]>,
-        held_tide: bool,
-    ) -> Result<Option<(Remedy, Bytes)>> {
-        let (history, walk) = (self.history, &self.history.walk);
-        if !held_tide && let Some(successor) = reseal::successor(history, damaged.unwrap_or(&[])) {
-            return Ok(Some((Remedy::Reseal, Seal { successor }.encode(walk.end()))));
-        }
-        if !held_tide && damaged.is_none() {
-            return Ok(None);
-        }
-        let rebuilt = rebuild::rebuild(self.store, walk, damaged.unwrap_or(&[])).await?;
-        Ok(rebuilt.map(|bytes| (Remedy::Rebuild, bytes)))
     }
 
     /// Deals with an object on which the database no longer depends.

@@ -3,7 +3,7 @@
 //! A command must see a slot as a gatherer or a standby would (rules Q4 and Q7 in `docs/protocol.md`).
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Seal, Segment, Slot, Tide};
+use tidemark_bucket::format::{Cuts, Entry, Seal, Segment, Slot, Tide};
 use tidemark_bucket::{Error, ObjectKey, Result, Versioned};
 
 /// What one place has under a key.
@@ -37,6 +37,7 @@ impl Holding {
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
                 Self::of_slot::<Tide>(ObjectKey::Tide(term, tide), bytes)
             }
+            ObjectKey::Cuts(..) => Cuts::decode(key, bytes).map(|_| Self::Entry),
             _ => Ok(Self::Entry),
         }
     }

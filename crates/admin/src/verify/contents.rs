@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{
-    JoinRequest, Manifest, SavedMark, Seal, Segment, Slot, Tide, TideHeader, TideId,
+    Cut, Cuts, JoinRequest, Manifest, SavedMark, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
 use tidemark_bucket::{Error as BucketError, Listed, Nonce, ObjectKey};
-use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo, VersionVector};
+use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
 use tidemark_log::WITHDRAWN_JOIN;
 
 use super::{Damage, rules};
@@ -29,9 +29,9 @@ pub(crate) enum Content {
         floor: TideNo,
         /// Whether it carries the segment before it.
         is_carrier: bool,
-        accepted: Vec<Dot>,
     },
     /// The header of a tide or of its copy, without the live logs, which take much memory.
+    /// For a batch of cuts it is that of the last tide, and acknowledges that tide.
     Tide(Box<TideHeader>),
     /// A copy of a manifest.
     Manifest(Arc<Manifest>),
@@ -62,8 +62,12 @@ impl Content {
 
     fn of_segment(segment: Segment, position: Position) -> Result<Self, BucketError> {
         let is_carrier = segment.previous(position)?.is_some();
-        let Segment { applied, acknowledged, floor, accepted, .. } = segment;
-        Ok(Self::Segment { applied, acknowledged, floor, is_carrier, accepted })
+        let Segment { applied, acknowledged, floor, .. } = segment;
+        Ok(Self::Segment { applied, acknowledged, floor, is_carrier })
+    }
+
+    fn of_cuts(last: &Cut) -> Result<Self, BucketError> {
+        Ok(Self::Tide(Box::new(TideHeader { acknowledged: last.id.tide, ..last.header()? })))
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {
@@ -134,6 +138,9 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
                 Slot::Sealed(seal) => of_seal(seal),
                 Slot::Filled(tide) => Content::of_tide(tide)?,
             }
+        }
+        ObjectKey::Cuts(..) | ObjectKey::CutsTwin(..) => {
+            return Cuts::decode(key, &bytes)?.last().map(Content::of_cuts).transpose();
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
         ObjectKey::SavedMark(_) => SavedMark::decode(key, &bytes).map(|_| Content::Mark)?,

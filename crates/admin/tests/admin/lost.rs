@@ -7,13 +7,11 @@ use futures::FutureExt;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use tidemark_admin::Progress;
-use tidemark_admin::repair::{Remedy, repair};
+use tidemark_admin::repair::{Consent, Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
 use tidemark_bucket::format::{Entry, Manifest, Seal, Segment};
 use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
-use tidemark_crdt::{
-    Change, CommitMode, Decision, Json, Op, Position, Receipt, Row, Write, WriteKey, gather,
-};
+use tidemark_crdt::{Change, Json, Op, Position, Row, gather};
 use tidemark_log::{NoSegment, read_saved_mark, seal_log_at, store_saved_mark};
 use tokio::time::sleep;
 
@@ -247,8 +245,7 @@ async fn lose_end_of_term(db: &mut TestDb) -> [ObjectKey; 2] {
 async fn the_tides_after_lost_ones_are_kept_although_the_seal_between_is_lost() {
     let mut db = TestDb::in_use().await;
     lose_end_of_term(&mut db).await;
-    let last = db.header.tide;
-    assert!(matches!(db.repaired().await[0], Remedy::Replay { kept, .. } if kept == last));
+    assert_eq!(db.repaired().await, [Remedy::Rebuild]);
     assert!(db.export().await.unwrap() == db.expected());
 }
 
@@ -256,14 +253,22 @@ async fn the_tides_after_lost_ones_are_kept_although_the_seal_between_is_lost() 
 async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     let mut db = TestDb::in_use().await;
     let after = db.header.tide;
+    db.omits_cuts = true;
     let later = lose_end_of_term(&mut db).await;
     db.bucket.delete(&later).await.unwrap();
 
-    let remedies = db.repaired().await;
-    let rows = [row("a")].into();
+    let remedies = db.repaired_with(Consent::EndHistory).await;
+    let (rows, lacks_segments, lacks_only_cuts) = ([row("a")].into(), false, true);
     assert_eq!(
         remedies[0],
-        Remedy::Truncate { after, last: after + 4, proposals: 0, rows, lacks_segments: false }
+        Remedy::Truncate {
+            after,
+            last: after + 4,
+            proposals: 0,
+            rows,
+            lacks_segments,
+            lacks_only_cuts
+        }
     );
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
@@ -306,23 +311,15 @@ async fn a_mark_that_is_all_that_is_left_of_a_log_is_not_deleted_without_naming_
 
 #[tokio::test(start_paused = true)]
 async fn the_loss_of_an_emptied_log_is_named_if_a_later_log_is_admitted_again() {
-    for is_replayed in [false, true] {
-        let mut db = TestDb::in_use().await;
-        let mut lost = Vec::new();
-        if is_replayed {
-            lost.extend([db.tide().await, db.tide().await]);
-            db.tide().await;
-        }
-        let (emptied, kept) = (db.admit("london-3"), db.admit("london-4"));
-        lost.extend([db.tide().await, db.tide().await]);
-        db.push(kept, vec![incr("kept", 1)]).await;
-        let saved = Position { log: emptied, seq: 3 };
-        store_saved_mark(&db.bucket, saved, db.header.nonce_of(emptied).unwrap()).await.unwrap();
-        db.lose(&lost).await;
-        let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0);
-        assert_eq!(matches!(plan.remedy, Remedy::Replay { .. }), is_replayed, "{plan}");
-        assert!(plan.to_string().contains("Lost: unknown writes"), "{plan}");
-    }
+    let mut db = TestDb::in_use().await;
+    let (emptied, kept) = (db.admit("london-3"), db.admit("london-4"));
+    let lost = [db.tide().await, db.tide().await];
+    db.push(kept, vec![incr("kept", 1)]).await;
+    let saved = Position { log: emptied, seq: 3 };
+    store_saved_mark(&db.bucket, saved, db.header.nonce_of(emptied).unwrap()).await.unwrap();
+    db.lose(&lost).await;
+    let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0);
+    assert!(plan.to_string().contains("Lost: unknown writes"), "{plan}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -403,45 +400,16 @@ async fn the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes() {
         db.lose(&lost).await;
         db.lose(&[ungathered]).await;
 
-        let remedies = db.repaired().await;
-        let [Remedy::Replay { rows, .. }, Remedy::Restamp { .. }] = &remedies[..] else {
-            panic!("{remedies:?}")
-        };
-        assert_eq!(*rows, [row("a"), row("k0005"), row("k0008")].into());
+        assert_eq!(db.repaired().await, [Remedy::Rebuild]);
         assert!(db.export().await.unwrap() == db.expected());
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repair_that_is_interrupted_after_it_has_kept_later_tides_loses_no_segment() {
-    let mut db = TestDb::in_use().await;
-    let lost = [db.tide().await, db.tide().await];
-    db.tide().await;
-    let mut segments = Vec::new();
-    for by in [1, 2, 4] {
-        let key = db.push(2, vec![incr("a", by)]).await;
-        let ObjectKey::Segment(position) = key else { unreachable!() };
-        let segment = Segment::decode(key, db.bytes(key).await).unwrap();
-        let bytes = Segment { floor: db.header.tide, ..segment }.encode(position);
-        db.bucket.put(key, bytes.clone()).await.unwrap();
-        segments.push((key, bytes));
-    }
-    let ungathered = db.tide().await;
-    db.lose(&[lost[0], lost[1], ungathered]).await;
-    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }, Remedy::Restamp { .. }]));
-
-    // As if the repair had ended before it had rewritten this segment.
-    let (key, bytes) = segments.remove(0);
-    db.bucket.put(key, bytes).await.unwrap();
-    let remedies = db.repaired().await;
-    assert!(matches!(remedies[..], [Remedy::Restamp { .. }]), "{remedies:?}");
-    assert!(db.export().await.unwrap() == db.expected());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_repair_that_is_interrupted_around_its_seal_counts_each_kept_write_once() {
+async fn a_repair_that_is_interrupted_around_its_seal_counts_each_write_once() {
     for has_sealed in [false, true] {
         let mut db = TestDb::in_use().await;
+        db.omits_cuts = true;
         let mut tides = Vec::new();
         for by in [1, 2, 4, 8] {
             db.push(1, vec![incr("a", by)]).await;
@@ -450,7 +418,7 @@ async fn a_repair_that_is_interrupted_around_its_seal_counts_each_kept_write_onc
         }
         let lost: Vec<_> = tides.drain(..2).map(|(key, _)| key).collect();
         db.lose(&lost).await;
-        assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
+        assert!(matches!(db.repaired_with(Consent::EndHistory).await[0], Remedy::Truncate { .. }));
 
         for (key, bytes) in tides {
             db.bucket.put(key, bytes).await.unwrap();
@@ -458,39 +426,15 @@ async fn a_repair_that_is_interrupted_around_its_seal_counts_each_kept_write_onc
         if !has_sealed {
             db.lose(&lost[..1]).await;
         }
-        db.repaired().await;
+        db.repaired_with(Consent::EndHistory).await;
         assert!(db.export().await.unwrap() == db.expected());
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_key_that_was_proposed_in_each_of_two_lost_tides_counts_once() {
-    let mut db = TestDb::in_use().await;
-    let row = WriteKey::from_bytes(b"once").unwrap().receipt_row().clone();
-    let decision = Decision::SavedInTide(0);
-    let receipt = Some((row, Receipt { decision, checksum: 0, proposal: None, until: None }));
-    let commit_mode = CommitMode { is_proposal: true, receipt, ..CommitMode::default() };
-    let mut lost = Vec::new();
-    // The first tide dropped its proposal, and the second accepted its own.
-    for (log, counted) in [(1, vec![]), (2, vec![incr("a", 1)])] {
-        let key = db.push(log, counted).await;
-        let ObjectKey::Segment(position) = key else { unreachable!() };
-        let write = Write::new(db.header.tide, 1, vec![incr("a", 1)]);
-        let write = Write { commit_mode: commit_mode.clone(), ..write };
-        let segment = Segment::decode(key, db.bytes(key).await).unwrap();
-        let segment = Segment { writes: vec![Arc::new(write)], ..segment };
-        db.bucket.put(key, segment.encode(position)).await.unwrap();
-        lost.push(db.tide().await);
-    }
-    db.tide().await;
-    db.lose(&lost).await;
-    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
-    assert!(db.export().await.unwrap() == db.expected());
-}
-
-#[tokio::test(start_paused = true)]
 async fn tides_are_not_given_up_while_a_gatherer_adds_to_them() {
     let mut db = TestDb::in_use().await;
+    db.omits_cuts = true;
     let lost = [db.tide().await, db.tide().await];
     db.tide().await;
     db.lose(&lost).await;
@@ -499,7 +443,7 @@ async fn tides_are_not_given_up_while_a_gatherer_adds_to_them() {
         sleep(Duration::from_secs(1)).await;
         db.tide().await;
     };
-    let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), gatherer);
+    let (findings, ()) = tokio::join!(repair(&bucket, Consent::EndHistory, Arc::new(())), gatherer);
     assert!(matches!(findings.unwrap()[0].remedy, Remedy::Blocked(_)));
     assert_eq!(db.named().await, lost);
 }
@@ -507,6 +451,7 @@ async fn tides_are_not_given_up_while_a_gatherer_adds_to_them() {
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_passes_lost_tides_during_a_repair_leaves_nothing_open() {
     let mut db = TestDb::in_use().await;
+    db.omits_cuts = true;
     let lost = [db.tide().await, db.tide().await];
     db.tide().await;
     db.lose(&lost).await;
@@ -515,7 +460,8 @@ async fn a_snapshot_that_passes_lost_tides_during_a_repair_leaves_nothing_open()
         sleep(Duration::from_secs(1)).await;
         db.compact().await;
     };
-    let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), compactor);
+    let (findings, ()) =
+        tokio::join!(repair(&bucket, Consent::EndHistory, Arc::new(())), compactor);
     let findings = findings.unwrap();
     assert!(findings.len() == 1 && findings[0].remedy == Remedy::AlreadyRepaired, "{findings:?}");
 }
@@ -842,16 +788,17 @@ async fn the_plan_says_that_unknown_writes_are_lost_with_a_snapshot() {
 async fn a_repair_that_may_not_delete_the_old_tides_fails_before_it_changes_anything() {
     let store = InMemory::new();
     let mut db = TestDb::on(Arc::new(store.clone())).await.filled().await;
+    db.omits_cuts = true;
     let lost = [db.tide().await, db.tide().await];
     db.tide().await;
     db.lose(&lost).await;
     let denying = Intercepted::new(|_| async { Action::Pass }).over(&store).without_deletes();
     let operator = Bucket::new(Arc::new(denying), Env::system(2));
     let plan = repair(&operator, false, Arc::new(())).await.unwrap().remove(0);
-    repair(&operator, true, Arc::new(())).await.unwrap_err();
+    repair(&operator, Consent::EndHistory, Arc::new(())).await.unwrap_err();
     assert_eq!(db.named().await, lost);
     assert!(plan.to_string().contains("delete"), "{plan}");
-    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
+    assert!(matches!(db.repaired_with(Consent::EndHistory).await[..], [Remedy::Truncate { .. }]));
 }
 
 /// Saves a write in `log` that sets a register to its own `timestamp`.
@@ -879,6 +826,7 @@ async fn push_set(
 #[tokio::test(start_paused = true)]
 async fn writes_from_a_lost_history_give_one_value_in_any_order_of_joins() {
     let mut db = TestDb::in_use().await;
+    db.omits_cuts = true;
     let after = db.header.tide;
     let first = push_set(&mut db, 1, 900, after, None).await;
     let joined = db.admit("london-3");
@@ -890,7 +838,7 @@ async fn writes_from_a_lost_history_give_one_value_in_any_order_of_joins() {
     let later = db.tide().await;
     db.lose(&lost).await;
     db.bucket.delete(&[later]).await.unwrap();
-    assert!(matches!(db.repaired().await[0], Remedy::Truncate { .. }));
+    assert!(matches!(db.repaired_with(Consent::EndHistory).await[0], Remedy::Truncate { .. }));
 
     let mut layers = Vec::new();
     for (tide, at) in (after + 1..).zip([first, second, third]) {

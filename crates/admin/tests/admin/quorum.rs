@@ -30,6 +30,13 @@ async fn lose_all(rig: &Rig, key: ObjectKey) {
     }
 }
 
+async fn lose_cuts(rig: &Rig) {
+    let listed = rig.direct(0).list(Prefix::Copies, usize::MAX).await.unwrap();
+    for object in listed.into_iter().filter(|it| it.key.last_cut().is_some()) {
+        rig.lose(ALL, object.key).await;
+    }
+}
+
 /// Damages `key` in every place, and leaves no twin.
 async fn damage_all(rig: &Rig, key: ObjectKey) {
     rig.damage(ALL, key).await;
@@ -183,21 +190,21 @@ async fn a_tide_that_no_place_shows_is_rebuilt_even_if_a_standby_has_sealed_its_
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_several_lost_tides_a_new_term_has_all_their_writes() {
+async fn all_writes_of_several_lost_tides_are_kept_with_or_without_their_cuts() {
     for (down, kept) in ANY_DOWN.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
         let rig = Rig::new().await;
         let tides = rig.tides().await;
         for &key in &tides[1..tides.len() - kept] {
             lose_all(&rig, key).await;
         }
+        if kept == 0 {
+            lose_cuts(&rig).await;
+        }
         rig.cut_off(down);
         rig.exported().await.unwrap_err();
         let remedies = rig.repaired().await;
         assert!(
-            matches!(
-                (kept, &remedies[0]),
-                (0, Remedy::Truncate { .. }) | (2, Remedy::Replay { .. })
-            ),
+            matches!((kept, &remedies[0]), (0, Remedy::Truncate { .. }) | (2, Remedy::Rebuild)),
             "{remedies:?}"
         );
         rig.goes_on_with(WHOLE).await;
@@ -210,6 +217,7 @@ async fn the_writes_of_a_first_history_are_moved_into_the_second() {
     for &key in &rig.tides().await[1..] {
         lose_all(&rig, key).await;
     }
+    lose_cuts(&rig).await;
     let compactor = rig.compactor().await;
     sleep(Duration::from_secs(8)).await;
     drop(compactor);

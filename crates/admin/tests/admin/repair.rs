@@ -144,7 +144,7 @@ async fn a_tide_whose_header_survives_is_rebuilt_byte_for_byte() {
 }
 
 #[tokio::test]
-async fn a_tide_whose_header_is_lost_is_deduced_from_the_next() {
+async fn a_tide_whose_header_is_lost_is_rebuilt_from_the_cut_in_the_next() {
     let mut db = TestDb::in_use().await;
     let tide = two_busy_tides(&mut db).await;
     let (original, _) = Tide::decode_header(tide, &db.bytes(tide).await).unwrap();
@@ -156,7 +156,7 @@ async fn a_tide_whose_header_is_lost_is_deduced_from_the_next() {
 }
 
 #[tokio::test]
-async fn a_rebuilt_tide_that_may_lack_an_overwritten_write_is_marked() {
+async fn a_rebuilt_tide_has_a_write_that_the_next_one_overwrites() {
     let set = |value: u8| {
         let value = tidemark_crdt::Json::of(&value).unwrap();
         let change = tidemark_crdt::Change::Set { field: "f".into(), value };
@@ -165,13 +165,13 @@ async fn a_rebuilt_tide_that_may_lack_an_overwritten_write_is_marked() {
     let mut db = TestDb::in_use().await;
     let seen = db.header.tide;
     db.push_behind(1, 0, set(1)).await;
-    let (lost, vector) = (db.tide().await, db.header.vector.clone());
+    let lost = db.tide().await;
+    let original = db.bytes(lost).await;
     db.push_behind(1, db.header.tide - seen, set(2)).await;
     db.tide().await;
     db.lose(&[lost]).await;
     assert_eq!(db.repaired().await, [Remedy::Rebuild]);
-    let (rebuilt, announcements) = Tide::decode_header(lost, &db.bytes(lost).await).unwrap();
-    assert!(rebuilt.vector.logs[&1] < vector.logs[&1] && announcements.is_deduced);
+    assert_eq!(db.bytes(lost).await, original);
 }
 
 #[tokio::test]
@@ -189,7 +189,7 @@ async fn a_rebuilt_tide_makes_a_strong_read_wait_for_a_drain_that_began_after_it
         db.lose(&tides[..1]).await;
         assert_eq!(db.repaired().await, [Remedy::Rebuild]);
         let (rebuilt, _) = Tide::decode_header(tides[0], &db.bytes(tides[0]).await).unwrap();
-        assert_eq!(rebuilt.drain_asked, asked);
+        assert_eq!(rebuilt.drain_asked, if is_in_lost_tide { asked } else { 0 });
     }
 }
 

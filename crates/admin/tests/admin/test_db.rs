@@ -8,16 +8,18 @@ use bytes::Bytes;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
-use tidemark_admin::repair::{Remedy, repair};
+use tidemark_admin::repair::{Consent, Remedy, repair};
 use tidemark_admin::verify::Problem;
 use tidemark_admin::{Progress, Result, export, import, verify};
 use tidemark_bucket::format::{
-    Announcements, File, JoinRequest, Manifest, Owner, Run, Seal, Segment, SendTiming, Settings,
-    Tide, TideHeader, TideId,
+    Announcements, Cut, Cuts, File, Intake, JoinRequest, Manifest, Owner, Run, Seal, Segment,
+    SendTiming, Settings, TideEncoder, TideHeader, TideId,
 };
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
 use tidemark_bucket::{Bucket, Env, FileName, Nonce, ObjectKey, Prefix};
-use tidemark_crdt::{Change, LogId, Op, Position, Row, RowKey, Span, Write, gather};
+use tidemark_crdt::{
+    Change, CommitMode, Dot, LogId, Op, Position, Row, RowKey, Span, Write, gather,
+};
 
 /// A clone goes on from the same history, in the same bucket.
 #[derive(Clone)]
@@ -29,7 +31,15 @@ pub struct TestDb {
     pub pipelined: bool,
     /// The last slot filled in each log.
     pushed: BTreeMap<LogId, u64>,
-    waiting: Vec<(LogId, Arc<Write>)>,
+    waiting: Vec<(Position, Segment)>,
+    /// The proposals that the next tide drops.
+    pub dropped: Vec<Dot>,
+    /// The header of the last tide, as it was stored.
+    last: TideHeader,
+    /// The cuts that the next tide repeats. No batch of them is stored unless a test does that.
+    cuts: Vec<Cut>,
+    /// Whether tides have no cuts, as in format 4.
+    pub omits_cuts: bool,
     /// The slots whose copies survive their loss. See [`Self::copy`].
     spared: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// Every row, as of the last tide.
@@ -48,7 +58,11 @@ impl TestDb {
         let header = TideHeader::clone(&manifest.header);
         Self {
             bucket,
+            last: header.clone(),
             header,
+            dropped: Vec::new(),
+            cuts: Vec::new(),
+            omits_cuts: false,
             pipelined: false,
             pushed: [].into(),
             waiting: vec![],
@@ -95,46 +109,77 @@ impl TestDb {
     /// Saves one write, which has not seen the last `behind` tides.
     pub async fn push_behind(&mut self, log: LogId, behind: u64, ops: Vec<Op>) -> ObjectKey {
         let seq = self.pushed.entry(log).and_modify(|seq| *seq += 1).or_default();
-        let key = ObjectKey::Segment(Position { log, seq: *seq });
-        let write = self.store_segment(key, self.header.tide - behind, ops).await;
-        self.waiting.push((log, write));
+        let position = Position { log, seq: *seq };
+        let key = ObjectKey::Segment(position);
+        let segment = self.store_segment(key, self.header.tide - behind, ops).await;
+        self.waiting.push((position, segment));
         key
     }
 
+    /// Makes the write in the segment `key`, which is in no tide yet, a proposal.
+    pub async fn propose(&mut self, key: ObjectKey, commit_mode: CommitMode) -> Dot {
+        let is_it = |(at, _): &&mut (Position, Segment)| ObjectKey::Segment(*at) == key;
+        let (position, segment) = self.waiting.iter_mut().find(is_it).unwrap();
+        Arc::make_mut(&mut segment.writes[0]).commit_mode = commit_mode;
+        self.bucket.put(key, segment.encode(*position)).await.unwrap();
+        Dot { position: *position, index: 0 }
+    }
+
     /// Stores a segment of one write, which the gatherer will not take.
-    pub async fn store_segment(&self, key: ObjectKey, seen: u64, ops: Vec<Op>) -> Arc<Write> {
+    pub async fn store_segment(&self, key: ObjectKey, seen: u64, ops: Vec<Op>) -> Segment {
         let ObjectKey::Segment(position) = key else { panic!("{key} is not in a replica's log") };
         let write = Arc::new(Write::new(seen, seen, ops));
         let applied =
             TideId { term: self.header.term_of(seen).unwrap_or(self.header.term), tide: seen };
         let segment = Segment {
             acknowledged: if self.pipelined { 0 } else { position.seq - 1 },
-            writes: vec![write.clone()],
+            writes: vec![write],
             ..Segment::empty(applied)
         };
         self.bucket.put(key, segment.encode(position)).await.unwrap();
-        write
+        segment
     }
 
-    /// Gathers all that was pushed, in the order in which it was.
+    /// Gathers all that was pushed.
     pub async fn tide(&mut self) -> ObjectKey {
         if !self.pipelined {
             self.header.acknowledged = self.header.tide;
         }
         self.header.tide += 1;
         self.header.vector.logs = self.pushed.clone();
-        let writes = self.waiting.iter().map(|(log, write)| (*log, &**write));
-        let rows: Vec<_> = gather(self.header.tide, writes).collect();
-        for (key, row) in rows.clone() {
+        let mut intake = Intake::default();
+        self.waiting.sort_by_key(|(position, _)| *position);
+        self.waiting.drain(..).for_each(|(position, segment)| intake.push(position, segment));
+        let dropped = std::mem::take(&mut self.dropped);
+        intake.writes.retain(|(dot, _)| !dropped.contains(dot));
+        let mut announcements =
+            Announcements { awaited_homes: vec![2], dropped, ..SendTiming::default().into() };
+        let before = std::mem::replace(&mut self.last, self.header.clone());
+        if !self.omits_cuts {
+            let mut cut = Cut::new(&before, &self.header, &announcements, &intake);
+            cut.repeats = self.cuts.len();
+            self.cuts.push(cut);
+            announcements.cuts = Cuts::pack(&self.cuts);
+        }
+        let writes = intake.finish(&before, &self.header, &mut announcements);
+        for (key, row) in gather(self.header.tide, writes.iter().map(|it| (it.0, &*it.1))) {
             self.rows.entry(key.clone()).or_default().join(row, 0);
         }
         let key = ObjectKey::Tide(self.header.term, self.header.tide);
-        let timing = Announcements { awaited_homes: vec![2], ..SendTiming::default().into() };
-        let bytes = Tide::encode(&self.header, timing, rows.into_iter());
+        let bytes = TideEncoder::new(self.header.clone().into(), writes).encode(announcements);
         self.bucket.put(key, bytes).await.unwrap();
         self.store_copy(key).await;
-        self.waiting.clear();
         key
+    }
+
+    /// Stores the cuts so far as a batch with its twin, so that later tides do not repeat them.
+    pub async fn store_cuts(&mut self) -> [ObjectKey; 2] {
+        let (keys, cuts) =
+            (self.last.id().cuts_keys(), Cuts::pack(&std::mem::take(&mut self.cuts)));
+        for key in keys {
+            self.bucket.put(key, cuts.encode(key)).await.unwrap();
+        }
+        keys
     }
 
     /// Seals `log` at its first free slot, which this returns, and at the next.
@@ -178,6 +223,7 @@ impl TestDb {
             (Arc::new(self.header.clone()), Span { after: 0, upto: self.header.tide });
         let runs = vec![Run { span, tidemark: 1, keys: KeyRange::ALL, files: vec![file] }];
         let compactor = "compactor-0".into();
+        self.cuts.clear();
         self.publish(|old| Manifest { opened: true, epoch: 1, compactor, header, runs, ..old })
             .await;
         for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs] {
@@ -263,7 +309,11 @@ impl TestDb {
 
     /// Repairs all damage, and returns the remedies. `verify` must find nothing afterwards.
     pub async fn repaired(&self) -> Vec<Remedy> {
-        let findings = repair(&self.bucket, true, Arc::new(())).await.unwrap();
+        self.repaired_with(Consent::AcceptLoss).await
+    }
+
+    pub async fn repaired_with(&self, consent: Consent) -> Vec<Remedy> {
+        let findings = repair(&self.bucket, consent, Arc::new(())).await.unwrap();
         assert!(findings.iter().all(|finding| finding.applied), "{findings:#?}");
         assert_eq!(self.problems().await, []);
         findings.into_iter().map(|finding| finding.remedy).collect()
@@ -276,7 +326,8 @@ impl TestDb {
 
     /// What an export at the last tide must print.
     pub fn expected(&self) -> String {
-        let rows = self.rows.iter().filter_map(|(key, row)| row.value(key));
+        let rows = self.rows.iter().filter(|(key, _)| !RowKey::is_receipt(key.as_bytes()));
+        let rows = rows.filter_map(|(key, row)| row.value(key));
         rows.map(|row| serde_json::to_string(&row).unwrap() + "\n").collect()
     }
 

@@ -88,7 +88,7 @@ async fn an_upgrade_keeps_a_tide_that_has_only_its_copy_and_a_segment_that_is_on
     db.bucket.put(db.header.id().copy_key(), db.bytes(tide).await).await.unwrap();
     let (gap, empty) = (Position { log: 2, seq: 2 }, Segment::empty(db.header.id()));
     let write = db.store_segment(ObjectKey::Segment(gap), db.header.tide, vec![incr("carried", 1)]);
-    let carrier = empty.clone().carrying(&Segment { writes: vec![write.await], ..empty });
+    let carrier = empty.clone().carrying(&Segment { writes: write.await.writes, ..empty });
     db.bucket.put(ObjectKey::Segment(gap.next()), carrier.encode(gap.next())).await.unwrap();
     db.bucket.delete(&[tide, ObjectKey::Segment(gap)]).await.unwrap();
 

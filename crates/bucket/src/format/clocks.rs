@@ -17,6 +17,15 @@ pub struct Reading {
     pub uptime_s: u64,
 }
 
+impl Reading {
+    /// The reading that follows this one, if the clock shows `time_ms` at `uptime`.
+    pub fn next(self, time_ms: u64, uptime: Duration) -> Self {
+        let time_s = time_ms / 1000;
+        let counted_s = self.uptime_s.saturating_add(time_s.saturating_sub(self.time_s));
+        Self { time_s, uptime_s: counted_s.min(uptime.as_secs()) }
+    }
+}
+
 /// A time that a gatherer leaves for its successors. It is stored among the ended readings, with its
 /// number as the uptime.
 #[derive(Clone, Copy, Debug)]

@@ -52,6 +52,7 @@ pub(crate) enum Kind {
     Vote = b'V',
     RestorePlan = b'P',
     Continuity = b'C',
+    Cuts = b'U',
     Mark = b'N',
 }
 

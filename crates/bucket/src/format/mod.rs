@@ -6,6 +6,7 @@
 
 mod clocks;
 pub(crate) mod column;
+mod cut;
 mod features;
 mod fences;
 mod format3;
@@ -28,11 +29,11 @@ mod slot;
 mod terms;
 mod tide;
 mod tide_encoder;
-mod verdicts;
 mod vote;
 mod write_times;
 
 pub use clocks::{Clocks, Reading, TimeNote};
+pub use cut::{Cut, Cuts, Intake};
 pub use features::Features;
 pub use fences::{Fences, Writer};
 pub use frame::VERSION;
@@ -52,6 +53,5 @@ pub use slot::{Entry, Seal, SendTiming, Slot, may_be_seal};
 pub use terms::{Placement, Term, Terms};
 pub use tide::{Announcements, Tide};
 pub use tide_encoder::TideEncoder;
-pub use verdicts::Verdicts;
 pub use vote::{Ballot, Vote};
 pub use write_times::WriteTimes;

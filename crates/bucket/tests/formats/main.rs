@@ -7,6 +7,7 @@
 //! - `hostile` wraps any bytes in valid checksums, so that they reach the decoders behind the
 //!   checksums. The coverage-guided fuzzer in `testing/fuzz/` uses it too.
 
+mod cuts;
 mod format3;
 mod hostile;
 mod hot_register;

@@ -96,6 +96,10 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
         ObjectKey::SavedMark(_) | ObjectKey::OrphanMark(..) => {
             format!("{:?}", SavedMark::decode(key, &bytes)?)
         }
+        ObjectKey::Cuts(..) | ObjectKey::CutsTwin(..) => {
+            let cuts = tidemark_bucket::format::Cuts::decode(key, &bytes)?;
+            format!("{:?}", cuts.iter().map(|cut| cut.header()).collect::<Result<Vec<_>>>()?)
+        }
         ObjectKey::Vote(_) => format!("{:?}", Vote::decode(key, &bytes)?),
         ObjectKey::Continuity(version) => format!("{:?}", Mark::decode_format_4(version, &bytes)?),
         ObjectKey::Mark(list) => format!("{:?}", Mark::decode(list, &bytes)?),

@@ -32,7 +32,6 @@ pub fn encoded() -> [Bytes; 16] {
         carried: Vec::new(),
         awaited_homes: vec![4],
         next_places: 0b101,
-        accepted: Vec::new(),
         send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,
@@ -138,7 +137,7 @@ fn announcements() -> Announcements {
         unread_ms: 0,
         distance_ms: 0,
         link_delay_ms: 0,
-        verdicts: None,
+        cuts: Default::default(),
     }
 }
 

@@ -83,6 +83,10 @@ impl<'a> SweepRules<'a> {
             ObjectKey::TideCopy(tide, _) if may_be_seal || tide > header.tide => Verdict::Needed,
             ObjectKey::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
             ObjectKey::TideCopy(..) | ObjectKey::ManifestCopy(_) => Verdict::Garbage,
+            ObjectKey::Cuts(tide, _) | ObjectKey::CutsTwin(tide, _) if tide > header.tide => {
+                Verdict::Needed
+            }
+            ObjectKey::Cuts(..) | ObjectKey::CutsTwin(..) => Verdict::Garbage,
             ObjectKey::Heartbeat(tide, _) if tide > header.tide => Verdict::Needed,
             ObjectKey::FalseTakeovers(caught_up) if caught_up >= header.caught_up => {
                 Verdict::Needed

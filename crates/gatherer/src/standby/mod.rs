@@ -7,11 +7,13 @@
 //!   that is alive, `rehearsal` checks that this process would do better.
 //! - In a quorum, `turn` lets one replica at a time go on.
 //! - `one_bucket` or `quorum` ends the old term and begins a new one, and explains why that is safe.
-//!   `moves` joins the two when the places have changed.
+//!   `moves` joins the two when the places have changed. `lost_tides` first looks for the cuts of
+//!   tides that the bucket has lost.
 //! - The new [`Term`] gathers, starting from the last tide's header.
 //!
 //! Safety does not depend on time. A needless takeover only delays the tides.
 
+mod lost_tides;
 mod moves;
 mod one_bucket;
 mod quorum;
@@ -24,7 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Role, TideHeader, TideId, Verdicts};
+use tidemark_bucket::format::{Cuts, Role, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_log::Progress;
 use tidemark_places::{Kind, Places};
@@ -144,14 +146,14 @@ impl Standby {
                 continue;
             };
             let requests = joins.latest.clone();
-            let (ending, last_stored, verdicts) = self.gather(term, takeover, joins, fitness).await;
+            let (ending, last_stored, cuts) = self.gather(term, takeover, joins, fitness).await;
             self.handed_over = requests.borrow().handover.then_some(term);
             watch = Watch::default();
             let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
                 let prepared = quorum::Prepared::after_own_term(promise);
-                let end = End { after: Progress { term, verdicts, ..last }, prepared };
+                let end = End { after: Progress { term, cuts, ..last }, prepared };
                 next = Some(Takeover::without_waiting(end));
             }
             if ending.has_failed {
@@ -176,10 +178,16 @@ impl Standby {
     /// Returns where the silent term ends, or `None` if it must not be sealed now.
     async fn find_end(&self, at: Progress) -> Option<End> {
         let old = self.places.of_term(at.term, &at.header)?;
-        match old.quorum() {
-            Some(quorum) => self.find_end_in_quorum(quorum, at).await,
-            None => self.at_home(old).find_end_in_bucket(at).await.map(End::at),
-        }
+        let find = async {
+            match old.quorum() {
+                Some(quorum) => self.find_end_in_quorum(quorum, at.clone()).await,
+                None => self.at_home(old.clone()).find_end_in_bucket(at.clone()).await.map(End::at),
+            }
+        };
+        let (end, holders) = futures::join!(find, lost_tides::find_later_cuts(&old, &at));
+        let end = end?;
+        let may_seal = Box::pin(lost_tides::may_seal(&old, &end.after, &holders)).await;
+        may_seal.inspect_err(report_failure).ok()?.then_some(end)
     }
 
     /// Fences the old gatherer. Returns `None` unless `term` may begin, and otherwise any work that
@@ -204,7 +212,7 @@ impl Standby {
         takeover: Takeover,
         joins: JoinWatcher,
         fitness: Fitness,
-    ) -> (Ending, Arc<TideHeader>, Option<Arc<Verdicts>>) {
+    ) -> (Ending, Arc<TideHeader>, Cuts) {
         // A replica that gathers may itself be waiting for a log. If the first tide does not admit
         // it, it must wait for a second drain, so it first waits briefly for the join requests.
         if !self.is_compactor() {

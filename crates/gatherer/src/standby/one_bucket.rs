@@ -201,8 +201,8 @@ impl Standby {
             if was_idle || header.acknowledged > silent_after {
                 return None;
             }
-            let verdicts = announcements.verdicts;
-            at = Progress { header, send_timing, verdicts, sealed_term: None, ..at };
+            let cuts = announcements.cuts;
+            at = Progress { header, send_timing, cuts, sealed_term: None, ..at };
         }
         Some(at)
     }

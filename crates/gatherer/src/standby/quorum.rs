@@ -207,7 +207,7 @@ async fn walk<F: Future<Output = Result<Verdict<Tide>>>>(
             Verdict::Entry(_, tide, bytes) => {
                 invariants::check_monotonic(&after.header, &tide.header)?;
                 *after = Progress::after(tide.header, tide.announcements.send_timing);
-                after.verdicts = tide.announcements.verdicts;
+                after.cuts = tide.announcements.cuts;
                 to_adopt(next, bytes);
             }
             Verdict::Damaged(error) => return Err(error),

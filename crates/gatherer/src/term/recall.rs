@@ -1,88 +1,145 @@
-//! Reading the previous term's last tides, to decide the proposals that were checked on one of them
-//! (rule K10 in `docs/protocol.md`).
+//! Holding back the proposals from before the term until they can be judged (rule K10 in
+//! `docs/protocol.md`).
 //!
-//! That term may have accepted such a proposal in a further tide, which the store has lost. To drop
-//! it unexamined would then lose a saved write.
+//! The previous term may have decided such a proposal in a further tide, which the store has lost with
+//! its copy and its cut. To drop it unexamined could lose a saved write. To accept it before the other
+//! logs are read could let a refused write count.
+//!
+//! So its log waits until the term has read the other logs to their ends, and the tides since the
+//! proposal's `checked`. The tides of the term go on meanwhile.
 
-use std::ops::RangeInclusive;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use futures::future::ready;
-use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
-use tidemark_bucket::format::{Entry, REPAIR_GATHERER, Tide, TideHeader, TideId};
+use futures::FutureExt;
+use futures::future::join_all;
+use tidemark_bucket::format::{REPAIR_GATHERER, TideHeader, TideId};
 use tidemark_bucket::sst::KeyHash;
-use tidemark_bucket::{Bucket, Nonce, Task};
-use tidemark_crdt::TideNo;
-use tokio::time::sleep;
+use tidemark_bucket::{Backoff, Error, Result, Task};
+use tidemark_crdt::{LogId, TideNo};
+use tidemark_history::unswept;
+use tidemark_log::TroubleReport;
+use tidemark_places::Places;
+use tokio::time::Instant;
 
-use super::Collected;
+use crate::header_builder::HeaderBuilder;
 use crate::proposals::Proposals;
-use crate::reader::ReaderEvent;
+use crate::reader::{Reader, ReaderEvent, Readers};
 
-/// A proposal from the other side of the world misses about half as many tides on its way.
-const MAX_TIDES: TideNo = 32;
-/// No tide is cut during the reads, so they get only one round trip from anywhere.
-const TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_CONCURRENT_READS: usize = 32;
+const BACKOFF: Backoff = Backoff::from_millis(200);
 
-pub(super) enum Recall {
-    /// These tides of this term have not been needed yet.
-    Unread(Nonce, RangeInclusive<TideNo>),
-    /// The task yields the rows of each tide, newest first.
-    Reading(Task<Vec<(TideNo, Vec<KeyHash>)>>),
-    Done,
+/// The rows of a tide, or `None` if they can never be known.
+type Rows = Option<Vec<KeyHash>>;
+
+pub(super) struct Recall {
+    /// The last tide before the term.
+    last: Arc<TideHeader>,
+    /// The next segment of each log that waits, and the oldest `checked` of its proposals.
+    held: BTreeMap<LogId, (ReaderEvent, TideNo)>,
+    /// Whether each log has been read to its end, or to a segment that waits.
+    has_drained: bool,
+    /// The reads of the next tides to recall, newest first.
+    reading: Option<Task<Vec<(TideNo, Rows)>>>,
+    /// Whether the next tide to recall can never be known. Older proposals are then dropped.
+    has_ended: bool,
+    pub trouble: TroubleReport,
 }
 
 impl Recall {
     /// The state for a term that follows the tide `last`.
-    pub fn after(last: &TideHeader) -> Self {
-        // `repair` lowers `checked` into its term, although the proposal was judged on other rows.
-        if &*last.gatherer.name == REPAIR_GATHERER {
-            return Self::Done;
-        }
-        let before_term = last.lineage.last().map_or(1, |end| end.tide);
-        let after = before_term.max(last.tidemark).max(last.tide.saturating_sub(MAX_TIDES));
-        Self::Unread(last.term, after + 1..=last.tide)
+    pub fn after(last: Arc<TideHeader>) -> Self {
+        let (held, trouble) = (BTreeMap::new(), TroubleReport::default());
+        Self { last, held, has_drained: false, reading: None, has_ended: false, trouble }
     }
 
-    /// Whether `proposals` knows all that it will about those in `collected`. If not, it will soon.
-    pub fn is_ready(
+    /// The next event of the `reader` of `log`, unless that has to wait.
+    pub fn take(
         &mut self,
-        bucket: &Bucket,
-        collected: &Collected,
-        proposals: &mut Proposals,
-    ) -> bool {
-        match self {
-            Self::Unread(term, tides) if needs(collected, tides) => {
-                let read = |tide| read_rows(bucket.clone(), TideId { term: *term, tide });
-                let reads = FuturesOrdered::from_iter(tides.clone().rev().map(read));
-                let in_time =
-                    async { reads.take_until(sleep(TIMEOUT)).filter_map(ready).collect().await };
-                *self = Self::Reading(bucket.env().spawn_urgent(in_time));
-                return false;
+        log: LogId,
+        reader: &mut Reader,
+        proposals: &Proposals,
+    ) -> Option<ReaderEvent> {
+        let event = self.held.remove(&log).map(|(event, _)| event).or_else(|| reader.take())?;
+        let checked = event.oldest_checked().filter(|&checked| checked <= self.last.tide);
+        match checked {
+            Some(checked) if !self.has_drained || self.next_tide(checked, proposals).is_some() => {
+                self.held.insert(log, (event, checked));
+                None
             }
-            Self::Reading(task) => {
-                let Some(tides) = task.now_or_never() else { return false };
-                tides.into_iter().for_each(|(tide, rows)| proposals.recall(tide, rows));
-                *self = Self::Done;
-            }
-            Self::Unread(..) | Self::Done => {}
+            _ => Some(event),
         }
-        true
+    }
+
+    /// Notes how far the `readers` have got with the term's first drain.
+    pub fn note_drain(&mut self, readers: &Readers, builder: &HeaderBuilder) {
+        let is_read = |log| self.held.contains_key(log) || builder.has_read(*log, self.last.tide);
+        // If the logs that wait have all the memory, the drain could never end.
+        let is_stuck = readers.are_full() && !self.held.is_empty();
+        self.has_drained =
+            self.has_drained || is_stuck || self.last.vector.logs.keys().all(is_read);
+    }
+
+    /// Gives `proposals` the tides that have been read, and reads those that are still needed.
+    pub fn read_tides(&mut self, places: &Places, proposals: &mut Proposals) {
+        if let Some(tides) = self.reading.as_mut().and_then(FutureExt::now_or_never) {
+            for (tide, rows) in tides {
+                match rows {
+                    Some(rows) => proposals.recall(tide, rows),
+                    None => self.has_ended = true,
+                }
+            }
+            self.reading = None;
+            self.trouble.clear();
+        }
+        if self.reading.is_none()
+            && let Some(checked) = self.held.values().map(|&(_, checked)| checked).min()
+            && let Some(newest) = self.next_tide(checked, proposals)
+        {
+            let read = |tide| {
+                let rows = read_rows(places.clone(), self.last.clone(), tide, self.trouble.clone());
+                rows.map(move |rows| (tide, rows))
+            };
+            let reads = (checked + 1..=newest).rev().take(MAX_CONCURRENT_READS).map(read);
+            self.reading = Some(places.env().spawn_urgent(join_all(reads)));
+        }
+    }
+
+    /// The next tide to read for a proposal that has `checked` this one, if any.
+    fn next_tide(&self, checked: TideNo, proposals: &Proposals) -> Option<TideNo> {
+        proposals
+            .next_to_recall()
+            .filter(|&tide| !self.has_ended && (checked + 1..=self.last.tide).contains(&tide))
     }
 }
 
-/// Whether one of `tides` is the first that some proposal in `collected` has not checked.
-fn needs(collected: &Collected, tides: &RangeInclusive<TideNo>) -> bool {
-    collected.events.iter().any(|(_, event)| {
-        matches!(event, ReaderEvent::Segment(segment, ..)
-            if segment.writes.iter().any(|it| it.is_proposal() && tides.contains(&(it.checked + 1))))
-    })
+/// The rows of `tide` in the chain of `last`. This retries until the store answers.
+async fn read_rows(
+    places: Places,
+    last: Arc<TideHeader>,
+    tide: TideNo,
+    trouble: TroubleReport,
+) -> Rows {
+    let id = TideId { term: last.term_of(tide)?, tide };
+    let places = places.at(last.placement.version_at(tide)).unwrap_or(places);
+    loop {
+        let sent = Instant::now();
+        match trouble.watch(places.home(), try_read_rows(&places, id)).await {
+            Ok(rows) => return rows,
+            Err(Error::Corrupt { .. }) => return None,
+            Err(_) => trouble.note(sent),
+        }
+        BACKOFF.wait(places.env()).await;
+    }
 }
 
-async fn read_rows(bucket: Bucket, id: TideId) -> Option<(TideNo, Vec<KeyHash>)> {
-    let tide = Tide::decode(id.key(), bucket.get(id.key()).await.ok()??).ok()?;
-    let blocks = tide.rows.map(|rows| rows.decode_all()).transpose().ok()?;
+async fn try_read_rows(places: &Places, id: TideId) -> Result<Rows> {
+    let tide = unswept::read(places, id).await?;
+    // `repair` lowers `checked` to before its tide, although the proposal has seen other rows.
+    let Some(tide) = tide.filter(|it| &*it.header.gatherer.name != REPAIR_GATHERER) else {
+        return Ok(None);
+    };
+    let blocks = tide.rows.map(|rows| rows.decode_all()).transpose()?;
     let keys = blocks.iter().flatten().flat_map(|block| block.keys());
-    Some((id.tide, keys.map(KeyHash::of).collect()))
+    Ok(Some(keys.map(KeyHash::of).collect()))
 }

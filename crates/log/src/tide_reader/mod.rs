@@ -258,7 +258,7 @@ impl TideReader {
             offer,
             distance,
             link_delay,
-            verdicts: tide.announcements.verdicts.clone(),
+            cuts: tide.announcements.cuts.clone(),
             received_at: Some(Instant::now()),
             ..Progress::after(header.clone(), send_timing)
         });

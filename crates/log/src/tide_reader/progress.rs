@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Nonce;
-use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader, Verdicts};
+use tidemark_bucket::format::{Cuts, Manifest, SendTiming, Tide, TideHeader};
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
 
@@ -45,8 +45,8 @@ pub struct Progress {
     pub distance: Duration,
     /// Its [link's delay](tidemark_bucket::format::Announcements::link_delay_ms).
     pub link_delay: Duration,
-    /// The verdicts that the last tide repeats. The next term goes on repeating them.
-    pub verdicts: Option<Arc<Verdicts>>,
+    /// The cuts that the last tide holds. The next term takes them over.
+    pub cuts: Cuts,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
     /// About when that seal was found in its copy, if its slot was still free then.
@@ -67,7 +67,7 @@ impl Progress {
             offer: None,
             distance: Duration::ZERO,
             link_delay: Duration::ZERO,
-            verdicts: None,
+            cuts: Cuts::default(),
             sealed_term: None,
             seal_begun_at: None,
         }

@@ -15,7 +15,7 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Announcements, SendTiming, Settings, Tide};
+use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env, Host, ObjectKey, Prefix};
 use tidemark_compactor::Compactor;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
@@ -104,22 +104,6 @@ impl Database {
         let bucket = Bucket::new(self.store.clone(), self.env.clone());
         bucket.manifest().await.unwrap();
         bucket.list(folder, usize::MAX).await.unwrap().len()
-    }
-
-    /// Replaces the tide with this `number` by one without rows, as `repair` may deduce it.
-    pub async fn replace_by_deduced(&self, number: u64) {
-        let bucket = Bucket::new(self.store.clone(), self.env.clone());
-        bucket.manifest().await.unwrap();
-        let mut tides = bucket.list(Prefix::Tides, usize::MAX).await.unwrap().into_iter();
-        let key = tides.find(|it| matches!(it.key, ObjectKey::Tide(_, tide) if tide == number));
-        let key = key.unwrap().key;
-        let (header, _) =
-            Tide::decode_header(key, &bucket.get(key).await.unwrap().unwrap()).unwrap();
-        let announcements = Announcements { is_deduced: true, ..SendTiming::default().into() };
-        let bytes = Tide::encode(&header, announcements, std::iter::empty());
-        for key in [key, header.id().copy_key()] {
-            bucket.put(key, bytes.clone()).await.unwrap();
-        }
     }
 
     /// Sets each of `rows` to a text of `bytes` that compresses only by half.

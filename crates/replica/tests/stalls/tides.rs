@@ -10,7 +10,7 @@ use object_store::memory::InMemory;
 use tidemark_bucket::Prefix;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
-use tidemark_replica::{Bookmark, Config, Error, Event, Replica, RequestOptions, Scan, Watch};
+use tidemark_replica::{Bookmark, Config, Event, Replica, RequestOptions, Scan, Watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::{Database, Link, SECOND, hot, key};
@@ -303,35 +303,6 @@ async fn long_scans_leave_room_for_short_ones_that_need_many_tides() {
         _ = long_scans => {}
         () = short_scans => {}
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_session_that_saw_a_lost_tide_is_not_answered_from_the_deduced_one() {
-    let (database, first, _) = unfolded(hot(1 << 20)).await;
-    let (second, link) = database.replica(Arc::new(InMemory::new()), hot(1 << 20)).await;
-    link.last_tide.store(second.status().tide, Relaxed);
-    sleep(SECOND).await;
-    let (keys, no_session) = ([key("a")], RequestOptions::default());
-    database.set(keys.clone(), 16).await;
-    let seen = loop {
-        match first.read(&keys, &no_session).await.unwrap() {
-            seen if seen.value[0].is_some() => break seen,
-            _ => sleep(SECOND / 1000).await,
-        }
-    };
-    let lost = seen.version.tide();
-    database.set(keys.clone(), 16).await;
-    database.replace_by_deduced(lost).await;
-    link.last_tide.store(lost, Relaxed);
-    sleep(5 * SECOND).await;
-    let rebuilt = second.read(&keys, &no_session).await.unwrap();
-    assert_eq!((rebuilt.version.tide(), rebuilt.value), (lost, vec![None]));
-
-    let session = RequestOptions { session: Some(seen.session), ..no_session };
-    assert_eq!(second.read(&keys, &session).await.map(|it| it.value), Err(Error::BehindSession));
-    link.last_tide.store(u64::MAX, Relaxed);
-    sleep(5 * SECOND).await;
-    assert!(second.read(&keys, &session).await.unwrap().value[0].is_some());
 }
 
 /// A client may have read the row in between, and have shown that in place of the first event.

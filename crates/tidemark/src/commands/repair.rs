@@ -1,7 +1,7 @@
 //! `tidemark repair`
 
 use anyhow::{Result, ensure};
-use tidemark_admin::repair::{Finding, Remedy, repair};
+use tidemark_admin::repair::{Consent, Finding, Remedy, repair};
 use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
 use tidemark_admin::{Store, stranded};
 use tidemark_bucket::Env;
@@ -27,6 +27,12 @@ pub struct Args {
     // cannot be restored from elsewhere. See journal/repair.md.
     #[arg(long, env = "TIDEMARK_ACCEPT_LOSS")]
     accept_loss: bool,
+
+    /// Also give up intact tides, if the lost ones before them cannot be made again
+    // This lets such a database go on. Off because those tides' keyed writes are then lost, although
+    // an old version of one object may bring them back. See journal/cuts.md.
+    #[arg(long, requires = "accept_loss")]
+    end_history: bool,
 
     /// Send the writes again that this log has ended without, and repair nothing else
     // This brings back writes that the sweeper has kept. Off because they count as new writes, and
@@ -58,8 +64,10 @@ impl Args {
                 let url = self.bucket.to_string();
                 return restore_log(&store, &url, log, self.forget_keys).await;
             }
+            let consent =
+                if self.end_history { Consent::EndHistory } else { self.accept_loss.into() };
             let findings =
-                bar::with_progress(async |bar| repair(store.clone(), self.accept_loss, bar).await);
+                bar::with_progress(async |bar| repair(store.clone(), consent, bar).await);
             let findings = findings.await?;
             super::places::check_mirrors(places.home(), self.accept_loss).await;
             let (minor, major): (Vec<_>, Vec<_>) = findings
@@ -93,7 +101,12 @@ impl Args {
                 say!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());
             }
-            if findings.iter().any(|it| it.is_open() && it.remedy.loses_anything()) {
+            let needs_flag = |it: &Finding| {
+                it.is_open() && matches!(it.remedy, Remedy::Truncate { lacks_only_cuts: true, .. })
+            };
+            if findings.iter().any(needs_flag) && !self.end_history {
+                say!("The history was not ended. To accept that, add --end-history.");
+            } else if findings.iter().any(|it| it.is_open() && it.remedy.loses_anything()) {
                 say!("Some of the plan was not carried out. To accept it, run the repair again.");
             }
             ensure!(is_whole, "the database is still damaged");

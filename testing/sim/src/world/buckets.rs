@@ -194,6 +194,11 @@ impl SimBucket {
         self.network.objects.lock().keys()
     }
 
+    /// The object at `key`.
+    pub fn bytes_of(&self, key: ObjectKey) -> Option<bytes::Bytes> {
+        self.network.objects.lock().bytes_of(key).cloned()
+    }
+
     /// What the nodes in `region` have asked of this bucket so far.
     pub fn traffic_from(&self, region: Region) -> Traffic {
         *self.network.traffic_from(region)

@@ -191,10 +191,7 @@ impl World {
         let plans = self.plan_repair().await.unwrap_or_default();
         for key in self.needed_losses() {
             let remedy = plans.iter().find(|it| it.problem.key == key).map(|it| &it.remedy);
-            let gives_up = matches!(
-                remedy,
-                Some(Remedy::Truncate { .. } | Remedy::Replay { .. } | Remedy::Blocked(_))
-            );
+            let gives_up = matches!(remedy, Some(Remedy::Truncate { .. } | Remedy::Blocked(_)));
             if matches!(key, ObjectKey::Tide(..)) && gives_up && !self.is_attested(key) {
                 self.context.home().put_back(key);
             }

@@ -148,22 +148,22 @@ fn a_row_that_never_rests_gets_a_refusal_and_not_an_unknown_outcome() {
 
 #[test]
 fn a_takeover_is_not_reported_as_contention() {
-    create_during_takeover(crate::proposals::kill_gatherer_with_slow_tides, true);
+    create_during_takeover(crate::proposals::kill_gatherer_and_lose_a_tide, true);
 }
 
 #[test]
 fn a_takeover_drops_no_proposal_if_the_last_tides_can_be_read() {
-    create_during_takeover(|world| gatherer(world).kill(), false);
+    create_during_takeover(async |world| gatherer(world).kill(), false);
 }
 
-fn create_during_takeover(kill_gatherer: fn(&World), drops_proposals: bool) {
+fn create_during_takeover(kill_gatherer: impl AsyncFn(&World) + Sync, drops_proposals: bool) {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [.., sydney] = regions(world);
         let create = async |number: u32| {
             sleep(millis(10) * number).await;
             if number == 80 {
-                kill_gatherer(world);
+                kill_gatherer(world).await;
             }
             let (name, mut client) = (format!("L{number}"), world.client());
             client.timeout = secs(2) + millis(250) * (number % 16);

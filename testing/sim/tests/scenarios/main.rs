@@ -11,6 +11,7 @@ mod clocks;
 mod cold_reads;
 mod compactors;
 mod conditions;
+mod cuts;
 mod damage;
 mod disk;
 mod early_tides;

@@ -296,21 +296,23 @@ fn a_proposal_counts_however_many_tides_it_takes_to_reach_the_gatherer() {
     });
 }
 
-/// The next gatherer cannot read the earlier tides in time, and so drops older proposals (rule K10).
-pub fn kill_gatherer_with_slow_tides(world: &World) {
-    let last = world.newest_tide().tide - 3;
-    let reads_earlier = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Tide(_, tide), .. } if *tide <= last);
-    world.compactors.iter().for_each(|node| node.delay_answers(secs(1), reads_earlier));
+/// The next gatherer finds one of the last tides gone, and so drops older proposals (rule K10b).
+pub async fn kill_gatherer_and_lose_a_tide(world: &World) {
     gatherer(world).kill();
+    // Every replica has read the last tides by then.
+    sleep(millis(500)).await;
+    let tide = world.newest_tide().previous();
+    world.lose(tide.key());
+    world.lose(tide.copy_key());
 }
 
 #[test]
 fn a_proposal_that_a_new_gatherer_drops_is_made_again_by_its_replica() {
-    propose_during_takeover(kill_gatherer_with_slow_tides);
-    propose_during_takeover(|world| gatherer(world).kill());
+    propose_during_takeover(kill_gatherer_and_lose_a_tide);
+    propose_during_takeover(async |world| gatherer(world).kill());
 }
 
-fn propose_during_takeover(kill_gatherer: fn(&World)) {
+fn propose_during_takeover(kill_gatherer: impl AsyncFn(&World) + Sync) {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, _, sydney] = regions(world);
@@ -324,7 +326,7 @@ fn propose_during_takeover(kill_gatherer: fn(&World)) {
             let keyed = proposal(world, set("S1", "booked"), false);
             let kill = async {
                 sleep(millis(50)).await;
-                kill_gatherer(world);
+                kill_gatherer(world).await;
             };
             let (answer, ()) = futures::join!(send(world, sydney, &keyed), kill);
             assert!(answer.result.is_ok() && !answer.replayed, "{answer:?}");

@@ -1,11 +1,12 @@
-"""A saved keyed write is gone if a dead gatherer's last tide and its copy are lost, and the next
-gatherer cannot read the earlier tides in time (B2, K1). CONTROL=1 keeps the copy.
+"""A saved keyed write survives the loss of a dead gatherer's last tide, its copy and its cut,
+although the next gatherer reads the earlier tides slowly (B2, K1). CONTROL=1 keeps the copy.
 """
 
 import time
 
 from _faults import (
     CONTROL,
+    cuts,
     settle,
     start_gatherer,
     stop_gathering,
@@ -29,7 +30,7 @@ rig.fault("all")
 status, answer = writing()
 kill_all(rig)
 premise(status == 200 and answer["saved"]["log"] == 0, "a tide saves the write")
-lost = tides_and_copies(rig, answer["saved"]["seq"])
+lost = tides_and_copies(rig, answer["saved"]["seq"]) + cuts(rig)
 lose(rig, *(filter(is_in_tides, lost) if CONTROL else lost))
 
 

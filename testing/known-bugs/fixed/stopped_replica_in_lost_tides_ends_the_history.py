@@ -1,8 +1,5 @@
-"""`repair` gives up every later keyed write, also those of intact tides, if a replica was stopped
-with SIGTERM during the lost tides (B2, K1).
-
-Such a replica deletes its log's seals, so the log's end is not certain. The history then ends
-before the lost tides. CONTROL=1 stops none.
+"""`repair` keeps every keyed write if a replica was stopped with SIGTERM during the lost tides,
+and has deleted its log's seals (B2, K1). CONTROL=1 stops none.
 """
 
 from _faults import CONTROL, restart_fleet, settle, start_gatherer, tides_and_copies

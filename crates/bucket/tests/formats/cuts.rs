@@ -1,0 +1,103 @@
+//! A stored cut still makes its tide, and the cuts of a large fleet stay small.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::format::{
+    Announcements, Cut, Cuts, Entry, Intake, JoinRequest, Owner, Segment, SendTiming, Tide,
+    TideHeader,
+};
+use tidemark_bucket::sst::Source;
+use tidemark_bucket::{Error, Nonce, ObjectKey};
+use tidemark_crdt::{Change, Dot, LogId, Op, Position, RowKey, Write};
+
+const FIXTURE: &[u8] = include_bytes!("../fixtures/v5-cuts");
+const KEY: ObjectKey = ObjectKey::Cuts(41, Nonce(0xa1));
+const NOW_MS: u64 = 1_800_000_000_000;
+
+fn fleet(logs: LogId) -> TideHeader {
+    let mut header = TideHeader { tide: 40, ..TideHeader::first(Nonce(0xa1)) };
+    for log in 1..=logs {
+        let join = JoinRequest { name: format!("replica-{log}").into(), ..Default::default() };
+        header.owners.insert(log, Owner::new(30, Nonce(log.into()), join));
+        header.vector.logs.insert(log, u64::from(log) * 7);
+    }
+    header.vector.next_log = logs + 1;
+    header
+}
+
+/// The header that follows `before`, and the next segment of each of `logs`.
+fn next_tide(before: &TideHeader, logs: impl Iterator<Item = LogId>) -> (TideHeader, Intake) {
+    let (mut header, mut intake) = (before.clone(), Intake::default());
+    (header.tide, header.acknowledged) = (before.tide + 1, before.tide - 1);
+    header.keys.uptime += Duration::from_nanos(50_000_000 + before.tide.pow(5) % 999_983);
+    header.keys.confirmed_uptime = header.keys.uptime / 2;
+    for log in logs {
+        let op = Op { row: RowKey::new("t", &log.to_string()).unwrap(), change: Change::Delete };
+        let wall_clock_ms = NOW_MS + 50 * before.tide;
+        let writes = vec![Arc::new(Write::new(before.tide, wall_clock_ms, vec![op]))];
+        let segment = Segment { writes, wall_clock_ms, ..Segment::empty(before.id()) };
+        let seq = header.vector.logs.entry(log).and_modify(|seq| *seq += 1).or_default();
+        header.owners.get_mut(&log).unwrap().include(&segment, header.keys.uptime);
+        intake.push(Position { log, seq: *seq }, segment);
+    }
+    (header, intake)
+}
+
+/// The tide retires log 2, admits log 5, and drops the write of log 1.
+#[test]
+fn a_stored_cut_still_makes_its_tide() {
+    let before = fleet(4);
+    let sample = || next_tide(&before, [3, 4, 1].into_iter());
+    let (mut header, intake) = sample();
+    header.vector.logs.remove(&2);
+    header.owners.remove(&2);
+    header.vector.logs.insert(5, 0);
+    header.owners.insert(5, Owner::new(41, Nonce(5), JoinRequest::default()));
+    header.vector.next_log = 6;
+    let dropped = vec![Dot { position: Position { log: 1, seq: 8 }, index: 0 }];
+    let announcements = Announcements { dropped, unread_ms: 9, ..SendTiming::default().into() };
+    if let Some(folder) = std::env::var_os("SAMPLES_TO").map(std::path::PathBuf::from) {
+        let fresh = Cuts::pack(&[Cut::new(&before, &header, &announcements, &intake)]);
+        std::fs::write(folder.join("v5-cuts"), fresh.encode(KEY)).unwrap();
+    }
+
+    let [cut] = &Cuts::decode(KEY, FIXTURE).unwrap()[..] else { panic!("it has one cut") };
+    let slots = Vec::from_iter(cut.slots(&before).map(|slot| (slot.log, slot.seq)));
+    assert_eq!(slots, [(3, 22), (4, 29), (1, 8)]);
+    let (_, bytes) = cut.rebuild(&before, sample().1, Cuts::default()).unwrap().unwrap();
+    let tide = Tide::decode(header.id().key(), bytes).unwrap();
+    assert_eq!((&*tide.header, tide.announcements.unread_ms), (&header, 9));
+    assert_eq!(tide.rows.unwrap().sst().meta.rows, 2);
+}
+
+#[test]
+fn any_damage_to_a_batch_is_an_error() {
+    let is_corrupt =
+        |key, bytes: &[u8]| matches!(Cuts::decode(key, bytes), Err(Error::Corrupt { .. }));
+    for at in 0..FIXTURE.len() {
+        let mut damaged = FIXTURE.to_vec();
+        damaged[at] ^= 1 << (at % 8);
+        assert!(is_corrupt(KEY, &damaged) && is_corrupt(KEY, &FIXTURE[..at]), "byte {at}");
+    }
+    assert!(is_corrupt(ObjectKey::Cuts(42, Nonce(0xa1)), FIXTURE));
+}
+
+/// That is 3,000 segments a second. A tide holds up to about 24 cuts, and half as many on average.
+#[test]
+fn a_cut_takes_few_bytes_with_300_logs_and_20_tides_a_second() {
+    let (mut before, mut cuts, mut random) = (fleet(300), Vec::new(), 1u64);
+    for count in 1..=24 {
+        let has_segment = |_: &LogId| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            random >> 63 == 0
+        };
+        let (header, intake) = next_tide(&before, (1..=300).filter(has_segment));
+        let send_timing = SendTiming { at_ms: 50 * header.tide, ..SendTiming::default() };
+        cuts.push(Cut::new(&before, &header, &send_timing.into(), &intake));
+        let size = Cuts::pack(&cuts).encode(KEY).len();
+        println!("{count} cuts take {size} bytes");
+        assert!(size < 250 + 130 * count);
+        before = header;
+    }
+}

@@ -1,0 +1,107 @@
+//! Looking for the cuts of a dead gatherer's last tides before its term is sealed (rule X9 in
+//! `docs/protocol.md`).
+//!
+//! No later tide shows that the last ones were stored. If the bucket has lost them with their copies,
+//! a seal would begin a second history, which may judge their proposals differently. Their batch of
+//! cuts is then the only evidence. A process that has followed the tides has read them, and need not look.
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{Cut, Cuts, TideId};
+use tidemark_bucket::timing::SLOW_READ;
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, read_confirmed};
+use tidemark_crdt::TideNo;
+use tidemark_log::{
+    FreeSlot, KnownCuts, Progress, claim_slot, confirm_loss, read_segment, restore_slot,
+};
+use tidemark_places::{Answers, Kind, Place, Places};
+use tokio::time::timeout;
+
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+
+/// Each place that has a batch of cuts which ends after the last tide of `at`. The search gives up
+/// after a while, since takeovers must go on while LIST fails.
+pub(super) async fn find_later_cuts(places: &Places, at: &Progress) -> Vec<Bucket> {
+    if at.watched_until.is_some() {
+        return Vec::new();
+    }
+    let after = ObjectKey::CutsTwin(at.header.tide, Nonce(u64::MAX));
+    let look = move |bucket: Bucket| async move {
+        let next = bucket.list_after(Prefix::Copies, after, 1).await?;
+        Ok(next.iter().any(|it| it.key.last_cut().is_some()).then_some(bucket))
+    };
+    let search = async {
+        let Some(quorum) = places.quorum() else {
+            return look(places.home().clone()).await.map(Vec::from_iter);
+        };
+        let look_in = |place: Place| look(place.bucket().clone());
+        let answers = quorum.ask_until(Kind::List, look_in, Answers::are_majority).await?;
+        Ok(answers.into_pairs().filter_map(|(_, bucket)| bucket).collect())
+    };
+    timeout(SLOW_READ, search).await.ok().and_then(Result::ok).unwrap_or_default()
+}
+
+/// Whether the term may be sealed after `at`, although these `holders` have later cuts.
+///
+/// If the cuts show that the next slot was filled, its tides are stored again at a single home, unless
+/// they lack a segment or a seal. Otherwise there is an alarm, and they wait for `repair`.
+pub(super) async fn may_seal(places: &Places, at: &Progress, holders: &[Bucket]) -> Result<bool> {
+    let next = TideId { term: at.term, tide: at.header.tide + 1 };
+    let (mut known, mut last_stored) = (KnownCuts::default(), at.header.tide);
+    for holder in holders {
+        for batch in read_batches(holder).await? {
+            let Some(header) = batch.last().map(Cut::header).transpose()? else { continue };
+            let follows_lost_seal =
+                at.term == at.header.term && header.descends_from(at.header.id());
+            if header.descends_from(next) || follows_lost_seal {
+                last_stored = last_stored.max(header.tide);
+            }
+            known.extend(batch);
+        }
+    }
+    if last_stored < next.tide {
+        return Ok(true);
+    }
+    match places.quorum() {
+        Some(quorum) => drop(confirm_loss(quorum, next).await?),
+        None => {
+            if matches!(restore_slot(places.home(), next, true).await?, FreeSlot::Lost) {
+                known.extend(at.cuts.unpack(at.header.id().key())?);
+                rebuild(places.home(), at, &known, last_stored).await?;
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Every intact batch of cuts in `bucket`.
+async fn read_batches(bucket: &Bucket) -> Result<Vec<Vec<Cut>>> {
+    let listed = bucket.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
+    let keys = Vec::from_iter(listed.filter(|key| key.last_cut().is_some()));
+    let read = |key| async move {
+        match read_confirmed(bucket, key, |bytes| Cuts::decode(key, &bytes)).await {
+            Ok(None) | Err(Error::Corrupt { .. }) => Ok(Vec::new()),
+            Ok(Some((batch, _))) => Ok(batch),
+            Err(error) => Err(error),
+        }
+    };
+    stream::iter(keys).map(read).buffered(MAX_CONCURRENT_REQUESTS).try_collect().await
+}
+
+/// Stores all the tides after `at` up to `last` again, or none.
+async fn rebuild(home: &Bucket, at: &Progress, known: &KnownCuts, last: TideNo) -> Result<()> {
+    let (mut before, mut tides) = (at.header.clone(), Vec::new());
+    for tide in at.header.tide + 1..=last {
+        let id = TideId { term: at.term, tide };
+        let rebuilt = known.rebuild(&before, id, |slot| read_segment(home, slot)).await?;
+        let Some((header, bytes)) = rebuilt else { return Ok(()) };
+        tides.push((id, bytes));
+        before = header;
+    }
+    tracing::warn!(first = at.header.tide + 1, last, "storing lost tides again from their cuts");
+    // The first comes last, or another standby could follow it and seal one of the other slots.
+    let (first, bytes) = tides.remove(0);
+    let store = |(id, bytes)| claim_slot(home, id, bytes, || ()).map(drop);
+    stream::iter(tides).for_each_concurrent(MAX_CONCURRENT_REQUESTS, store).await;
+    store((first, bytes)).await;
+    Ok(())
+}
