@@ -62,3 +62,7 @@ The body of an `async fn` is compiled where it is polled, even if it is not gene
 | `Replica::launch` and `Compactor::launch` return boxed futures | The program's crate took 74 s for 98 s, on the same busy machine. It costs one allocation at each start. |
 | The commands in `admin` do too, through an attribute | They are compiled beside the engine, and no longer after it. |
 | Boxing reads and writes | Not done. It would cost an allocation for each request. |
+
+With all that, `cargo build --release --bin tidemark` from nothing took 169, 210 and 290 s on 32 cores. In the last two runs the cores waited 47 and 275 s for their host.
+In the first, the dependencies and the lower crates took 62 s, `admin` 64 s, and the program 43 s. Two thirds of `admin`'s time pass on one core, before any code is generated.
+Futures without `Send` might shorten that, but the simulator spawns the commands, and needs it.
