@@ -18,7 +18,8 @@ async fn propose(db: &mut TestDb, log: u32, behind: u64, key: &str, op: Op) -> D
     let guards = [op.row.clone()].into_iter().collect();
     let segment = db.push_behind(log, behind, vec![op]).await;
     let receipt = Some((receipt_row, receipt));
-    db.propose(segment, CommitMode { is_proposal: true, receipt, guards }).await
+    db.propose(segment, CommitMode { is_proposal: true, receipt, guards, ..CommitMode::default() })
+        .await
 }
 
 async fn bytes_of(db: &TestDb, keys: &[ObjectKey]) -> Vec<Bytes> {
