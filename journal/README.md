@@ -33,6 +33,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [plain-keys](plain-keys.md) | Any string as an idempotency key. |
 | [expiry](expiry.md) | Deleting expired rows without losing an extension. **Partly superseded** by [no-clock](no-clock.md). |
 | [positive-facts](positive-facts.md) | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
+| [one-order](one-order.md) | One order for all writes, by a logical time with eras. Also what a register with a user's rank will store. |
 | [no-clock](no-clock.md) | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Detecting lost objects, rolled-back buckets and reused prefixes. |

@@ -159,7 +159,7 @@ fn stamp(writes: &mut [(LogId, Write)], header: &TideHeader, earlier: &[Op]) {
     let (half, mut arrivals) = (writes.len() / 2, BTreeMap::new());
     for (index, (log, write)) in writes.iter_mut().enumerate() {
         write.seq = header.vector.logs[log];
-        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 1).or_insert(0);
+        write.order.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 1).or_insert(0);
         let saved = Position { log: *log, seq: write.seq - 2 - u64::from(index < half) };
         write.past = write.past.clone().with(saved);
         let is_affected = |op: &Op| {

@@ -564,6 +564,6 @@ script that first showed them on real processes. Such a script gives way to a re
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [writes_are_saved_after_a_rollback](writes_are_saved_after_a_rollback.md) | Writes were reported as saved after a rollback |
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
-| [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | Partly open: a wrong timestamp lets half of a write win |
+| [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | A wrong timestamp let half of a write win |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
 | [wrong_endpoint_counts_one_store_twice](wrong_endpoint_counts_one_store_twice.md) | A process without a place's endpoint counted its own store twice |

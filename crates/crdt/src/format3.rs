@@ -11,7 +11,8 @@ use crate::causality::{CausalContext, Origin};
 use crate::metadata::Metadata;
 use crate::register::Stamp;
 use crate::{
-    Delete, GATHERER_LOG, LogId, Op, Past, Position, Seq, TideNo, Timestamp, Tombstone, Write,
+    Delete, GATHERER_LOG, LogId, Op, Order, Past, Position, Seq, TideNo, Timestamp, Tombstone,
+    Write,
 };
 
 /// Stands for every segment of a log.
@@ -33,7 +34,7 @@ impl Write {
         Self {
             past: past(log, seen),
             seq: SEGMENT,
-            tie: TIE,
+            order: Order::of_tie(TIE),
             ops,
             ..Self::new(seen, timestamp, Vec::new())
         }
@@ -77,7 +78,7 @@ pub(crate) struct OldStamp(OldOrigin, Timestamp);
 
 impl From<OldStamp> for Stamp {
     fn from(OldStamp(origin, timestamp): OldStamp) -> Self {
-        Self { origin: origin.at(SEGMENT), timestamp, tie: TIE }
+        Self { origin: origin.at(SEGMENT), ms: timestamp, order: TIE.into() }
     }
 }
 

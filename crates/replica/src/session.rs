@@ -10,12 +10,12 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Serialize, Serializer};
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::TideId;
-use tidemark_crdt::Position;
+use tidemark_crdt::{LogicalTime, Position};
 
 use crate::{Error, Replica, RequestOptions};
 
 /// Room for the longest token, before and after Base64.
-const MAX_BYTES: usize = 51;
+const MAX_BYTES: usize = 66;
 const MAX_TEXT: usize = MAX_BYTES / 3 * 4;
 
 /// All that a client has written or been shown, in a few dozen characters.
@@ -31,18 +31,22 @@ pub struct Session {
     tide: TideId,
     /// The tag shows that the owner of the segment's log gave it out together with the tide.
     segment: Option<(Position, Tag)>,
+    /// The latest logical time in that segment's log, up to the segment. It is stored only after a
+    /// segment, where the clients ignore it, and is missing in a token of format 4.
+    own_latest: Option<LogicalTime>,
 }
 
 type Tag = [u8; 4];
 
 impl Session {
-    /// `own_segment` comes with the nonce of its log.
+    /// `own_segment` comes with the nonce of its log, and the latest logical time up to it.
     pub(crate) fn new(
         database: Nonce,
         tide: TideId,
-        own_segment: Option<(Position, Nonce)>,
+        own_segment: Option<(Position, Nonce, LogicalTime)>,
     ) -> Self {
-        Self { database, tide, segment: own_segment.map(|(at, owner)| (at, tag(tide, at, owner))) }
+        let segment = own_segment.map(|(at, owner, _)| (at, tag(tide, at, owner)));
+        Self { database, tide, segment, own_latest: own_segment.map(|(.., latest)| latest) }
     }
 
     /// The last tide shown.
@@ -54,6 +58,11 @@ impl Session {
     /// that gave out the token, which need not be the replica that receives it.
     pub(crate) fn own_segment(&self) -> Option<Position> {
         self.segment.map(|(at, _)| at)
+    }
+
+    /// The latest logical time of the writes up to that segment. The tag does not cover it.
+    pub(crate) fn own_latest(&self) -> Option<LogicalTime> {
+        self.own_latest
     }
 
     /// The id of the database that gave out this token.
@@ -94,7 +103,11 @@ impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [0; MAX_BYTES];
         let fields = (self.database, self.tide, self.segment);
-        let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
+        let stored = match self.own_latest {
+            Some(latest) => postcard::to_slice(&(fields, latest), &mut bytes),
+            None => postcard::to_slice(&fields, &mut bytes),
+        };
+        let length = stored.map_err(|_| fmt::Error)?.len();
         let checksum = crc32fast::hash(&bytes[..length]);
         bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
         let mut text = [0; MAX_TEXT];
@@ -112,8 +125,12 @@ impl FromStr for Session {
             let length = URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
             let (fields, checksum) = bytes[..length].split_last_chunk()?;
             let ((database, tide, segment), rest) = postcard::take_from_bytes(fields).ok()?;
+            let (own_latest, rest) = match postcard::take_from_bytes(rest) {
+                Ok((latest, rest)) if Option::is_some(&segment) => (Some(latest), rest),
+                _ => (None, rest),
+            };
             let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
-            (intact && rest.is_empty()).then_some(Self { database, tide, segment })
+            (intact && rest.is_empty()).then_some(Self { database, tide, segment, own_latest })
         };
         let advice =
             "this is not a session token; send the `session` of the latest answer, unchanged";
@@ -134,7 +151,7 @@ mod tests {
     #[test]
     fn a_tag_fits_only_its_own_tide_segment_and_owner() {
         let (tide, at) = (TideId { term: Nonce(2), tide: 9 }, Position { log: 3, seq: 4 });
-        let session = Session::new(Nonce(1), tide, Some((at, Nonce(7))));
+        let session = Session::new(Nonce(1), tide, Some((at, Nonce(7), LogicalTime::default())));
         assert!(session.is_from(Nonce(7)) && !session.is_from(Nonce(8)));
         assert!(!Session { tide: TideId { tide: 8, ..tide }, ..session }.is_from(Nonce(7)));
         let segment = session.segment.map(|(at, tag)| (at.next(), tag));
@@ -143,11 +160,14 @@ mod tests {
 
     #[test]
     fn a_token_survives_a_round_trip_and_notices_tampering() {
-        let own_segment = Some((Position { log: u32::MAX, seq: u64::MAX }, Nonce(7)));
+        let latest = LogicalTime { era: u32::MAX, ms: u64::MAX };
+        let own_segment = Some((Position { log: u32::MAX, seq: u64::MAX }, Nonce(7), latest));
         let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };
         let session = Session::new(Nonce(u64::MAX), tide, own_segment);
         let text = session.to_string();
         assert_eq!(text.parse(), Ok(session));
+        let of_format_4 = Session { own_latest: None, ..session };
+        assert_eq!(of_format_4.to_string().parse(), Ok(of_format_4));
         for at in 0..text.len() {
             let mut changed = text.clone();
             changed.replace_range(at..=at, if &text[at..=at] == "A" { "B" } else { "A" });

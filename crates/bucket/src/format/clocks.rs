@@ -6,6 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_crdt::LogicalTime;
+
+use super::Segment;
+
+/// The uptime of the note with [`Clocks::latest_write`] is its era, plus this.
+const FIRST_ERA_NOTE: u64 = 2;
 
 /// The last that is known of one clock. Whole seconds are enough for deadlines and keys, and
 /// compress well.
@@ -35,6 +41,7 @@ impl TimeNote {
 
 /// The clocks that count. Those of the live logs are in their [owners](super::Owner).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredClocks", into = "StoredClocks")]
 pub struct Clocks {
     /// The store's `Date`, as the gatherer has read it.
     pub store: Reading,
@@ -45,17 +52,45 @@ pub struct Clocks {
     pub ended: BTreeMap<Reading, Duration>,
     /// The lowest time of all clocks that count. Rows and dated keys expire by it. It may fall.
     pub slowest_s: u64,
+    /// The latest logical time of the writes in the tides so far, dropped proposals included.
+    pub latest_write: LogicalTime,
+}
+
+/// A header is stored in several kinds of object, so the latest write is a further note among the
+/// ended readings, and no extension of each.
+#[derive(Serialize, Deserialize)]
+struct StoredClocks(Reading, Reading, Vec<(Reading, Duration)>, u64);
+
+impl From<Clocks> for StoredClocks {
+    fn from(Clocks { store, gatherer, ended, slowest_s, latest_write }: Clocks) -> Self {
+        let uptime_s = FIRST_ERA_NOTE + u64::from(latest_write.era);
+        let note = (Reading { time_s: latest_write.ms, uptime_s }, Duration::ZERO);
+        let note = (latest_write != LogicalTime::default()).then_some(note);
+        Self(store, gatherer, ended.into_iter().chain(note).collect(), slowest_s)
+    }
+}
+
+impl From<StoredClocks> for Clocks {
+    fn from(StoredClocks(store, gatherer, mut ended, slowest_s): StoredClocks) -> Self {
+        let note = ended.pop_if(|(it, left)| left.is_zero() && it.uptime_s >= FIRST_ERA_NOTE);
+        let latest_write = note.map_or_else(LogicalTime::default, |(note, _)| LogicalTime {
+            era: (note.uptime_s - FIRST_ERA_NOTE) as u32,
+            ms: note.time_s,
+        });
+        Self { store, gatherer, ended: ended.into_iter().collect(), slowest_s, latest_write }
+    }
 }
 
 impl Clocks {
     /// Clocks that all have this `reading`.
     pub fn at(reading: Reading) -> Self {
-        Self {
-            store: reading,
-            gatherer: reading,
-            ended: BTreeMap::new(),
-            slowest_s: reading.time_s,
-        }
+        Self { store: reading, gatherer: reading, slowest_s: reading.time_s, ..Self::default() }
+    }
+
+    /// Notes the writes of a `segment` that the tide includes.
+    pub fn note_writes(&mut self, segment: &Segment) {
+        let times = segment.writes.iter().map(|write| write.logical_time());
+        self.latest_write = times.fold(self.latest_write, Ord::max);
     }
 
     /// The readings of ended logs that still count.

@@ -174,6 +174,7 @@ pub fn header(tide: u64) -> TideHeader {
             )]
             .into(),
             slowest_s: 1_799_999_997,
+            ..Clocks::default()
         },
         keys: KeyWindow {
             remember: Duration::from_secs(90),
@@ -278,7 +279,7 @@ fn writes() -> [Write; 3] {
             past,
             seq: 17,
             checked: 39,
-            tie: 6,
+            order: tidemark_crdt::Order::of_tie(6),
             ..Write::new(seen, 1_800_000_000_000 + seen, ops)
         }
     };

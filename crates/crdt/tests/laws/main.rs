@@ -7,7 +7,7 @@ mod world;
 
 use proptest::prelude::*;
 use tidemark_crdt::{Change, Json, Row};
-use world::{Layer, Step, World, join_all, keys};
+use world::{Clocks, Layer, Step, World, join_all, keys};
 
 /// Each history uses only a few kinds of change, so that they collide often.
 fn change(mix: [u32; 4]) -> impl Strategy<Value = Change> {
@@ -48,15 +48,15 @@ fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
     ]
 }
 
-fn history() -> impl Strategy<Value = ([u64; 3], Vec<Step>)> {
+fn history() -> impl Strategy<Value = (Clocks, Vec<Step>)> {
     let mixes = vec![[1, 0, 2, 0], [1, 3, 0, 0], [0, 1, 0, 0], [0, 0, 0, 1], [1, 0, 0, 4], [1; 4]];
     let steps = (prop::sample::select(mixes), prop::sample::select(vec![0.0, 0.3]))
         .prop_flat_map(|(mix, proposals)| prop::collection::vec(step(mix, proposals), 0..130));
-    ([skew(), skew(), skew()], steps)
+    (([skew(), skew(), skew()], any::<bool>()), steps)
 }
 
-fn run_history((skews, steps): ([u64; 3], Vec<Step>)) -> World {
-    let mut world = World::new(skews);
+fn run_history((clocks, steps): (Clocks, Vec<Step>)) -> World {
+    let mut world = World::new(clocks);
     steps.iter().for_each(|step| world.step(step));
     world
 }
@@ -65,11 +65,23 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(6000))]
 
     #[test]
-    fn reads_match_the_oracle_after_any_gathering_and_merging((skews, steps) in history()) {
-        let mut world = World::new(skews);
+    fn reads_match_the_oracle_after_any_gathering_and_merging((clocks, steps) in history()) {
+        let mut world = World::new(clocks);
         for step in &steps {
             world.step(step);
             world.check_reads();
+        }
+    }
+
+    /// So two writes are in the same order in every register.
+    #[test]
+    fn a_write_comes_after_all_that_it_has_seen(((skews, _), steps) in history()) {
+        let world = run_history(((skews, true), steps));
+        let events = Vec::from_iter(world.tides.iter().flat_map(|tide| &tide.events));
+        for event in &events {
+            for seen in events.iter().filter(|it| event.past.contains(&it.id)) {
+                prop_assert!(seen.write.logical_time() < event.write.logical_time());
+            }
         }
     }
 

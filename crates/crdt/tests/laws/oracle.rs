@@ -44,8 +44,8 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
                 let same_register =
                     || surviving.iter().filter(|other| other.register() == Some(field));
                 let concurrent = same_register().filter(|a| !same_register().any(|b| b.saw(a)));
-                let winner =
-                    concurrent.max_by_key(|event| (event.write.timestamp, event.log, event.id));
+                let winner = concurrent
+                    .max_by_key(|event| (event.write.logical_time(), event.log, event.id));
                 if winner.is_some_and(|winner| winner.id == event.id) {
                     registers.insert(field.clone(), value.clone());
                 }

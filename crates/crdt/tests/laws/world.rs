@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_crdt::{Batch, Change, LogId, Op, Position, Row, RowKey, Seq, Span, TideNo, gather};
+use tidemark_crdt::{
+    Batch, Change, LogId, LogicalTime, Op, Position, Row, RowKey, Seq, Span, TideNo, gather,
+};
 
 use crate::oracle::{self, Event};
 
@@ -110,6 +112,9 @@ struct Replica {
     cache: Layer,
 }
 
+/// The skew of each replica, and [`World::raises_times`].
+pub type Clocks = ([u64; 3], bool);
+
 pub struct World {
     /// Tide n is at index n - 1.
     pub tides: Vec<Tide>,
@@ -117,14 +122,16 @@ pub struct World {
     replicas: Vec<Replica>,
     next_log: LogId,
     now: usize,
+    /// Otherwise the writes are as in format 4, and may be dated before those that they have seen.
+    raises_times: bool,
 }
 
 impl World {
-    pub fn new(skews: [u64; 3]) -> Self {
+    pub fn new((skews, raises_times): Clocks) -> Self {
         let layer = Layer::of(1, [].iter());
         let first = Tide { layer: layer.clone(), events: vec![], tidemark: 1 };
-        let mut world =
-            Self { tides: vec![first], runs: vec![layer], replicas: vec![], next_log: 1, now: 0 };
+        let (tides, runs) = (vec![first], vec![layer]);
+        let mut world = Self { tides, runs, replicas: vec![], next_log: 1, now: 0, raises_times };
         world.replicas = skews.map(|skew| world.start(skew)).into();
         world
     }
@@ -212,8 +219,8 @@ impl World {
         // The wall clock is coarse, so that timestamps tie.
         let wall_clock = self.now as u64 / 8 + self.replicas[index].skew;
         let mut write = Batch::new(vec![op]).unwrap().stamp(0, wall_clock);
-        (write.tie, write.commit_mode.is_proposal) = (self.now as u32, is_proposal);
-        let mut past = BTreeSet::new();
+        (write.order.tie, write.commit_mode.is_proposal) = (self.now as u32, is_proposal);
+        let (mut past, mut latest) = (BTreeSet::new(), LogicalTime::default());
         for reader in [index].into_iter().chain(token_from).map(|at| &self.replicas[at]) {
             let (pulled, own) = self.known(reader);
             write.past.seen = write.past.seen.max(reader.cache.span.upto);
@@ -221,6 +228,12 @@ impl World {
                 write.past = write.past.with(Position { log: reader.log, seq: last.write.seq });
             }
             past.extend(pulled.iter().chain(&own).map(|seen| seen.id));
+            let times = pulled.iter().chain(&own).map(|seen| seen.write.logical_time());
+            latest = times.fold(latest, Ord::max);
+        }
+        if self.raises_times {
+            let LogicalTime { era, ms } = latest.next(wall_clock, wall_clock + 1000);
+            (write.order.era, write.order.raised_ms) = (era, ms - wall_clock);
         }
         let replica = &mut self.replicas[index];
         replica.waiting.push(Event { id: self.now, log: replica.log, write, past });

@@ -76,7 +76,7 @@ impl State {
             for delete in self.layers.unseen_deletes(row, &stamp.past)? {
                 let is_checked =
                     self.checked_deletes.of(row, seen).any(|it| it.timestamp == delete.timestamp);
-                let is_earlier = is_checked && delete.timestamp <= stamp.rank.times.store_ms;
+                let is_earlier = is_checked && delete.timestamp <= stamp.moment.times.store_ms;
                 if !is_earlier || deleted_in.insert(row, delete.tide).is_some() {
                     return None;
                 }
@@ -90,6 +90,6 @@ impl State {
                 && self.shown_layer(row).is_none_or(|layer| layer.is_empty())
         };
         let own = self.own.as_ref().filter(|own| own.id() == stamp.log)?;
-        ops.iter().all(has_nothing_else).then(|| own.stamp_on_top_of(self.header.tide, stamp.rank))
+        ops.iter().all(has_nothing_else).then(|| own.stamp_on_top_of(&self.header, stamp.moment))
     }
 }

@@ -30,7 +30,7 @@ pub(super) async fn pull_before_write(
     let arrived = shared.lock().with_sessions(held, request.options)?;
     // The tide that has ended the drain was cut after the arrival.
     let date_ms = shared.lock().header().clocks.store.time_s.saturating_mul(1000);
-    let arrived_ms = arrived.rank.times.store_ms;
+    let arrived_ms = arrived.moment.times.store_ms;
     let is_own_time_possible = arrived_ms <= date_ms.saturating_add(Tide::MAX_DATE_LAG_MS);
     let has_later_delete = |state: &State, tombstone: Tombstone| {
         let is_earlier = |Delete { past, timestamp, .. }: &Delete| {

@@ -1,9 +1,10 @@
 //! What no wrong clock may cost: a write beats what it has seen, a duration is not cut short, and
 //! a key counts once.
 
+use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Batch, CheckedOp, GATHERER_LOG, WriteKey};
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Node, Plan, Workload, World};
+use tidemark_sim::{Node, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, key, millis, regions, run_scenario, secs, set};
@@ -39,6 +40,65 @@ fn a_write_beats_a_value_from_years_ahead_that_it_has_seen_in_any_way() {
             world.quiesce().await
         });
     }
+}
+
+/// The first write is gathered last. The third has seen the second, and is dated before both.
+#[test]
+fn a_wrong_timestamp_lets_no_write_win_in_one_register_and_lose_in_another() {
+    for seen_through in ["its own log", "a token's segment", "a token's tide", "a tide"] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, london, sydney] = regions(world);
+            let both = |value| [set("S", value), set("T", value)].concat();
+            let mut patient = world.client();
+            patient.timeout = secs(30);
+            us_east
+                .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. }));
+            let later = async {
+                sleep(millis(500)).await;
+                world.skew_store_clock(-60_000);
+                // Only London goes on with the true time, until its next answer from the store.
+                let mut client = world.client();
+                client.write(london, both("second")).await.unwrap();
+                let second_ms = world.last_timestamp();
+                [london, sydney].iter().for_each(|node| node.skew_clock(-60_000));
+                let third_at = if seen_through == "its own log" { london } else { sydney };
+                if seen_through.ends_with("tide") {
+                    sleep(secs(2)).await;
+                    client.read(london, vec![key("S")], Pull::None).await.unwrap();
+                }
+                if !seen_through.contains("token") {
+                    client.forget();
+                }
+                client.write(third_at, set("S", "third")).await.unwrap();
+                assert!(world.last_timestamp() + 50_000 < second_ms);
+                us_east.reconnect();
+            };
+            futures::join!(patient.write(us_east, both("first")), later).0.unwrap();
+            assert_all_show(world, "third").await;
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_timestamp_from_years_ahead_does_not_disturb_the_order_of_later_writes() {
+    run_scenario(Plan::default(), async |world| {
+        world.skew_store_clock(TEN_YEARS_MS);
+        all_ready(world).await?;
+        world.client().write(&world.replicas[0], set("S", "ahead")).await.unwrap();
+        world.skew_store_clock(0);
+        sleep(secs(5)).await;
+        for (earlier, later) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+            let write = async |at: usize, delay_ms, status| {
+                sleep(millis(delay_ms)).await;
+                world.client().write(&world.replicas[at], set("S", status)).await.unwrap();
+            };
+            futures::join!(write(earlier, 0, "earlier"), write(later, 5, "later"));
+            assert_all_show(world, "later").await;
+        }
+        world.quiesce().await
+    });
 }
 
 #[test]

@@ -87,7 +87,8 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
             });
             let commit_mode = CommitMode { is_proposal, receipt, ..CommitMode::default() };
             let past = plus.into_iter().fold(Past::of_tides(seen), Past::with);
-            (log, Write { past, seq, tie, commit_mode, ..Write::new(seen, timestamp, ops) })
+            let order = tidemark_crdt::Order { era: tie % 2, ..tidemark_crdt::Order::of_tie(tie) };
+            (log, Write { past, seq, order, commit_mode, ..Write::new(seen, timestamp, ops) })
         })
 }
 

@@ -5,7 +5,7 @@
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::sst::KeyRange;
-use tidemark_crdt::{Position, Row, RowKey, Seq, TideNo};
+use tidemark_crdt::{LogicalTime, Position, Row, RowKey, Seq, TideNo};
 
 use super::{OwnLog, OwnOp, Record};
 
@@ -16,6 +16,8 @@ pub(crate) struct EndedSegments {
     covered: Seq,
     /// The last saved segment that had any writes.
     last: Position,
+    /// See [`OwnLog::latest_saved`].
+    pub latest_saved: LogicalTime,
 }
 
 impl OwnLog {
@@ -23,7 +25,7 @@ impl OwnLog {
     pub fn take_shown(&mut self) -> Option<EndedSegments> {
         let (last, covered) = (self.shown()?, self.covered);
         let record = std::mem::replace(&mut self.record, Record::new(self.id));
-        Some(EndedSegments { record, covered, last })
+        Some(EndedSegments { record, covered, last, latest_saved: self.latest_saved })
     }
 }
 

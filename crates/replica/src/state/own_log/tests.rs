@@ -18,7 +18,8 @@ fn floors(tide: TideNo) -> Floors {
 
 /// Adds an ordinary write that has not waited, at the tide `applied`.
 fn append(log: &mut OwnLog, ops: Vec<Op>, applied: TideNo) -> Stamped {
-    let stamp = log.stamp_on_top_of(applied, Rank::default());
+    let header = TideHeader { tide: applied, ..TideHeader::first(Nonce(1)) };
+    let stamp = log.stamp_on_top_of(&header, Moment::default());
     log.append(ops, |_| CommitMode::default(), stamp, floors(applied))
 }
 
