@@ -41,6 +41,15 @@ def test_each_condition_holds_or_fails(cluster: Cluster, connect: type[Client]) 
     assert db.get(LOAD).value is None
 
 
+def test_only_a_conditional_write_removes_a_counter(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1))
+    db.write([LOAD.incr("free", 3)])
+    with pytest.raises(WriteRefused, match="needs a write with"):
+        db.write([LOAD.unset_counter("free")])
+    db.write([LOAD.unset_counter("free")], only_if=[LOAD.exists()])
+    assert db.get(LOAD).value is None
+
+
 def test_a_counter_stays_above_its_bound(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(2), retry_for=60)
     db.write([LOAD.incr("free", 3)])

@@ -13,7 +13,7 @@ export type Pull = "recent" | "strong" | "none";
 
 /** One change to one row. {@link RowId} makes them, and they do nothing until they are written. */
 export interface Op {
-  readonly op: "set" | "unset" | "incr" | "add" | "remove" | "delete" | "expire";
+  readonly op: "set" | "unset" | "incr" | "unset_counter" | "add" | "remove" | "delete" | "expire";
   readonly table: string;
   readonly key: string;
 }
@@ -51,6 +51,11 @@ export class RowId {
   /** Adds to a counter. `by` may be negative. */
   incr(field: string, by: number | bigint = 1): Op {
     return this.#op("incr", { field, by: exact(by) });
+  }
+
+  /** Removes a counter. Only a write with `onlyIf` can. A concurrent increment stays. */
+  unsetCounter(field: string): Op {
+    return this.#op("unset_counter", { field });
   }
 
   /** Puts a member in a set. It wins over a concurrent remove. */

@@ -13,6 +13,7 @@ const ms = (seconds) => (seconds === undefined ? undefined : 1000 * seconds);
 
 function op({ op, field, value, by, member, after_s, ...row }) {
   const last = { set: value, incr: by, add: member, remove: member }[op];
+  if (op === "unset_counter") return id(row).unsetCounter(field);
   return op === "expire" ? id(row).expire(after_s) : id(row)[op](field, last);
 }
 

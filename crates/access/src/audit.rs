@@ -228,6 +228,7 @@ fn describe(change: &Change) -> String {
         Change::Set { field, .. } => format!("set {field}"),
         Change::Unset { field } => format!("unset {field}"),
         Change::Incr { field, .. } => format!("incr {field}"),
+        Change::UnsetCounter { field } => format!("unset_counter {field}"),
         Change::Add { field, .. } => format!("add {field}"),
         Change::Remove { field, .. } => format!("remove {field}"),
         Change::Delete => "delete".into(),

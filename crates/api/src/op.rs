@@ -11,6 +11,8 @@ pub enum OpKind {
     Set,
     Unset,
     Incr,
+    #[serde(rename = "unset_counter")]
+    UnsetCounter,
     Add,
     Remove,
     Delete,
@@ -65,6 +67,7 @@ impl JsonOp {
             (Set, Some(field), Some(value), None, None, None) => Change::Set { field, value },
             (Unset, Some(field), None, None, None, None) => Change::Unset { field },
             (Incr, Some(field), None, Some(by), None, None) => Change::Incr { field, by },
+            (UnsetCounter, Some(field), None, None, None, None) => Change::UnsetCounter { field },
             (Add, Some(field), None, None, Some(member), None) => Change::Add { field, member },
             (Remove, Some(field), None, None, Some(member), None) => {
                 Change::Remove { field, member }
@@ -80,6 +83,7 @@ impl JsonOp {
                     Set => "`set` takes `table`, `key`, `field` and `value`",
                     Unset => "`unset` takes `table`, `key` and `field`",
                     Incr => "`incr` takes `table`, `key`, `field` and `by`",
+                    UnsetCounter => "`unset_counter` takes `table`, `key` and `field`",
                     Add => "`add` takes `table`, `key`, `field` and `member`",
                     Remove => "`remove` takes `table`, `key`, `field` and `member`",
                     Delete => "`delete` takes `table` and `key`",

@@ -81,6 +81,7 @@ pub(crate) fn encode(rows: &[(RowId, Vec<Change>)]) -> Vec<Op> {
         Change::Set { field, value } => row.set_json(field, value.clone()),
         Change::Unset { field } => row.unset(field),
         Change::Incr { field, by } => row.incr(field, *by),
+        Change::UnsetCounter { field } => row.unset_counter(field),
         Change::Add { field, member } => row.add(field, member),
         Change::Remove { field, member } => row.remove(field, member),
         Change::Delete => row.delete(),
@@ -92,7 +93,9 @@ pub(crate) fn encode(rows: &[(RowId, Vec<Change>)]) -> Vec<Op> {
 fn size_of_change(change: &Change) -> usize {
     match change {
         Change::Set { field, value } => field.len() + value.as_str().len(),
-        Change::Unset { field } | Change::Incr { field, .. } => field.len(),
+        Change::Unset { field } | Change::Incr { field, .. } | Change::UnsetCounter { field } => {
+            field.len()
+        }
         Change::Add { field, member } | Change::Remove { field, member } => {
             field.len() + member.len()
         }
@@ -100,8 +103,8 @@ fn size_of_change(change: &Change) -> usize {
     }
 }
 
-pub(crate) fn is_increment(change: &Change) -> bool {
-    matches!(change, Change::Incr { .. })
+pub(crate) fn changes_counter(change: &Change) -> bool {
+    matches!(change, Change::Incr { .. } | Change::UnsetCounter { .. })
 }
 
 /// The counter whose value `change` changes, and by how much.

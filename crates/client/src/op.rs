@@ -75,6 +75,11 @@ impl RowId {
         Op::valid(JsonOp { by: Some(by), ..self.op(OpKind::Incr, Some(field)) })
     }
 
+    /// Removes a counter. Only a write with conditions can do that. A concurrent increment stays.
+    pub fn unset_counter(&self, field: &str) -> Op {
+        Op::valid(self.op(OpKind::UnsetCounter, Some(field)))
+    }
+
     /// Puts a member in a set. It wins over a concurrent remove.
     pub fn add(&self, field: &str, member: &str) -> Op {
         Op::valid(JsonOp { member: Some(member.into()), ..self.op(OpKind::Add, Some(field)) })

@@ -52,6 +52,10 @@ class RowId:
         """Adds to a counter. `by` may be negative."""
         return self._op("incr", field=field, by=by)
 
+    def unset_counter(self, field: str) -> Op:
+        """Removes a counter. Only a write with `only_if` can. A concurrent increment stays."""
+        return self._op("unset_counter", field=field)
+
     def add(self, field: str, member: str) -> Op:
         """Puts a member in a set. It wins over a concurrent remove."""
         return self._op("add", field=field, member=member)

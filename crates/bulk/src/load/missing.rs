@@ -5,7 +5,7 @@ use tidemark_client::{Client, Row, RowId};
 use tidemark_crdt::{Change, limits};
 
 use crate::conditional::{MAX_ATTEMPTS, Verdict, unchanged, write_if};
-use crate::ops::{encode, is_increment};
+use crate::ops::{changes_counter, encode};
 use crate::{Error, live};
 
 /// For each of the writes that a load has in flight.
@@ -27,7 +27,7 @@ pub(super) async fn write_missing(
             changes.retain(|change| !shows(&row, change));
         }
         let (counting, others): (Vec<_>, Vec<_>) =
-            rows.into_iter().partition(|(_, changes)| changes.iter().any(is_increment));
+            rows.into_iter().partition(|(_, changes)| changes.iter().any(changes_counter));
         let others = encode(&others);
         if !others.is_empty() {
             client.write(others).await?;

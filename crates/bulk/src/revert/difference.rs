@@ -185,11 +185,7 @@ impl Difference {
         let sets = pairs(&then.sets, now.map(|it| &it.sets), is_wanted);
         let difference = Self {
             registers: registers.filter_map(changed).collect(),
-            // No operation removes a counter, so zero has to stand for none.
-            counters: counters
-                .filter(|it| (it.1, it.2) != (None, Some(&0)))
-                .filter_map(changed)
-                .collect(),
+            counters: counters.filter_map(changed).collect(),
             sets: sets
                 .filter_map(|(field, then, now)| Some((field, members(then, now)?)))
                 .collect(),
@@ -205,9 +201,11 @@ impl Difference {
         let sets = self.registers.iter().filter_map(|(field, values)| {
             Some(Change::Set { field: field.clone(), value: values.then.clone()? })
         });
-        let counts = self.counters.iter().flat_map(|(field, Values { now, then })| {
-            increments(field, then.unwrap_or(0).wrapping_sub(now.unwrap_or(0)))
+        let counts = self.counters.iter().filter_map(|(field, Values { now, then })| {
+            Some(increments(field, (*then)?.wrapping_sub(now.unwrap_or(0))))
         });
+        let new_counters = self.counters.iter().filter(|(_, values)| values.then.is_none());
+        let new_counters = new_counters.map(|it| Change::UnsetCounter { field: it.0.clone() });
         let members = |of: fn(&Members) -> &Vec<Text>| {
             let sets = self.sets.iter();
             sets.flat_map(move |(field, set)| of(set).iter().map(|it| (field.clone(), it.clone())))
@@ -218,7 +216,8 @@ impl Difference {
         let unsets = self.registers.iter().filter(|(_, values)| values.then.is_none());
         let unsets = unsets.map(|(field, _)| Change::Unset { field: field.clone() });
         let delete = (self.action == Action::Delete).then_some(Change::Delete);
-        sets.chain(counts).chain(adds).chain(removes).chain(unsets).chain(delete)
+        let taken_away = removes.chain(unsets).chain(new_counters).chain(delete);
+        sets.chain(counts.flatten()).chain(adds).chain(taken_away)
     }
 }
 

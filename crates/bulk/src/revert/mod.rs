@@ -27,7 +27,7 @@ use crate::conditional::{
     MAX_ATTEMPTS, Verdict, WRITE_CONCURRENCY, not_deleted, unchanged, write_if,
 };
 use crate::live::{self, Live, scan};
-use crate::ops::{Ops, encode, is_increment};
+use crate::ops::{Ops, changes_counter, encode};
 use crate::{Error, Start};
 
 /// A report names this many rows for each action.
@@ -171,7 +171,7 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
         let mut conflicts = 0;
         for _ in 0..MAX_ATTEMPTS {
             let fits_any_value =
-                pair.then.is_some() && !step.difference.changes().any(|it| is_increment(&it));
+                pair.then.is_some() && !step.difference.changes().any(|it| changes_counter(&it));
             let allows_changes = fits_any_value && conflicts >= MAX_CONFLICTS;
             match write(&mut client, &row, &step, allows_changes).await? {
                 Verdict::Saved(_) => return Ok(Some(step.difference)),

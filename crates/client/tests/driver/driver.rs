@@ -247,6 +247,7 @@ fn op(op: JsonOp) -> Op {
         OpKind::Set => row.set_json(field, op.value.unwrap()),
         OpKind::Unset => row.unset(field),
         OpKind::Incr => row.incr(field, op.by.unwrap()),
+        OpKind::UnsetCounter => row.unset_counter(field),
         OpKind::Add => row.add(field, &op.member.unwrap()),
         OpKind::Remove => row.remove(field, &op.member.unwrap()),
         OpKind::Delete => row.delete(),

@@ -59,6 +59,9 @@ pub enum Op {
     Unset { table: Name, key: Key, field: FieldName },
     /// Adds to a counter.
     Incr { table: Name, key: Key, field: FieldName, by: i64 },
+    /// Removes a counter. The write needs `if`, with a test other than `not_deleted_since`.
+    #[serde(rename = "unset_counter")]
+    UnsetCounter { table: Name, key: Key, field: FieldName },
     /// Puts a member in a set.
     Add { table: Name, key: Key, field: FieldName, member: Member },
     /// Takes a member out of a set.

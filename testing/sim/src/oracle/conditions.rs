@@ -194,6 +194,7 @@ fn apply(Op { row: key, change }: &Op, rows: &mut Rows) {
         Change::Set { field, value } => drop(row.registers.insert(field, value)),
         Change::Unset { field } => drop(row.registers.remove(&field)),
         Change::Incr { field, by } => *row.counters.entry(field).or_default() += i128::from(by),
+        Change::UnsetCounter { field } => drop(row.counters.remove(&field)),
         Change::Add { field, member } => row.sets.entry(field).or_default().push(member),
         Change::Remove { field, member } => {
             row.sets.entry(field).or_default().retain(|it| *it != member);

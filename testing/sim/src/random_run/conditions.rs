@@ -120,7 +120,8 @@ fn any_test(rng: &SimRng) -> Test {
 
 fn any_change(rng: &SimRng) -> Change {
     let (field, member, value) = any_names(rng);
-    match rng.below(8) {
+    match rng.below(9) {
+        8 => Change::UnsetCounter { field },
         0 | 1 => Change::Set { field, value },
         2 => Change::Unset { field },
         3 | 4 => Change::Incr { field, by: rng.pick(&[-1, 1]) },
