@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_crdt::{
-    Batch, Change, LogId, LogicalTime, Op, Position, Row, RowKey, Seq, Span, TideNo, gather,
+    Batch, Change, LogId, LogicalTime, Op, Position, Row, RowKey, Seq, Span, Tested, TideNo, gather,
 };
 
 use crate::oracle::{self, Event};
@@ -60,6 +60,8 @@ pub enum Step {
         change: Change,
         /// The gatherer accepts every proposal here.
         is_proposal: bool,
+        /// A delete is then a checked one, if it is a proposal. Another write needs its row.
+        has_test: bool,
         /// The write has the token of a read that is made now at this replica.
         token_from: Option<usize>,
         /// Otherwise it is stamped at once, if its replica has all that the token covers.
@@ -180,9 +182,15 @@ impl World {
     pub fn step(&mut self, step: &Step) {
         self.now += 1;
         match *step {
-            Step::Write { replica, row, ref change, is_proposal, token_from, waits } => {
+            Step::Write { replica, row, ref change, is_proposal, has_test, token_from, waits } => {
                 let op = Op { row: keys()[row].clone(), change: change.clone() };
                 self.arrive(replica, op, is_proposal, token_from);
+                let arrived = self.replicas[replica].waiting.last_mut().unwrap();
+                arrived.write.commit_mode.tested = match change {
+                    Change::Delete if has_test && is_proposal => Tested::Unchanged,
+                    _ if has_test => Tested::NotDeleted,
+                    _ => Tested::Nothing,
+                };
                 if !waits {
                     self.stamp(replica, self.replicas[replica].waiting.len() - 1);
                 }
@@ -218,6 +226,7 @@ impl World {
     fn arrive(&mut self, index: usize, op: Op, is_proposal: bool, token_from: Option<usize>) {
         // The wall clock is coarse, so that timestamps tie.
         let wall_clock = self.now as u64 / 8 + self.replicas[index].skew;
+        let is_proposal = is_proposal || matches!(op.change, Change::UnsetCounter { .. });
         let mut write = Batch::new(vec![op]).unwrap().stamp(0, wall_clock);
         (write.order.tie, write.commit_mode.is_proposal) = (self.now as u32, is_proposal);
         let (mut past, mut latest) = (BTreeSet::new(), LogicalTime::default());
@@ -272,8 +281,30 @@ impl World {
             let seen = left.into_iter().chain(&replica.waiting).map(|event| event.write.past.seen);
             tidemark = seen.fold(tidemark.min(replica.cache.span.upto), TideNo::min);
         }
+        self.uncheck_changed(&mut events);
         let layer = Layer::of(self.newest() + 1, events.iter());
         self.tides.push(Tide { layer, events, tidemark });
+    }
+
+    /// Makes a checked delete an ordinary one if the real gatherer would drop it: its row has changed
+    /// in a tide that it has not seen, or earlier in its own. A removal of a counter then adds 0.
+    fn uncheck_changed(&self, events: &mut [Event]) {
+        for at in 0..events.len() {
+            let ([earlier @ .., event], _) = events.split_at_mut(at + 1) else { unreachable!() };
+            let unseen =
+                self.tides[event.write.past.seen as usize..].iter().flat_map(|it| &it.events);
+            let is_changed =
+                unseen.chain(&*earlier).any(|it| it.write.ops[0].row == event.write.ops[0].row);
+            if event.write.commit_mode.tested == Tested::Unchanged && is_changed {
+                event.write.commit_mode.tested = Tested::Nothing;
+            }
+            let change = &mut event.write.ops[0].change;
+            if let Change::UnsetCounter { field } = change
+                && is_changed
+            {
+                *change = Change::Incr { field: field.clone(), by: 0 };
+            }
+        }
     }
 
     /// Every replica reads every row, from its cache and from the snapshot, as the oracle does.
