@@ -281,7 +281,7 @@ mod tests {
         let all = json!({
             "key": "k", "action": "revert",
             "registers": {"a": {"now": 2, "then": 1}, "b": {"then": null}, "c": {"now": 3}},
-            "counters": {"n": {"now": 9, "then": 5}},
+            "counters": {"n": {"now": 9, "then": 5}, "z": {"now": 0}},
             "sets": {"s": {"add": ["x"], "remove": ["z"]}},
         });
         assert_eq!(shown(Some(&then()), Some(&now()), &options()), all);
@@ -322,7 +322,7 @@ mod tests {
             found.map(|it| Vec::from_iter(it.changes()))
         };
         assert_eq!(only("a"), Some(vec![Change::Unset { field: "a".into() }]));
-        assert_eq!(only("n"), Some(vec![Change::Incr { field: "n".into(), by: -9 }]));
+        assert_eq!(only("n"), Some(vec![Change::UnsetCounter { field: "n".into() }]));
         assert_eq!(only("absent"), None);
     }
 

@@ -86,7 +86,7 @@ fn numbered(change: &Change, n: usize) -> Change {
             field.push_str(member);
             *member = format!("{}é{n}", n % 7).into();
         }
-        Change::Delete => {}
+        Change::UnsetCounter { .. } | Change::Delete => {}
     }
     change
 }

@@ -259,6 +259,7 @@ async fn revert_shows_first_leaves_erased_rows_alone_and_counts_nothing_twice() 
         .write([kept.set("s", "bad"), kept.remove("tags", "x"), row("new").set("s", 1)])
         .await
         .unwrap();
+    client.write([kept.incr("new", 5), row("00004").incr("new", 0)]).await.unwrap();
     client.write([row("00002").delete(), row("00003").delete()]).await.unwrap();
     client.write([row("00003").set("fresh", true)]).await.unwrap();
     let bad = export();
