@@ -56,23 +56,30 @@ fn a_wrong_timestamp_lets_no_write_win_in_one_register_and_lose_in_another() {
                 .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. }));
             let later = async {
                 sleep(millis(500)).await;
-                world.skew_store_clock(-60_000);
-                // Only London goes on with the true time, until its next answer from the store.
+                world.compactors.iter().for_each(Node::pause);
                 let mut client = world.client();
                 client.write(london, both("second")).await.unwrap();
                 let second_ms = world.last_timestamp();
+                world.skew_store_clock(-60_000);
                 [london, sydney].iter().for_each(|node| node.skew_clock(-60_000));
+                sleep(secs(1)).await;
+                if seen_through == "a token's tide" {
+                    sydney.delay_answers(millis(1500), |it| {
+                        matches!(it, Request::Get { key: ObjectKey::Tide(..), .. })
+                    });
+                }
+                world.compactors.iter().for_each(Node::resume);
                 let third_at = if seen_through == "its own log" { london } else { sydney };
                 if seen_through.ends_with("tide") {
-                    sleep(secs(2)).await;
-                    client.read(london, vec![key("S")], Pull::None).await.unwrap();
+                    let reader = if seen_through == "a tide" { sydney } else { london };
+                    client.read(reader, vec![key("S")], Pull::Strong).await.unwrap();
                 }
                 if !seen_through.contains("token") {
                     client.forget();
                 }
                 client.write(third_at, set("S", "third")).await.unwrap();
                 assert!(world.last_timestamp() + 50_000 < second_ms);
-                us_east.reconnect();
+                [us_east, sydney].iter().for_each(|node| node.reconnect());
             };
             futures::join!(patient.write(us_east, both("first")), later).0.unwrap();
             assert_all_show(world, "third").await;
