@@ -162,9 +162,11 @@ impl StatusTracker {
                 ObjectKey::Manifest
                 | ObjectKey::NewestCopy
                 | ObjectKey::WholeSnapshot
+                | ObjectKey::Predecessor
                 | ObjectKey::TurnRequest
                 | ObjectKey::Vote(_)
                 | ObjectKey::Continuity(_)
+                | ObjectKey::Mark(_)
                 | ObjectKey::LossReport(_)
                 | ObjectKey::OrphanMark(..)
                 | ObjectKey::Scratch(_)
