@@ -4,7 +4,7 @@
 
 **Cause.** No operation removed a counter. Only a delete of the whole row did.
 
-**Fix.** The new operation `unset_counter` takes out the increments of all earlier tides (rule D7). A counter's sums do not say which increments a write has seen, so only a write with guards may have it:
+**Fix.** The new operation `unset_counter` takes out the increments of all earlier tides (rule D8). A counter's sums do not say which increments a write has seen, so only a write with guards may have it:
 the gatherer accepts such a write only if it has seen every earlier write to its rows. An increment that is gathered later stays, and starts the counter anew.
 
 | Option | Result |
