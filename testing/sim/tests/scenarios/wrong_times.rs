@@ -82,6 +82,7 @@ fn a_wrong_timestamp_lets_no_write_win_in_one_register_and_lose_in_another() {
                 [us_east, sydney].iter().for_each(|node| node.reconnect());
             };
             futures::join!(patient.write(us_east, both("first")), later).0.unwrap();
+            world.converge().await?;
             assert_all_show(world, "third").await;
             world.quiesce().await
         });
