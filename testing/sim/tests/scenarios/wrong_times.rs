@@ -62,17 +62,25 @@ fn a_wrong_timestamp_lets_no_write_win_in_one_register_and_lose_in_another() {
                 let second_ms = world.last_timestamp();
                 world.skew_store_clock(-60_000);
                 [london, sydney].iter().for_each(|node| node.skew_clock(-60_000));
-                sleep(secs(1)).await;
+                sleep(millis(700)).await;
                 if seen_through == "a token's tide" {
-                    sydney.delay_answers(millis(1500), |it| {
+                    sydney.delay_answers(millis(500), |it| {
                         matches!(it, Request::Get { key: ObjectKey::Tide(..), .. })
                     });
                 }
+                sleep(millis(300)).await;
                 world.compactors.iter().for_each(Node::resume);
                 let third_at = if seen_through == "its own log" { london } else { sydney };
                 if seen_through.ends_with("tide") {
                     let reader = if seen_through == "a tide" { sydney } else { london };
-                    client.read(reader, vec![key("S")], Pull::Strong).await.unwrap();
+                    while world.newest_tide().clocks.latest_write.ms < second_ms {
+                        sleep(millis(5)).await;
+                    }
+                    let tide = world.newest_tide().tide;
+                    while reader.replica_status().unwrap().tide < tide {
+                        sleep(millis(5)).await;
+                    }
+                    client.read(reader, vec![key("S")], Pull::None).await.unwrap();
                 }
                 if !seen_through.contains("token") {
                     client.forget();
