@@ -41,7 +41,9 @@ def test_each_condition_holds_or_fails(cluster: Cluster, connect: type[Client]) 
     assert db.get(LOAD).value is None
 
 
-def test_only_a_conditional_write_removes_a_counter(cluster: Cluster, connect: type[Client]) -> None:
+def test_only_a_conditional_write_removes_a_counter(
+    cluster: Cluster, connect: type[Client]
+) -> None:
     db = connect(cluster.start(1))
     db.write([LOAD.incr("free", 3)])
     with pytest.raises(WriteRefused, match="needs a write with"):
