@@ -23,6 +23,15 @@
 An independent test of that fix had only an idle replica right, and all else 14 s behind. Deadlines were up to 10 s early, since a reading was taken for the present time. A paused replica's can be 80 s old.
 
 A replica now adds the time that has surely passed (`state/other_clocks.rs`). Its own clocks count an outage, and the uptime counts the time before it got the reading. The sum is a lower bound, so with right clocks it changes nothing.
-If it is after the replica's own time, 3 s are added for rounding and travel. An upper bound for every reading would have made all deadlines late. So a lead of under about 2 s can still go unnoticed. `engine/expire_is_early_by_a_small_lead.py` shows that with 0.5 s. A lead of 1.5 s went unnoticed in 6 of 22 runs.
+If it is after the replica's own time, 3 s are added for rounding and travel. An upper bound for every reading would have made all deadlines late. So a lead of under about 2 s can still go unnoticed. A script showed that with 0.5 s. A lead of 1.5 s went unnoticed in 6 of 22 runs.
 
 The tests are that file's, and the script `expire_is_early_by_the_age_of_a_reading`. Each replica now decodes one header's owners a second.
+
+## A small lead
+
+The 3 s are now always added. The script's deadlines had been up to 0.5 s early. Every row with `expire` lives 3 s longer, which is less than the 10 s by which an idle replica's clock delays it anyway.
+
+With that, a replica that had just started was still 1 s early beside an idle one that led by 8 s. It took an old reading near the store's time for a new one. It now believes that clock's own count of the uptime, for up to 12 s.
+Beside a clock that was once set back, its deadlines can so be 12 s later for its first 20 s.
+
+The tests are `fixed/expire_is_early_by_a_small_lead.py` and `the_first_reading_of_a_clock_that_leads_by_seconds_has_its_age`.

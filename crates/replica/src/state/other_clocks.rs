@@ -56,14 +56,16 @@ impl OtherClocks {
             return;
         }
         // A clock that was once set back has counted less uptime for good. So its own count dates a
-        // reading only in the first header, and only if a right clock cannot have given that reading.
+        // reading only in the first header, and no further back than an idle replica's if a right
+        // clock may have given that reading.
         let store = self.noted;
         let usual = store.time_s.saturating_sub(MAX_IDLE_AGE_S)
             ..=store.time_s.saturating_add(UPTIME_ROUNDING_S);
+        let idle_since_s = store.uptime_s.saturating_sub(MAX_IDLE_AGE_S);
         let dated = |reading: Reading| {
             let is_usual = before == Reading::default() && usual.contains(&reading.time_s);
-            let since = if is_usual { store } else { before };
-            Dated { reading, seen_at: now, uptime_s: reading.uptime_s.max(since.uptime_s) }
+            let since_s = if is_usual { idle_since_s } else { before.uptime_s };
+            Dated { reading, seen_at: now, uptime_s: reading.uptime_s.max(since_s) }
         };
         let ended = header.clocks.of_ended_logs().map(|reading| {
             let mut known = self.ended.iter().chain(self.by_log.values().flatten());
@@ -130,6 +132,14 @@ mod tests {
     fn a_reading_ages_during_an_outage_and_before_the_replica_has_it() {
         assert_eq!(reached_s(&[(0, header(10, 500, 10)), (40, header(11, 500, 10))]), 540);
         assert_eq!(reached_s(&[(0, header(50, 500, 10))]), 540 - UPTIME_ROUNDING_S);
+    }
+
+    #[test]
+    fn the_first_reading_of_a_clock_that_leads_by_seconds_has_its_age() {
+        // The store shows 100. This clock leads by 8 s, and was read 9 s ago.
+        assert_eq!(reached_s(&[(0, header(100, 99, 91))]), 108 - UPTIME_ROUNDING_S);
+        // This one was once set back, so it only seems to have been read long ago.
+        assert_eq!(reached_s(&[(0, header(100, 99, 20))]), 99 + MAX_IDLE_AGE_S - UPTIME_ROUNDING_S);
     }
 
     #[test]

@@ -1,7 +1,6 @@
-"""`expire` sets an early deadline if the only right clock leads the others by under 3 s (E4).
+"""`expire` must set no early deadline if the only right clock leads the others by under 3 s (E4).
 
-The store, the compactor and the writer are half a second behind. A larger lead is noticed in only
-some runs. CONTROL=1 has right clocks."""
+The store, the compactor and the writer are half a second behind. CONTROL=1 has right clocks."""
 
 import time
 
