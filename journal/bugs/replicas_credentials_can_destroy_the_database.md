@@ -1,6 +1,6 @@
 # A replica's credentials can destroy the database
 
-This bug is **still open**, and no policy can fix it.
+No policy can prevent this. A bucket that keeps old versions can undo it.
 
 **How it showed.** Under `replica.json`, a client overwrote or deleted all 25 objects of a database, and `repair` could not bring its row back.
 
@@ -16,6 +16,9 @@ What protects the data is a copy that those credentials cannot write, such as a 
 
 **What was narrowed.** A replica may no longer write the loss reports of `repair`, or a command's request for a turn.
 
-**Tests.** `no_role_can_do_more` covers those two. `testing/known-bugs/security/replicas_credentials_can_destroy_the_database.py` is expected to fail.
+**The way back.** `deploy/bucket/lifecycle.json` keeps old versions for a day, and the policies deny deleting them. rclone copies the objects as they were at one moment, which is the state after a crash of every process.
+`old_versions_undo_all_that_a_replicas_credentials_can_do` shows that on SeaweedFS, for one bucket. The lifecycle rule and the cost of delete markers in listings have not been tried on AWS.
+
+**Tests.** `no_role_can_do_more` covers those two. `testing/known-bugs/security/replicas_credentials_can_destroy_the_database.py` has a store without versions, and is expected to fail.
 
 **Found by** an independent reading of the policies.

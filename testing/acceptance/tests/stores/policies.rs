@@ -1,12 +1,14 @@
 //! The policies in `deploy/policies`, enforced by SeaweedFS: they allow enough, and not much more.
 
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidemark_acceptance::{Kind, Store, repository, succeed};
+use tidemark_acceptance::{Kind, Store, repository, run, succeed};
 use tidemark_bucket::format::Seal;
 use tidemark_bucket::{FileName, Nonce, ObjectKey, Prefix};
+use tidemark_client::{Client, RowId};
 use tidemark_crdt::Position;
 use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
 use tidemark_lab::torture::{scenarios, short_intervals};
@@ -117,6 +119,71 @@ async fn no_role_can_do_more() -> Result<()> {
         let elsewhere = store.connect_as(role, "other")?.get(ObjectKey::Manifest).await;
         ensure!(elsewhere.is_err(), "a {role} can read another database");
     }
+    Ok(())
+}
+
+/// Runs the words of `line` in rclone, with the access key of `role`.
+fn rclone(store: &Store, role: &str, line: &str) -> Command {
+    let mut command = Command::new(repository("target/tools/bin/rclone"));
+    command.args(line.replace("BUCKET", Store::BUCKET).split(' '));
+    command.args(["--config=", "--retries=1", "--s3-provider=SeaweedFS", "--s3-no-check-bucket"]);
+    command.args(["--s3-endpoint", &store.endpoint(), "--s3-access-key-id", role]);
+    command.args(["--s3-secret-access-key", Store::SECRET]);
+    command
+}
+
+/// The steps of "Going back to old versions" in `docs/runbook/recovery.md`.
+#[tokio::test]
+async fn old_versions_undo_all_that_a_replicas_credentials_can_do() -> Result<()> {
+    let _turn = acquire_permit().await;
+    let store = store_with_policies().await?;
+    succeed(rclone(&store, "test", "backend versioning :s3:BUCKET Enabled")).await?;
+    let cluster = Cluster::start(under_policies(&store)).await?;
+    let mut db = Client::new(cluster.replicas().map(|it| cluster.url(it)))?;
+    let rows = Vec::from_iter((0..50).map(|number| RowId::new("t", format!("k{number}"))));
+    for row in &rows {
+        db.write([row.incr("n", 1)]).await?;
+    }
+    let saved = cluster.run_tool("export", &[]).await?;
+    // The times of versions have whole seconds.
+    sleep(Duration::from_secs(2)).await;
+    let moment = SystemTime::now();
+    sleep(Duration::from_secs(2)).await;
+
+    // Valid deletes, which the compactor folds and sweeps with its own rights, and then junk.
+    db.write(rows.iter().map(RowId::delete)).await?;
+    sleep(Duration::from_secs(8)).await;
+    for node in cluster.nodes() {
+        cluster.kill(node).await?;
+    }
+    let intruder = store.connect_as("replica", PREFIX)?;
+    intruder.put(ObjectKey::Manifest, "junk".into()).await?;
+    for attack in [
+        "delete :s3:BUCKET/db",
+        "delete --s3-versions :s3:BUCKET/db",
+        "backend cleanup-hidden :s3:BUCKET/db",
+        "backend versioning :s3:BUCKET Suspended",
+    ] {
+        run(rclone(&store, "replica", attack)).await?;
+    }
+    ensure!(cluster.run_tool("export", &[]).await.is_err(), "the database is unharmed");
+
+    let (folder, age_ms) = (tempfile::tempdir()?, moment.elapsed()?.as_millis());
+    let folder = folder.path().display();
+    let download = format!("copy --s3-version-at={age_ms}ms :s3:BUCKET/db {folder}");
+    succeed(rclone(&store, "test", &download)).await?;
+    succeed(rclone(&store, "test", &format!("copy {folder} :s3:BUCKET/restored"))).await?;
+    let external = Some(store.database("restored"));
+    let restored = Cluster::new(ClusterConfig { external, ..short_intervals() })?;
+    restored.run_tool("verify", &[]).await?;
+    let shown = restored.run_tool("export", &[]).await?;
+    let rows_of = |export: &str| export.lines().filter(|it| it.contains(r#""table""#)).count();
+    ensure!(rows_of(&saved) == rows.len() && shown == saved, "{shown}");
+
+    // Only the policy has kept the versions: the bucket's owner can delete them in the same way.
+    succeed(rclone(&store, "test", "backend cleanup-hidden :s3:BUCKET/db")).await?;
+    let listing = format!("lsf --s3-version-at={}ms :s3:BUCKET/db", moment.elapsed()?.as_millis());
+    ensure!(!succeed(rclone(&store, "test", &listing)).await?.contains("manifest"));
     Ok(())
 }
 
