@@ -148,11 +148,15 @@ async fn a_page_of_large_rows_ends_early_and_the_next_goes_on() {
         }
     }
     let mut scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
-    let first = near.scan(&scan, &RequestOptions::default()).await.unwrap().value;
-    scan.after = Some(RowKey::new("t", &first.next.expect("it is not all on one page")).unwrap());
-    let second = near.scan(&scan, &RequestOptions::default()).await.unwrap().value;
-    assert!(first.rows.iter().chain(&second.rows).map(|row| row.key.as_str()).eq(&keys));
-    assert_eq!(second.next, None);
+    let mut found = Vec::new();
+    loop {
+        let page = near.scan(&scan, &RequestOptions::default()).await.unwrap().value;
+        assert!((1..=3).contains(&page.rows.len()), "{}", page.rows.len());
+        found.extend(page.rows.iter().map(|row| row.key.to_string()));
+        let Some(next) = page.next else { break };
+        scan.after = Some(RowKey::new("t", &next).unwrap());
+    }
+    assert_eq!(found, keys);
 }
 
 #[tokio::test(start_paused = true)]

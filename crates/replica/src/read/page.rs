@@ -1,5 +1,7 @@
 //! A page of rows, and the visitor that fills it for a scan or a query.
 
+use std::ops::RangeInclusive;
+
 use serde::Serialize;
 use tidemark_bucket::Env;
 use tidemark_bucket::sst::Joined;
@@ -8,6 +10,11 @@ use tidemark_crdt::{RowKey, RowValue, Text, limits};
 use super::walk::{Visitor, exists};
 use super::{Found, RowList, charged};
 use crate::shared::Shared;
+
+/// A page ends once it has this fraction of the memory for answers. A read may reserve twice its
+/// size, and an answer of over three eighths would have to wait for those of other tokens.
+const PAGE_DIVISOR: u64 = 8;
+const PAGE_SIZES: RangeInclusive<u64> = 1 << 20..=limits::ANSWER as u64;
 
 /// One page of a scan or a query.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -30,6 +37,7 @@ pub(super) struct Collector<R> {
     last_key: Option<Text>,
     /// The total size of the page's rows.
     size: usize,
+    max_size: usize,
     limit: usize,
     max_row_size: usize,
 }
@@ -37,7 +45,18 @@ pub(super) struct Collector<R> {
 impl<R: RowList> Collector<R> {
     pub fn new(limit: usize, shared: &Shared) -> Self {
         let (env, max_row_size) = (shared.bucket.env().clone(), shared.config.max_row_size);
-        Self { page: Page::default(), len: 0, env, last_key: None, size: 0, limit, max_row_size }
+        let share = shared.config.answer_memory / PAGE_DIVISOR;
+        let max_size = share.clamp(*PAGE_SIZES.start(), *PAGE_SIZES.end()) as usize;
+        Self {
+            page: Page::default(),
+            len: 0,
+            env,
+            last_key: None,
+            size: 0,
+            max_size,
+            limit,
+            max_row_size,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -51,7 +70,7 @@ impl<R: RowList> Collector<R> {
 
 impl<R: RowList> Visitor for Collector<R> {
     async fn visit(&mut self, key: &RowKey, mut joined: Joined) -> tidemark_bucket::Result<bool> {
-        if self.len() == self.limit || self.size > limits::ANSWER {
+        if self.len() == self.limit || self.size > self.max_size {
             let exists = exists(joined).await?;
             self.page.next = self.last_key.clone().filter(|_| exists);
             return Ok(!exists);

@@ -15,10 +15,12 @@ async fn scans_beyond_the_budget_get_429_and_small_requests_succeed() {
     client.write(&[set("small", 1)]).await.ok();
 
     // Each answer has 29 MB, which is more than the sockets on the way can hold.
-    let scan = client.request("GET", "/v1/tables/t/rows?limit=1000&timeout_ms=60000", "");
+    let name = |at| json!({"table": "t", "key": format!("large-{}-{}", at / 60, at % 60)});
+    let all = json!({"rows": Vec::from_iter((0..480).map(name))}).to_string();
+    let read = client.request("POST", "/v1/read?timeout_ms=60000", &all);
     let unread = join_all((0..20).map(async |_| {
         let mut connection = client.connect().await;
-        connection.send(&scan).await;
+        connection.send(&read).await;
         (connection.head().await.status, connection)
     }))
     .await;
@@ -35,5 +37,5 @@ async fn scans_beyond_the_budget_get_429_and_small_requests_succeed() {
 
     drop(unread);
     eventually("the memory is given back", async || reserved().await == 0.0).await;
-    assert_eq!(client.send(&scan).await.ok_keys().len(), 481);
+    assert_eq!(client.send(&read).await.ok_keys().len(), 480);
 }
