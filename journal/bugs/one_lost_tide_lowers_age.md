@@ -20,9 +20,24 @@ A replica that limits its reads sends none, so more of its answers are `stale`.
 
 **What is left.** Two lost objects can still make an age too low. A copy that has been swept counts as one, if its tide was stored, folded and lost within 1.3 s.
 
-## Open: a tide that is lost with its copy
+## A tide that is lost with its copy
 
-`lost_tide_and_copy_lower_the_age.py` is expected to fail. From the moment of that loss until the next tide, a second later in an idle database, the bucket is exactly that of a gatherer which had nothing to send. No request can tell the two apart.
+`age_ms` was up to 1,027 ms too low. From the moment of that loss until the next tide, a second later in an idle database, the bucket is exactly that of a gatherer which had nothing to send. No request can tell the two apart.
 
 So an age that is never too low there cannot count any 404, and would be the time since the last tide was cut. In an idle database that passes a second before each tide, so a healthy replica's answers would be `stale` again and again.
 Tides at every tick would avoid that, at 20 times the PUTs of an idle database. A third object for each tide would only move the limit to three losses. Neither was built.
+
+**Fix.** The age and `stale` are now two things. `age_ms` is at least the time since the last tide, and `stale` is decided as before. So an idle database's ages run up to a little over a second, with no further request.
+The last tide counts from its arrival, so after two losses the age can still be low by the time that this tide took to come. `stale` can then be set up to a second late, for the reason above.
+
+The plan was to delete `confirmed.rs`, `copy_probes.rs` and `quorum_age.rs` too, about 480 lines. They stay. Without them one lost object would let an answer that is not `stale` lack a tide for 2 s, where 1 s is promised, and a strong write needs them to date a delete (W8b).
+Nor can the store's date give the age by itself: it is up to 2 s behind, so an idle fleet would be `stale`, and a gateway with a clock of its own would make a replica so for good.
+
+The test is `fixed/lost_tide_and_copy_lower_the_age.py`.
+
+## A report that was not reproduced
+
+With one bucket of a quorum emptied and another down, an independent test saw an answer that was not `stale`, and lacked a write of 4.1 s before.
+Five runs of a script and seven such faults under load, all with the released program, showed at most 1.2 s. `no_fresh_answer_lacks_an_old_write_while_one_place_is_emptied_and_another_is_down` holds the case to 3 s.
+
+By reading, 4.3 s is possible while tides still come and the gatherer cannot finish its check of an idle log. It looks in the other places every 1.5 s, reports a lag only from 1.5 s on, and may cut its next tide a second later.

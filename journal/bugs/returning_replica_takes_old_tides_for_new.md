@@ -11,6 +11,6 @@ A new term's first tide counted from its arrival, even in a backlog. The time th
 
 **Cost.** A replica that missed a takeover, or whose clocks have shown a suspend that never happened, is stale until two timely tides have come. In an idle database that takes 2 to 3 s.
 
-**Left.** A backlog still looks too new if its gatherer's timer ran fast or jumped, and nobody has gathered since. `engine/fast_timer_makes_a_backlog_look_new.py` shows that.
+**A fast timer.** A backlog still looked new if its gatherer's timer had run fast, and nobody had gathered since. Send times now advance only as far as the store's dates in the same tides, plus the 2 s by which a date may lag (`log/src/send_clock.rs`). Only differences count, so no clock has to agree with another. The test is `fixed/fast_timer_makes_a_backlog_look_new.py`.
 
 **Found by** an independent test of the core.

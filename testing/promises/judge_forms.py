@@ -42,7 +42,7 @@ def forms(j, h):
 def ages(j, h):
     for r in h.reads:
         age = r.answer["age_ms"] / 1000
-        if r.pull == "recent" and not r.answer["stale"] and age > 1 + r.t1 - r.t0:
+        if r.pull == "recent" and not r.answer["stale"] and age > 2 + r.t1 - r.t0:
             j.broke("D7", f"{name(r)} is not stale, at an age of {age} s", how="by its own age")
         for cut in cuts_of(h, r.node, None):
             # A second is left for answers that were on their way when the cut came.

@@ -199,7 +199,7 @@ export interface Answer<T> {
   readonly version: Version;
   /** Whether the replica could not reach the bucket, and answered from what it had. */
   readonly stale: boolean;
-  /** The time since the replica last pulled from the bucket. */
+  /** How far behind the answer may be. */
   readonly ageMs: number;
 }
 

@@ -72,7 +72,7 @@ pub struct Answer<T> {
     pub version: Version,
     /// Whether the replica could not reach the bucket, and answered from what it had.
     pub stale: bool,
-    /// Milliseconds since the replica last pulled from the bucket.
+    /// By how many milliseconds the answer may be behind.
     pub age_ms: u64,
 }
 

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::confirmed::Confirmed;
 use super::cut_time::CutTimeBound;
 use super::quorum_age::QuorumAge;
+use crate::SendClock;
 
 /// A steady log's tide is overdue after this and two gaps.
 const OVERDUE_AFTER: Duration = Duration::from_millis(300);
@@ -35,6 +36,7 @@ pub(super) struct Freshness {
     pulled_at: Option<Instant>,
     /// The first and the latest of the pulls that have followed each other without a break.
     unbroken: Option<(Instant, Instant)>,
+    send_clock: SendClock,
     cut_time: CutTimeBound,
     pub confirmed: Confirmed,
     /// In a quorum, this takes the place of `confirmed`.
@@ -103,6 +105,7 @@ impl Freshness {
         newest_until: Option<Instant>,
         now: Instant,
     ) {
+        let sent_ms = self.send_clock.sent_ms(header, sent_ms);
         let certain = self.cut_time.on_tide(header, sent_ms, now);
         self.confirmed.on_tide(header, sent_ms, now);
         self.in_quorum.on_tide(header, sent_ms, now);

@@ -12,6 +12,13 @@ use super::*;
 
 const GAP_MS: u16 = 70;
 
+/// A tide whose gatherer's timer agrees with the store's clock.
+fn dated_tide(header: &TideHeader, timing: SendTiming) -> bytes::Bytes {
+    let mut header = header.clone();
+    header.clocks.store.time_s += timing.at_ms / 1000;
+    Tide::encode(&header, timing, [].into_iter())
+}
+
 /// Stores a tide at every tick, and at once a manifest that covers it.
 async fn gather_and_fold(bucket: Bucket) {
     let mut manifest = bucket.manifest().await.unwrap();
@@ -74,7 +81,7 @@ async fn tides_that_were_stored_late_do_not_make_a_reader_believe_that_it_is_cur
     for tide in 2..10 {
         let header = TideHeader { tide, ..TideHeader::clone(&first) };
         let timing = SendTiming { at_ms: tide * 1000, gap_ms: GAP_MS, ..SendTiming::default() };
-        near.put(header.id().key(), Tide::encode(&header, timing, [].into_iter())).await.unwrap();
+        near.put(header.id().key(), dated_tide(&header, timing)).await.unwrap();
     }
     while progress.borrow().header.tide < 8 {
         if let Step::Tide(_) = reader.next().await {
@@ -118,7 +125,7 @@ async fn a_reader_knows_its_age_after_tides_were_slow_to_store_for_a_while() {
         let (near, at) = (near.clone(), stored_at(tide));
         env.spawn(async move {
             sleep_until(at).await;
-            near.put(header.id().key(), Tide::encode(&header, timing, [].into_iter())).await.ok();
+            near.put(header.id().key(), dated_tide(&header, timing)).await.ok();
         })
     };
     let _storing: Vec<_> = (2..=last).map(store_at_its_time).collect();
@@ -180,7 +187,7 @@ async fn a_healthy_reader_is_never_stale_whatever_the_gap_and_the_distance() {
                 let header = TideHeader { tide, acknowledged: tide - 1, ..(*first).clone() };
                 let at_ms = tide * u64::from(gap_ms);
                 let timing = SendTiming { at_ms, gap_ms, steady: true, ..Default::default() };
-                let bytes = Tide::encode(&header, timing, [].into_iter());
+                let bytes = dated_tide(&header, timing);
                 near.put(header.id().key(), bytes).await.unwrap();
                 sleep(Duration::from_millis(gap_ms.into())).await;
             }

@@ -7,12 +7,14 @@ use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Announcements, TideHeader};
 use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE};
 use tidemark_crdt::TideNo;
+use tidemark_log::SendClock;
 use tokio::time::Instant;
 
 pub(super) struct Gathering {
     /// When the last tide would have come without an unusual delay. A tide counts only if its gatherer
     /// has read every log since it took over.
     last_at: Instant,
+    send_clock: SendClock,
     /// The term and the send time of that tide.
     last_sent: Option<(Nonce, Duration)>,
     /// A tide of that term that no later one has acknowledged yet.
@@ -31,7 +33,13 @@ struct Arrival {
 
 impl Gathering {
     pub fn new(now: Instant) -> Self {
-        Self { last_at: now, last_sent: None, unacknowledged: None, unread: Duration::ZERO }
+        Self {
+            last_at: now,
+            send_clock: SendClock::default(),
+            last_sent: None,
+            unacknowledged: None,
+            unread: Duration::ZERO,
+        }
     }
 
     /// Notes a tide that is applied `now`, when the last pull is `pull_age` old.
@@ -53,9 +61,8 @@ impl Gathering {
         let absence = if pull_age > MAX_FRESH_AGE { pull_age } else { Duration::ZERO };
         let at = now.checked_sub(absence).unwrap_or(self.last_at);
         let before = self.last_sent.filter(|it| it.0 == header.term).map(|it| it.1);
-        // A tide that `repair` has rebuilt may have a send time of zero.
-        let sent = Duration::from_millis(announcements.send_timing.at_ms);
-        let sent = sent.max(before.unwrap_or_default());
+        let sent_ms = self.send_clock.sent_ms(header, announcements.send_timing.at_ms);
+        let sent = Duration::from_millis(sent_ms);
         let carry = |at: Instant, sent_then: Duration| at + (sent - sent_then).min(now - at);
         self.last_at = if let Some(before) = before {
             let known = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
@@ -74,9 +81,14 @@ impl Gathering {
         self.unacknowledged = None;
     }
 
-    /// The time by which a tide with the writes of every log is overdue.
+    /// The time since the last tide with the writes of every log.
+    pub fn age(&self, now: Instant) -> Duration {
+        now - self.last_at + self.unread
+    }
+
+    /// The time by which the next such tide is overdue.
     pub fn overdue(&self, now: Instant) -> Duration {
-        (now - self.last_at + self.unread).saturating_sub(HEARTBEAT_TIDE_INTERVAL)
+        self.age(now).saturating_sub(HEARTBEAT_TIDE_INTERVAL)
     }
 }
 
@@ -111,7 +123,8 @@ mod tests {
     /// Applies the tide that an idle gatherer of `term` has sent in this `second`.
     fn heartbeat(gathering: &mut Gathering, term: u64, second: u64, age_s: u64, now: Instant) {
         let first = TideHeader::first(Nonce(term));
-        let header = TideHeader { tide: second + 1, acknowledged: second, ..first };
+        let mut header = TideHeader { tide: second + 1, acknowledged: second, ..first };
+        header.clocks.store.time_s = second;
         gathering.on_tide(&header, &sent(second * 1000), Duration::from_secs(age_s), now);
     }
 

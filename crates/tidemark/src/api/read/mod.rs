@@ -31,7 +31,7 @@ struct ReadMetadata<'a> {
     version: VersionJson<'a>,
     /// The replica last pulled more than a second ago, so newer writes may be missing.
     stale: bool,
-    /// The time since the replica's last successful pull.
+    /// How far behind the answer may be. It can pass a second in an answer that is not stale.
     age_ms: u64,
     #[schema(value_type = schema::Session)]
     session: &'a Session,
