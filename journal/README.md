@@ -20,6 +20,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [gathering](gathering.md) | One sequencer, measured against every replica reading every log. |
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
+| [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |

@@ -1456,6 +1456,11 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
 | `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
 | `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |
+| The judges of `row_deleted`: `check_row_deleted` in the simulator, `row_deleted` in `promises` and in `torture` | They allowed it only after a strong pull. [A delayed write](delayed-writes.md) now gets it too. | They allow it for a dated key, if a delete that the session had not seen came 2 s after `BORN` (in `torture`, 1 s after the sending). The simulator no longer demands a pull for that receipt. The forgery `a_write_that_is_not_strong…` takes a write without a dated key. |
+| `ages` in `promises`, and `highest_age` in `quorum_ages.rs` | They took an `age_ms` of over a second for `stale`. [The age now counts from the last tide](bugs/one_lost_tide_lowers_age.md#a-tide-that-is-lost-with-its-copy). | The judge allows 2 s, and `staleness` still holds `stale` to 1 s. The scenarios demand that no answer is `stale`, which is the same condition as before. |
+| The three scripts about the turn for huge answers, and the test in `api/memory.rs` | Their scans of 30 MB now end at 8 MiB, and would test nothing. | They read the same rows as a batch. The scan is a fourth script. |
+| Three tests of `tide_reader` that make up tides | All their tides had one date, and [send times now count only as far as the dates advance](bugs/returning_replica_takes_old_tides_for_new.md). | The dates follow the send times. No assertion has changed. |
+| `a_page_of_large_rows_ends_early…` | It expected two pages of up to 128 MiB. | It follows every page, and holds each to three rows of 4 MB. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
 
 ## Stranded segments

@@ -133,7 +133,13 @@ fn writes(
         let name = format!("{:012x}{:x}@{log}", owner.nonce.0 >> 16, 70_000 + number);
         let key = WriteKey::new(NOW_MS / 1000, &name).expect("the key is well formed");
         let decision = Decision::SavedAtHome(header.vector.logs[&log]);
-        let receipt = Receipt { decision, checksum: random.random(), proposal: None, until: None };
+        let receipt = Receipt {
+            decision,
+            checksum: random.random(),
+            hash: tidemark_crdt::RequestHash::Xxh3,
+            proposal: None,
+            until: None,
+        };
         let receipt = Some((key.receipt_row().clone(), receipt));
         let seen = owner.floor + random.random_range(0..2);
         let write = Write::new(seen, timestamp, workload(random, &mut shipments));

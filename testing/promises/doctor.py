@@ -294,7 +294,9 @@ def a_write_that_is_not_strong_gets_row_deleted(h, lines):
     c = next(
         c
         for c, gone in only_copies(h)
-        if not history.is_strong(c) and any(d.sent < c.t1 and d.acked > c.t0 for d in gone)
+        if not history.is_strong(c)
+        and not (c.write.key or "").startswith("tidemark:")
+        and any(d.sent < c.t1 and d.acked > c.t0 for d in gone)
     )
     line_of(lines, c).update(status=422, answer=ROW_DELETED)
 

@@ -320,7 +320,8 @@ def if_exists(j, h):
 
 
 def row_deleted(j, h):
-    """Only a strong write gets this answer, and only for a delete that came after its arrival."""
+    """A strong write gets this only for a delete that came after its arrival. Any other needs
+    a dated key, and a delete that came two seconds after the time in that."""
     for no in h.copies:
         if decision(no) != "row_deleted":
             continue
@@ -344,7 +345,14 @@ def row_deleted(j, h):
             o.lease == w.lease and (o.deadline or INF) < h.run.wall + no.t1
             for o in h.writes.values()
         )
-        if no.status != 422 or not history.refused(no) or not (raced or (pulled and due)):
+        delayed = (w.key or "").startswith("tidemark:") and any(
+            h.why_seen([c], d) != "D12" and (h.wrong_clocks or h.run.wall + d.acked >= w.born + 2)
+            for c in w.copies
+            if c.sent is not None and c.t0 < no.t1 and not w.if_exists
+            for d in gone
+        )
+        has_cause = raced or delayed or (pulled and due)
+        if no.status != 422 or not history.refused(no) or not has_cause:
             j.broke(
                 "D22",
                 f"{name(no)} got row_deleted, with the deletes "

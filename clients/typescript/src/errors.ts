@@ -91,7 +91,7 @@ export class ConditionFailed extends WriteRefused {
   }
 }
 
-/** A row was deleted during the write's strong pull. A new write would start a new row. */
+/** A row was deleted after the write was first sent. A new write would start a new row. */
 export class RowDeleted extends WriteRefused {
   override name = "RowDeleted";
 }

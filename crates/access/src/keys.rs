@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
 use serde::Serialize;
-use tidemark_crdt::{AliasKind, NoticeFrom, Op, WriteKey};
+use tidemark_crdt::{AliasKind, NoticeFrom, Op, WriteHash, WriteKey};
 use tidemark_http::bearer;
 
 use crate::{Grant, file};
@@ -21,27 +21,32 @@ const KEY_HASH_SIZE: usize = 18;
 
 impl Grant {
     /// The key that the database stores for a client's `key`, with its aliases. The request has
-    /// `headers`, and its write has `ops` and `checksum`.
+    /// `headers`, and its write has `ops` and `hash`.
     pub fn stored_key(
         &self,
         key: WriteKey,
         headers: &HeaderMap,
         ops: &[Op],
-        checksum: impl FnOnce() -> u64,
+        hash: impl FnOnce() -> WriteHash,
     ) -> WriteKey {
         if key.load_checksum().is_some() {
             return of_load(&key, ops);
         }
         // A server that asks for no token heeds it too, since another server may limit it.
         let Some(token) = bearer::in_headers(headers) else { return key };
-        let (of_token, checksum) = (renamed(&key, &("token", file::hash(token))), checksum());
+        let of_token = renamed(&key, &("token", file::hash(token)));
+        // Format 4 named notices by `xxh3`, which a client can forge. Those are read, and never written.
+        let WriteHash { sha256, xxh3 } = hash();
+        let write = URL_SAFE_NO_PAD.encode(sha256);
         // A token without limits may be acting for any customer, or for none.
-        let of_limited = renamed(&key, &("write", checksum));
-        let of_unlimited = renamed(&key, &("unlimited", checksum));
+        let of_limited = renamed(&key, &("write", &write));
+        let of_unlimited = renamed(&key, &("unlimited", &write));
         if !self.scope.is_limited() {
+            let formerly_of_limited = renamed(&key, &("write", xxh3));
             return key
                 .with_alias(&of_token, AliasKind::Own)
                 .with_alias(&of_limited, AliasKind::Foreign)
+                .with_alias(&formerly_of_limited, AliasKind::Unrelated)
                 .with_notice(&of_unlimited, NoticeFrom::Proposal);
         }
         let stored = renamed(&key, &(&self.scope.tables, &self.scope.prefix))
@@ -53,8 +58,11 @@ impl Grant {
             return stored;
         }
         // Tokens with one name and different limits may be one customer's, or those of two.
-        let of_name = renamed(&key, &("name", &self.name, checksum));
-        stored.with_alias(&of_name, AliasKind::Foreign).with_notice(&of_name, NoticeFrom::AnyWrite)
+        let of_name = renamed(&key, &("name", &self.name, &write));
+        stored
+            .with_alias(&of_name, AliasKind::Foreign)
+            .with_alias(&renamed(&key, &("name", &self.name, xxh3)), AliasKind::Unrelated)
+            .with_notice(&of_name, NoticeFrom::AnyWrite)
     }
 }
 
@@ -97,19 +105,24 @@ mod tests {
             let mut grant = Grant::everything();
             (grant.scope, grant.name, grant.is_named) = (scope.clone(), "acme".into(), true);
             let headers = HeaderMap::from_iter([(AUTHORIZATION, "Bearer x".parse().unwrap())]);
-            let stored = grant.stored_key(key.parse().unwrap(), &headers, &[], || 7);
+            let hash = || WriteHash { sha256: [7; 32], xxh3: 7 };
+            let stored = grant.stored_key(key.parse().unwrap(), &headers, &[], hash);
             let name = |(row, _)| WriteKey::of_receipt(row).unwrap().to_string();
             Vec::from_iter(stored.receipt_rows().map(name))
         };
         let limited = Scope { tables: Some(["t".into()].into()), prefix: "a/".into() };
         let (of_limits, of_token) = ("2sA6CabhV2bb5ENj5wWWlH0J", "WiRIQdWStJQ6chZm61VXuRX6");
-        let (of_any, of_name) = ("Qajj276VBguZu7QqaQREnsaB", "OWRsd6Ss_paJpV3g8XgqgBhx");
-        let of_root = "0Kcs28pKTLS9fxNNpo6XisyL";
+        let (of_any, of_name) = ("gSN1bcq0-u4jh4OADP9w652V", "vUnGy81s_SNMkPtpzvlA85I0");
+        let (old_of_any, old_of_name) = ("Qajj276VBguZu7QqaQREnsaB", "OWRsd6Ss_paJpV3g8XgqgBhx");
+        let of_root = "RPsJOfbJ-lb3NklFiRLBlPoG";
         assert_eq!(
             names(&limited, "order-17"),
-            [of_limits, of_token, "order-17", of_root, of_name]
+            [of_limits, of_token, "order-17", of_root, of_name, old_of_name]
         );
-        assert_eq!(names(&Scope::default(), "order-17"), ["order-17", of_token, of_any]);
+        assert_eq!(
+            names(&Scope::default(), "order-17"),
+            ["order-17", of_token, of_any, old_of_any]
+        );
         assert_eq!(
             names(&limited, "tidemark:1800000000.x@7")[0],
             "tidemark:1800000000.iKrcC6-gFjCjrBXokIN9dJkm@7"

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::{Invalid, LogId, Receipt, RowKey, limits};
+use crate::{Decision, Invalid, LogId, Receipt, RowKey, limits};
 
 /// For this long after a key's `BORN`, its home stores the write without a proposal (rule K4 in
 /// `docs/protocol.md`).
@@ -34,6 +34,15 @@ pub struct WriteKey {
     notices: Vec<(RowKey, NoticeFrom)>,
 }
 
+/// The hashes of a write's request. They name the aliases that only the very same write shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteHash {
+    /// See [`RequestHash::Sha256`](crate::RequestHash::Sha256).
+    pub sha256: [u8; 32],
+    /// What format 4 used.
+    pub xxh3: u64,
+}
+
 /// Whose receipts are stored under an alias of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AliasKind {
@@ -41,7 +50,8 @@ pub enum AliasKind {
     Own,
     /// Those of the very same write, by clients that may or may not be this one. It is then in doubt.
     Foreign,
-    /// As [`Self::Foreign`], and those of their other writes too. So it guards no proposal.
+    /// As [`Self::Foreign`], but it guards no proposal: it has their other writes too, or only
+    /// format 4 has written it.
     Unrelated,
     /// Those of all loads of one file. One counts unless it is from a run with `--add`.
     Loads,
@@ -134,6 +144,12 @@ impl WriteKey {
         self.born
     }
 
+    /// A time clearly after the write's first sending, if the key tells. `BORN` is rounded down, and
+    /// its clock may be a second behind. All the writes of a load have the time of its start.
+    pub fn sent_by_ms(&self) -> Option<u64> {
+        self.born.filter(|_| !self.is_of_load).map(|born| (born + 2) * 1000)
+    }
+
     /// The only log that may store the write without a proposal.
     pub fn home(&self) -> Option<LogId> {
         self.home
@@ -195,32 +211,30 @@ impl WriteKey {
         std::iter::once((&self.receipt_row, AliasKind::Own)).chain(aliases)
     }
 
-    /// Of the receipts `found` in [`Self::receipt_rows`], the one that answers a request whose
-    /// checksum `is_same`, and its index. One that may or may not be of this write has the checksum
-    /// [`Receipt::NO_WRITE`], and goes before that of a different write.
+    /// Of the receipts `found` in [`Self::receipt_rows`], the one that answers a request, and its
+    /// index. `is_same` tells whether a receipt has that request's checksum. One that may or may not
+    /// be of this write gets the checksum [`Receipt::NO_WRITE`], and goes before that of a different write.
     pub fn choose_receipt(
         &self,
         found: impl Iterator<Item = Option<Receipt>>,
-        is_same: impl Fn(u64) -> bool,
+        is_same: impl Fn(Receipt) -> bool,
     ) -> Option<(usize, Receipt)> {
         let (mut in_doubt, mut different) = (None, None);
         for (index, ((_, kind), receipt)) in self.receipt_rows().zip(found).enumerate() {
             let Some(receipt) = receipt else { continue };
-            let may_be_same = match kind {
-                AliasKind::Own if is_same(receipt.checksum) => return Some((index, receipt)),
-                AliasKind::Loads if receipt.checksum == FIRST_LOAD => {
-                    return Some((index, receipt));
-                }
-                _ if receipt.checksum == Receipt::NO_WRITE => true,
-                AliasKind::Own => {
-                    different.get_or_insert((index, receipt));
-                    false
-                }
-                AliasKind::Foreign | AliasKind::Unrelated => is_same(receipt.checksum),
-                AliasKind::Loads => false,
+            let is_of_this_write = match kind {
+                AliasKind::Loads => receipt.checksum == FIRST_LOAD,
+                _ => is_same(receipt),
             };
-            if may_be_same {
+            let is_of_this_client = matches!(kind, AliasKind::Own | AliasKind::Loads);
+            if is_of_this_write && is_of_this_client && receipt.decision != Decision::InDoubt {
+                return Some((index, receipt));
+            }
+            // Format 4 imported the receipts of a partial backup without their checksums.
+            if is_of_this_write || receipt.checksum == Receipt::NO_WRITE {
                 in_doubt.get_or_insert((index, Receipt { checksum: Receipt::NO_WRITE, ..receipt }));
+            } else if kind == AliasKind::Own {
+                different.get_or_insert((index, receipt));
             }
         }
         in_doubt.or(different)
@@ -303,6 +317,21 @@ mod tests {
         for key in ["tidemark:7.x", "tidemark:07.x", "tidemark:0000000000007.x"] {
             let second = WriteKey::first_receipt_born_at(7)..WriteKey::first_receipt_born_at(8);
             assert!(second.contains(key.parse::<WriteKey>().unwrap().receipt_row()), "{key}");
+        }
+    }
+
+    #[test]
+    fn a_receipt_from_a_partial_backup_leaves_only_its_own_write_in_doubt() {
+        let [key, alias] = ["a", "b"].map(|it| it.parse::<WriteKey>().unwrap());
+        let (decision, hash) = (Decision::InDoubt, crate::RequestHash::Sha256);
+        let found = Receipt { decision, checksum: 7, hash, proposal: None, until: None };
+        for (kind, for_other_write) in [(AliasKind::Unrelated, None), (AliasKind::Own, Some(7))] {
+            let key = key.clone().with_alias(&alias, kind);
+            let chosen = |checksum| {
+                let is_same = |it: Receipt| it.checksum == checksum;
+                key.choose_receipt([None, Some(found)].into_iter(), is_same).map(|it| it.1.checksum)
+            };
+            assert_eq!((chosen(7), chosen(8)), (Some(Receipt::NO_WRITE), for_other_write));
         }
     }
 

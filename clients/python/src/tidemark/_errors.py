@@ -81,7 +81,7 @@ class ConditionFailed(WriteRefused):
 
 
 class RowDeleted(WriteRefused):
-    """A row was deleted during the write's strong pull. A new write would start a new row."""
+    """A row was deleted after the write was first sent. A new write would start a new row."""
 
 
 class WriteUnknown(TidemarkError):

@@ -5,13 +5,15 @@
 //!
 //! A receipt does not name the rows of its write. So if a backup lacks some rows, nobody can tell
 //! whether it has a given write, and a repeat must be neither applied nor answered as saved. Its
-//! receipts are imported with a checksum that the write does not have, which refuses the repeat.
+//! receipts are imported as in doubt. They keep their checksums, so that no other write is in doubt.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Decision, KeyWindow, LogId, Receipt, Row, RowKey, TideNo, WriteKey};
+use tidemark_crdt::{
+    Decision, KeyWindow, LogId, Receipt, RequestHash, Row, RowKey, TideNo, WriteKey,
+};
 
 const LINE_START: &[u8] = br#"{"tidemark_receipt":"#;
 /// The tide that stands for all that was imported.
@@ -23,6 +25,12 @@ struct Line {
     /// The key, with one character for each of its bytes.
     tidemark_receipt: String,
     checksum: u64,
+    /// Whether that is a [`RequestHash::Sha256`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    sha256: bool,
+    /// Whether the receipt came from a backup that lacked some rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    in_doubt: bool,
     /// Only a plain key has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     until: Option<u64>,
@@ -44,7 +52,7 @@ pub(crate) fn write_line(key: &RowKey, row: &Row, window: &KeyWindow, out: &mut 
         Some(key.to_string().into_bytes())
     };
     let receipt = Receipt::from_row(row).filter(|receipt| !receipt.has_expired(window));
-    let (Some(key), Some(Receipt { decision, checksum, until, .. })) =
+    let (Some(key), Some(Receipt { decision, checksum, hash, until, .. })) =
         (key.plain_key().or_else(dated_key), receipt)
     else {
         return;
@@ -53,11 +61,22 @@ pub(crate) fn write_line(key: &RowKey, row: &Row, window: &KeyWindow, out: &mut 
         Decision::NoSuchRow(index) => (Some(index), None, None),
         Decision::RowDeleted(index) => (None, Some(index), None),
         Decision::ConditionFailed { index, .. } => (None, None, Some(index)),
-        Decision::SavedAtHome(_) | Decision::SavedInTide(_) => (None, None, None),
+        Decision::SavedAtHome(_) | Decision::SavedInTide(_) | Decision::InDoubt => {
+            (None, None, None)
+        }
     };
     let tidemark_receipt = key.into_iter().map(char::from).collect();
-    let line =
-        Line { tidemark_receipt, checksum, until, no_such_row, row_deleted, condition_failed };
+    let (sha256, in_doubt) = (hash == RequestHash::Sha256, decision == Decision::InDoubt);
+    let line = Line {
+        tidemark_receipt,
+        checksum,
+        sha256,
+        in_doubt,
+        until,
+        no_such_row,
+        row_deleted,
+        condition_failed,
+    };
     serde_json::to_writer(&mut *out, &line).expect("a vector takes any bytes");
     out.push(b'\n');
 }
@@ -89,8 +108,16 @@ impl Parser {
 
     /// The row that an import stores for `line`.
     pub fn parse_line(&self, line: &[u8]) -> Result<(RowKey, Row), String> {
-        let Line { tidemark_receipt, checksum, until, no_such_row, row_deleted, condition_failed } =
-            serde_json::from_slice(line).map_err(|why| why.to_string())?;
+        let Line {
+            tidemark_receipt,
+            checksum,
+            sha256,
+            in_doubt,
+            until,
+            no_such_row,
+            row_deleted,
+            condition_failed,
+        } = serde_json::from_slice(line).map_err(|why| why.to_string())?;
         let bytes: Option<Vec<u8>> =
             tidemark_receipt.chars().map(|it| it.try_into().ok()).collect();
         let key = bytes.and_then(|bytes| WriteKey::from_bytes(&bytes).ok());
@@ -102,10 +129,12 @@ impl Parser {
             no_such_row.map(Decision::NoSuchRow).or(row_deleted.map(Decision::RowDeleted));
         let failed =
             condition_failed.map(|index| Decision::ConditionFailed { index, tide: IMPORTED_TIDE });
-        let decision = refusal.or(failed).unwrap_or(Decision::SavedInTide(IMPORTED_TIDE));
-        let is_known = self.has_all_rows || refusal.or(failed).is_some();
-        let checksum = if is_known { checksum } else { Receipt::NO_WRITE };
-        let receipt = Receipt { decision, checksum, proposal: None, until };
+        let has_write = self.has_all_rows && !in_doubt;
+        let saved =
+            if has_write { Decision::SavedInTide(IMPORTED_TIDE) } else { Decision::InDoubt };
+        let decision = refusal.or(failed).unwrap_or(saved);
+        let hash = if sha256 { RequestHash::Sha256 } else { RequestHash::Xxh3 };
+        let receipt = Receipt { decision, checksum, hash, proposal: None, until };
         Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
     }
 }

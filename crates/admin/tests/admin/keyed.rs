@@ -22,6 +22,7 @@ async fn with_ungathered_keyed_writes() -> TestDb {
         let receipt = Receipt {
             decision: Decision::SavedInTide(0),
             checksum: 0,
+            hash: tidemark_crdt::RequestHash::Xxh3,
             proposal: None,
             until: None,
         };
@@ -142,6 +143,8 @@ async fn a_backup_that_lacks_rows_confirms_no_write_that_is_sent_again() {
         export_to_file(&db.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
         let text = std::fs::read_to_string(path).unwrap();
         assert!(text.contains(r#""order""#) && text.contains(line) == is_confirmed, "{text}");
+        let in_doubt = r#""checksum":77,"in_doubt":true"#;
+        assert_eq!(text.contains(in_doubt), !is_confirmed, "{text}");
     }
 }
 

@@ -468,7 +468,16 @@ async fn a_key_that_was_proposed_in_each_of_two_lost_tides_counts_once() {
     let mut db = TestDb::in_use().await;
     let row = WriteKey::from_bytes(b"once").unwrap().receipt_row().clone();
     let decision = Decision::SavedInTide(0);
-    let receipt = Some((row, Receipt { decision, checksum: 0, proposal: None, until: None }));
+    let receipt = Some((
+        row,
+        Receipt {
+            decision,
+            checksum: 0,
+            hash: tidemark_crdt::RequestHash::Xxh3,
+            proposal: None,
+            until: None,
+        },
+    ));
     let commit_mode = CommitMode { is_proposal: true, receipt, ..CommitMode::default() };
     let mut lost = Vec::new();
     // The first tide dropped its proposal, and the second accepted its own.

@@ -31,7 +31,13 @@ async fn propose(db: &mut TestDb, it: Proposal) {
     let ObjectKey::Segment(position) = key else { unreachable!() };
     let receipt_row = WriteKey::from_bytes(it.key.as_bytes()).unwrap().receipt_row().clone();
     let decision = Decision::SavedInTide(0);
-    let receipt = Receipt { decision, checksum: 0, proposal: None, until: None };
+    let receipt = Receipt {
+        decision,
+        checksum: 0,
+        hash: tidemark_crdt::RequestHash::Xxh3,
+        proposal: None,
+        until: None,
+    };
     let commit_mode = CommitMode {
         is_proposal: true,
         receipt: Some((receipt_row, receipt)),

@@ -240,7 +240,13 @@ async fn the_plan_counts_and_names_a_keyed_write_that_only_its_carrier_has() {
         let write = Write::new(db.header.tide, 1, vec![incr("precious", 1)]);
         let row = WriteKey::from_bytes(b"once").unwrap().receipt_row().clone();
         let decision = Decision::SavedInTide(0);
-        let receipt = Receipt { decision, checksum: 0, proposal: None, until: None };
+        let receipt = Receipt {
+            decision,
+            checksum: 0,
+            hash: tidemark_crdt::RequestHash::Xxh3,
+            proposal: None,
+            until: None,
+        };
         let commit_mode = CommitMode {
             is_proposal: true,
             receipt: Some((row, receipt)),

@@ -176,7 +176,13 @@ mod tests {
         let stamp = |(at, ops)| {
             let (mut write, key) = (Write::new(0, at, ops), WriteKey::new(1, &format!("{at}@1")));
             let decision = Decision::SavedAtHome(1);
-            let receipt = Receipt { decision, checksum: 0, proposal: None, until: None };
+            let receipt = Receipt {
+                decision,
+                checksum: 0,
+                hash: tidemark_crdt::RequestHash::Xxh3,
+                proposal: None,
+                until: None,
+            };
             write.commit_mode.receipt = Some((key.unwrap().receipt_row().clone(), receipt));
             (1, Arc::new(write))
         };

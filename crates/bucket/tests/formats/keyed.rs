@@ -18,6 +18,7 @@ const POSITION: Position = Position { log: 2, seq: 17 };
 const RECEIPT: Receipt = Receipt {
     decision: Decision::SavedAtHome(17),
     checksum: 0xfeed_face_cafe_beef,
+    hash: tidemark_crdt::RequestHash::Xxh3,
     proposal: None,
     until: None,
 };

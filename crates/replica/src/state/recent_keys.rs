@@ -50,7 +50,11 @@ impl RecentKeys {
 
     /// How `key` took the fast path, if it did and that path is still open. `is_same` knows the
     /// request's checksums.
-    pub fn in_own_log(&self, key: &WriteKey, is_same: impl Fn(u64) -> bool) -> Option<FastWrite> {
+    pub fn in_own_log(
+        &self,
+        key: &WriteKey,
+        is_same: impl Fn(Receipt) -> bool,
+    ) -> Option<FastWrite> {
         let keys = self.fast.get(&key.born())?;
         let found = || key.receipt_rows().map(|(row, _)| keys.get(row));
         let (index, receipt) = key.choose_receipt(found().map(|it| Some(it?.1)), is_same)?;

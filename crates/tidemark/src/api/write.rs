@@ -9,7 +9,7 @@ use tidemark_api::{
 use tidemark_crdt::{Batch, Invalid, Position, WriteKey, limits};
 use tidemark_replica::{
     Arrival, Error, KeyedAnswer, Replica, RequestKind, RequestOptions, Session, WriteError,
-    write_checksum,
+    write_hash,
 };
 use tokio::time::timeout_at;
 use utoipa::ToSchema;
@@ -93,7 +93,7 @@ struct WriteAnswer {
         (status = 410, description = "`key_expired`: a dated key is older than the database remembers",
             body = Problem, content_type = "application/problem+json"),
         (status = 422, description = "`key_reused`: a different write has this key. `key_in_doubt`: \
-            this write or another has it. `row_deleted`: a row was deleted during the write's strong pull",
+            this write or another has it. `row_deleted`: a row was deleted after the write was first sent",
             body = Problem, content_type = "application/problem+json"),
         schema::Failures,
     ),
@@ -126,9 +126,9 @@ pub async fn write(
         }
         timeout_at(deadline, input.peer.flush_cancellations()).await.ok();
         let options = input.admit(replica, RequestKind::Write, &params).await?;
-        let checksum = || write_checksum(&batch);
+        let hash = || write_hash(&batch);
         let key =
-            key.map(|key| input.grant.stored_key(key, &input.head.headers, batch.ops(), checksum));
+            key.map(|key| input.grant.stored_key(key, &input.head.headers, batch.ops(), hash));
         let write = Admitted { batch, key, options, arrival, may_be_old };
         save(replica, input, write, shutdown).await
     }

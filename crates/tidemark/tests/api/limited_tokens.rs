@@ -262,6 +262,27 @@ async fn equal_limits_share_a_key_and_other_customers_do_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_forged_hash_neither_blocks_nor_shows_a_write_to_other_rows() {
+    let (_cluster, replica) = start_with_two_customers().await;
+    let hints = replica.get("/readyz").await.ok();
+    let dated = format!("tidemark:{}.order-?", hints["clock"].as_f64().unwrap() as u64);
+    for form in [&format!("{dated}@{}", hints["home"]), &dated, "order-?"] {
+        for (order, tokens) in [("1", ["acme", "root"]), ("2", ["root", "acme"])] {
+            for token in tokens {
+                // After this first operation, XXH3 ignores the start of such a key.
+                let key = if token == "acme" { "acme/[22Hrp,-more" } else { "bolt/[22Hrp,-more" };
+                let ops = [("acme/1", 117_929), (key, 1)].map(
+                    |(key, by)| json!({"op": "incr", "table": "t", "key": key, "field": "n", "by": by}),
+                );
+                let client =
+                    replica.with_token(token).with("Idempotency-Key", &form.replace('?', order));
+                assert_eq!(client.write(&ops).await.ok()["replayed"], Value::Null);
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_key_of_a_load_is_shared_only_by_writes_to_the_same_rows() {
     let (_cluster, replica) = start_with_two_customers().await;
     let now = replica.get("/readyz").await.ok()["clock"].as_f64().unwrap() as u64;

@@ -74,7 +74,8 @@ impl Oracle {
     }
 
     /// Write `id` may get `row_deleted` only after a pull, and for a delete of `row` that its session
-    /// has not seen. With right clocks, that delete was not saved before the write was sent.
+    /// has not seen. With right clocks, that delete was not saved before the write was sent. Without
+    /// a pull, the delete's timestamp must be two seconds after the time in the write's key.
     pub(super) fn check_row_deleted(&self, id: WriteId, row: &RowKey) -> Result<(), Violation> {
         let sent = &self.sent[id];
         let is_earlier = |other: WriteId| {
@@ -83,8 +84,14 @@ impl Oracle {
                 || self.clocks.were_always_right()
                     && matches!(self.sent[other].told, Some(Told::Saved(at)) if was_saved(at))
         };
-        let mut events = self.events.get(row).into_iter().flatten();
-        let has_cause = sent.may_pull() && events.any(|it| it.is_delete() && !is_earlier(it.id));
+        let born = sent.attempts.as_ref().and_then(|it| it.key.born());
+        let born = born.filter(|_| !sent.if_exists && sent.conditions.is_empty());
+        let has_cause = self.events.get(row).into_iter().flatten().any(|it| {
+            let is_after_key = born.is_some_and(|born| it.write.timestamp >= (born + 2) * 1000);
+            let came_during_pull = sent.may_pull() && !is_earlier(it.id);
+            it.is_delete()
+                && (came_during_pull || is_after_key && !sent.asked.known.contains(it.id))
+        });
         ensure!(
             has_cause,
             Stamp,

@@ -194,3 +194,53 @@ fn no_clock_lets_a_strong_write_undo_a_delete_that_has_seen_a_later_tide() {
 fn no_clock_lets_a_strong_write_undo_a_delete_that_comes_just_after_it() {
     assert_strong_write_is_refused_after_set_back(400, 50);
 }
+
+#[test]
+fn a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed() {
+    // The delete is in the own log, in a tide, and in a snapshot that has dropped its tombstone.
+    for (deleted_at, wait_s) in [(0, 0), (2, 2), (2, 40)] {
+        for has_home in [true, false] {
+            run_scenario(Plan::default(), async |world| {
+                all_ready(world).await?;
+                let [us_east, ..] = regions(world);
+                book(world, "S1").await;
+                let mut client = world.client();
+                client.timeout = secs(10);
+                let write_key = world.new_key(0, us_east.home().filter(|_| has_home));
+                let write = world.keyed_write(&client, write_key, set("S1", "late"), false);
+                write_after(world, 2100, &world.replicas[deleted_at], delete("S1")).await;
+                sleep(secs(wait_s)).await;
+                for replica in &world.replicas {
+                    let result = client.send(replica, &write).await.result;
+                    assert_eq!(status(world, "S1").await, None, "the row is back");
+                    assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("S1")));
+                }
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn a_delayed_write_starts_a_new_row_if_the_delete_is_older_or_its_token_covers_it() {
+    // The last two keys were made before the delete, as by a client whose clock is behind.
+    for (key_age_s, has_token, wait_s) in [(0, false, 5), (10, true, 0), (10, true, 5)] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, ..] = regions(world);
+            book(world, "S1").await;
+            let mut client = world.client();
+            client.timeout = secs(10);
+            client.write(us_east, delete("S1")).await.unwrap();
+            if !has_token {
+                client.forget();
+            }
+            let write_key = world.new_key(key_age_s, None);
+            let write = world.keyed_write(&client, write_key, set("S1", "again"), false);
+            sleep(secs(wait_s)).await;
+            client.send(us_east, &write).await.result.unwrap();
+            assert!(status(world, "S1").await.is_some());
+            Ok(())
+        });
+    }
+}

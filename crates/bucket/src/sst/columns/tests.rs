@@ -82,7 +82,13 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
                 let decision = Decision::SavedAtHome(seq);
                 (
                     key.receipt_row().clone(),
-                    Receipt { decision, checksum, proposal: None, until: None },
+                    Receipt {
+                        decision,
+                        checksum,
+                        hash: tidemark_crdt::RequestHash::Xxh3,
+                        proposal: None,
+                        until: None,
+                    },
                 )
             });
             let commit_mode = CommitMode { is_proposal, receipt, ..CommitMode::default() };

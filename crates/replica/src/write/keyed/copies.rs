@@ -28,15 +28,13 @@ impl KeyedAttempt<'_> {
 
     /// Whether the receipt that was `found` must be copied before it is the answer.
     pub(super) fn lacks_copy(&self, state: &State, found: Receipt, is_fast: bool) -> bool {
-        self.checksums.contains(found.checksum) && self.has_free_row(state, is_fast)
+        self.checksums.matches(found) && self.has_free_row(state, is_fast)
     }
 
     /// Whether the receipt that was `found` refuses this attempt, although a later tide may have a
     /// copy that answers it.
     pub(super) fn may_refuse_wrongly(&self, state: &State, found: Receipt) -> bool {
-        !self.has_drained
-            && !self.checksums.contains(found.checksum)
-            && self.has_free_row(state, false)
+        !self.has_drained && !self.checksums.matches(found) && self.has_free_row(state, false)
     }
 
     fn has_free_row(&self, state: &State, is_fast: bool) -> bool {

@@ -65,7 +65,7 @@ impl KeyedAttempt<'_> {
         });
         let Some(rows) = current else { return ReceiptLookup::NeedsFetch };
         let found = rows.iter().map(|row| unexpired(row, &header.keys));
-        let chosen = self.key.choose_receipt(found, |it| self.checksums.contains(it));
+        let chosen = self.key.choose_receipt(found, |it| self.checksums.matches(it));
         self.looked_up = Some((rows, header.tide));
         chosen.map_or(ReceiptLookup::Absent, |(_, receipt)| ReceiptLookup::Found(receipt))
     }

@@ -4,55 +4,75 @@
 //! which characters they escape, and in how they spell a decimal: a number with a point or an
 //! exponent. None of that changes this hash. An integer differs from every decimal, since programs
 //! read it as another type.
+//!
+//! A fast hash covers the request, and a client can make up a request for any value of that. So
+//! SHA-256 binds it to the rows that the request names. A limited token can then match only writes
+//! that it could have sent itself.
 
 use std::collections::BTreeMap;
 
+use aws_lc_rs::digest::{Context, SHA256};
 use serde::Serialize;
-use tidemark_crdt::{Batch, Change, Condition, Json, Precondition, Receipt, Test};
+use tidemark_crdt::{
+    Batch, Change, Condition, Json, Precondition, Receipt, RequestHash, Test, WriteHash,
+};
 use tidemark_index::encode_number;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The checksums that a receipt of one write may have.
 #[derive(Clone, Copy)]
-pub(super) struct Checksums {
-    /// For a new receipt.
-    pub stored: u64,
-    /// What a replica would store if the feature "decimals by value" were the other way. `None` if
-    /// every write under the key is the same.
-    other: Option<u64>,
+pub(super) enum Checksums {
+    /// Format 4 stored either of `xxh3`: decimals counted by their value, or by their text.
+    OfWrite { sha256: u64, xxh3: [u64; 2] },
+    /// Every write under the key is the same. This is its [`tidemark_crdt::WriteKey::load_checksum`].
+    OfLoad(u64),
 }
 
 impl Checksums {
-    /// Until the database `has_decimals_by_value`, some replica may compare only the hash by text.
-    pub fn of(batch: &Batch, has_decimals_by_value: impl FnOnce() -> bool) -> Self {
+    pub fn of(batch: &Batch) -> Self {
         let mut has_decimal = false;
         let by_text = request_hash(batch, &mut |decimal| {
             has_decimal = true;
             scalar_hash(decimal)
         });
         let by_value = if has_decimal { request_hash(batch, &mut decimal_hash) } else { by_text };
-        match has_decimal && has_decimals_by_value() {
-            true => Self { stored: by_value, other: Some(by_text) },
-            false => Self { stored: by_text, other: Some(by_value) },
+        let digest = bind_to_rows(batch, by_value);
+        let sha256 = u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer"));
+        Self::OfWrite { sha256, xxh3: [by_value, by_text] }
+    }
+
+    /// What a new receipt stores.
+    pub fn stored(self) -> (u64, RequestHash) {
+        match self {
+            Self::OfWrite { sha256, .. } => (sha256, RequestHash::Sha256),
+            Self::OfLoad(checksum) => (checksum, RequestHash::Xxh3),
         }
     }
 
-    /// For a key whose [`tidemark_crdt::WriteKey::load_checksum`] is `stored`.
-    pub fn of_load(stored: u64) -> Self {
-        Self { stored, other: None }
-    }
-
-    pub fn contains(self, checksum: u64) -> bool {
-        match self.other {
-            Some(other) => checksum == self.stored || checksum == other,
-            None => checksum != Receipt::NO_WRITE,
+    /// Whether `receipt` is of this write.
+    pub fn matches(self, Receipt { checksum, hash, .. }: Receipt) -> bool {
+        match (self, hash) {
+            (Self::OfWrite { sha256, .. }, RequestHash::Sha256) => checksum == sha256,
+            (Self::OfWrite { xxh3, .. }, RequestHash::Xxh3) => xxh3.contains(&checksum),
+            (Self::OfLoad(_), _) => checksum != Receipt::NO_WRITE,
         }
     }
 }
 
-/// A checksum that every attempt of the write `batch` has, whatever the database's features.
-pub fn write_checksum(batch: &Batch) -> u64 {
-    request_hash(batch, &mut decimal_hash)
+/// The hashes that every attempt of the write `batch` has.
+pub fn write_hash(batch: &Batch) -> WriteHash {
+    let xxh3 = request_hash(batch, &mut decimal_hash);
+    WriteHash { sha256: bind_to_rows(batch, xxh3), xxh3 }
+}
+
+fn bind_to_rows(batch: &Batch, xxh3: u64) -> [u8; 32] {
+    let mut digest = Context::new(&SHA256);
+    digest.update(&xxh3.to_le_bytes());
+    for row in batch.named_rows().map(|row| row.as_bytes()) {
+        digest.update(&(row.len() as u64).to_le_bytes());
+        digest.update(row);
+    }
+    digest.finish().as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
 fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u64 {
@@ -201,26 +221,44 @@ mod tests {
         assert_eq!(hashes.len(), values.split_whitespace().count());
     }
 
-    fn checksums(value: &str, has_feature: bool) -> Checksums {
-        let op = format!(r#"{{"op":"set","table":"t","key":"k","field":"f","value":{value}}}"#);
-        let batch = tidemark_api::parse_batch([serde_json::from_str(&op).unwrap()]);
-        Checksums::of(&batch.unwrap(), || has_feature)
+    fn checksums(key: &str, value: &str) -> Checksums {
+        let op = format!(r#"{{"op":"set","table":"t","key":"{key}","field":"f","value":{value}}}"#);
+        Checksums::of(&tidemark_api::parse_batch([serde_json::from_str(&op).unwrap()]).unwrap())
+    }
+
+    fn receipt((checksum, hash): (u64, RequestHash)) -> Receipt {
+        let decision = tidemark_crdt::Decision::SavedInTide(1);
+        Receipt { decision, checksum, hash, proposal: None, until: None }
     }
 
     #[test]
     fn every_spelling_of_a_decimal_matches_a_new_receipt() {
-        let receipt = checksums(r#"{"a":[5e-05,1e+21]}"#, true).stored;
-        for has_seen_feature in [false, true] {
-            assert!(checksums(r#"{"a":[0.000050,1E21]}"#, has_seen_feature).contains(receipt));
-            assert!(!checksums(r#"{"a":[0.0005,1e21]}"#, has_seen_feature).contains(receipt));
-        }
+        let receipt = receipt(checksums("k", r#"{"a":[5e-05,1e+21]}"#).stored());
+        assert!(checksums("k", r#"{"a":[0.000050,1E21]}"#).matches(receipt));
+        assert!(!checksums("k", r#"{"a":[0.0005,1e21]}"#).matches(receipt));
     }
 
     #[test]
-    fn a_receipt_has_the_hash_of_the_text_until_the_upgrade_and_matches_after_it() {
+    fn writes_to_different_rows_differ_although_their_fast_hashes_agree() {
+        let [own, other] = ["acme/[22Hrp,-more", "bolt/[22Hrp,-more"].map(|key| {
+            let ops = [("acme/1", 117_929), (key, 1)].map(|(key, by)| {
+                format!(r#"{{"op":"incr","table":"t","key":"{key}","field":"n","by":{by}}}"#)
+            });
+            let ops = ops.each_ref().map(|op| serde_json::from_str(op).unwrap());
+            tidemark_api::parse_batch(ops).unwrap()
+        });
+        assert_eq!(write_hash(&own).xxh3, write_hash(&other).xxh3);
+        assert_ne!(write_hash(&own).sha256, write_hash(&other).sha256);
+        assert!(!Checksums::of(&own).matches(receipt(Checksums::of(&other).stored())));
+    }
+
+    #[test]
+    fn both_checksums_of_format_4_match_and_neither_matches_a_new_receipt() {
         let row = tidemark_crdt::RowKey::new("t", "k").unwrap();
-        let by_text = extend(0, &(true, &row, "f", xxh3_64(b"5e-05")));
-        assert_eq!(checksums("5e-05", false).stored, by_text);
-        assert!(checksums("5e-05", true).contains(by_text));
+        for of_value in [xxh3_64(b"5e-05"), decimal_hash("0.00005")] {
+            let old = extend(0, &(true, &row, "f", of_value));
+            assert!(checksums("k", "5e-05").matches(receipt((old, RequestHash::Xxh3))));
+            assert!(!checksums("k", "5e-05").matches(receipt((old, RequestHash::Sha256))));
+        }
     }
 }

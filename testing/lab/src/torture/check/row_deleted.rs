@@ -1,5 +1,6 @@
 //! Judges the answer `row_deleted` (rule W8). Only a strong write may get it. Among the writes of
-//! these clients, that is a keyed one with `if_exists`, which looks again if a row is missing.
+//! these clients, that is a keyed one with `if_exists`, which looks again if a row is missing. Any other
+//! keyed write gets it only for a delete that came clearly after its first sending (rule W10).
 
 use super::causality::Causality;
 use super::effect::WriteId;
@@ -25,8 +26,17 @@ fn judge(record: &Record, causality: &Causality, id: WriteId) -> Option<Violatio
     let named = write.write.ops.iter().map(|op| &op.row).filter(is_named);
     let mut deletes = named.flat_map(|row| &record.rows[row].effects).filter(|it| it.deletes);
 
-    let detail = if !(write.call.is_keyed && write.write.if_exists) {
-        "a write got row_deleted, but it was not a strong one"
+    let is_strong = write.call.is_keyed && write.write.if_exists;
+    // The key has whole seconds, and the delete's timestamp is two seconds after that.
+    let is_delayed = write.call.is_keyed
+        && deletes.clone().any(|delete| {
+            let deleting = &record.writes[delete.write];
+            let is_later = deleting.call.answered >= write.call.sent + SECOND
+                || matches!(deleting.outcome, Outcome::Unknown(_));
+            is_later && may_come_during(record, causality, delete.write, id)
+        });
+    let detail = if !(is_strong || is_delayed) {
+        "a write got row_deleted, but it was neither strong nor delayed"
     } else if !matches!(write.outcome, Outcome::Refused(_)) {
         "a write got row_deleted, but was not refused"
     } else if !deletes.any(|delete| may_come_during(record, causality, delete.write, id)) {

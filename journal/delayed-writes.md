@@ -1,0 +1,33 @@
+# Writes that are delayed past a delete
+
+**The problem.** A write counts as new when it arrives. If the network holds it, or a client sends it again, it has seen the deletes that came meanwhile, and starts a new row.
+
+**The rule** (W10). A dated key has the second of the write's first sending. The write is refused with `row_deleted` if it has seen a delete of one of its rows from 2 s after that second, unless its token covers the delete.
+One second is for the rounding of `BORN`, and one for the store's time, from which the libraries take it.
+
+| Option | Why not |
+|---|---|
+| Give the write the past of its first sending, so that the delete overrules it | The tidemark has passed that. And a client's clock could then drop a saved write. |
+| Read the rows' tombstones | The row cache and every merge drop a tombstone as soon as the tidemark passes it, which takes about a second under load. |
+| Search each tide in memory by its filter | A busy row is in every tide, so each resent write would decode a block of each under the lock. Resent writes come in bursts. |
+| Only for keys with a home | Behind a load balancer the libraries name none. |
+| **Keep the hashes of each tide's deleted rows** | Chosen. Only a tide that has deleted the row is decoded. |
+
+**Cost.** No request and no wait. A write that arrives within 2 s of `BORN` compares two numbers. Each tide in memory takes 8 bytes more for each row that it deletes, which the budget does not count.
+A program can now get `RowDeleted` from an ordinary write of a library. Before, that write would have started a new row.
+A client whose idea of the store's time is over a second behind can be refused for a delete that another session made just before.
+
+**Tests.** `a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed` and `a_delayed_write_starts_a_new_row_if_the_delete_is_older_or_its_token_covers_it`.
+
+## What no rule fixes
+
+In each of these cases the write has had no answer when the delete is sent. So the two calls overlap, and "first the delete, then the write" is a linearizable order.
+
+**No dated key.** A replica gets the same bytes at the same moment as in a run in which the write was sent after the delete. There it must start a new row.
+
+**A delete within 2 s, or a strong write that a slightly wrong clock dates after the delete.** The replica sees the same as if the delete had been saved just before the write was sent, with right clocks.
+A strong write must see such a delete. To refuse all of them would fail every client that deletes a row and writes it again in another session.
+
+**A suspend that stops both clocks.** Until the store answers, the machine is in the same state as if no time had passed. Only a round trip before every write could show it.
+
+**A delete that has left the memory.** To find every one, the database would have to keep each tombstone for `remember`, and a late write would read its rows. That is possible, and was not built.
