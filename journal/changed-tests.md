@@ -1469,3 +1469,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 |---|---|---|
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
+| `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |

@@ -1,4 +1,4 @@
-"""One large page takes its own size in memory, beyond `--memory` and `--max-bytes`, and no more.
+"""A scan of large rows stays within `--memory` and `--max-bytes`, whatever its `limit`.
 
 CONTROL=1 reads the same rows in pages of 10."""
 
@@ -34,4 +34,4 @@ before, after = peak(), ""
 while after is not None:
     after = premise(until(lambda after=after: page(after), 60), "a page is read")["next"]
 grown, size = (peak() - before) / 1024, ROWS * SIZE / MIB
-verdict(grown > 32 + size, f"{size:.0f} MiB of rows took {grown:.0f} MiB, with limits of 32 in all")
+verdict(grown > 32, f"{size:.0f} MiB of rows took {grown:.0f} MiB, with limits of 32 in all")
