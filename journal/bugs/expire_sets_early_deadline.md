@@ -31,7 +31,8 @@ The tests are that file's, and the script `expire_is_early_by_the_age_of_a_readi
 
 The 3 s are now always added. The script's deadlines had been up to 0.5 s early. Every row with `expire` lives 3 s longer, which is less than the 10 s by which an idle replica's clock delays it anyway.
 
-With that, a replica that had just started was still 1 s early beside an idle one that led by 8 s. It took an old reading near the store's time for a new one. It now believes that clock's own count of the uptime, for up to 12 s.
+With that, a replica that had just started was still 1 s early beside an idle one that led by 8 s. It dates that reading by the uptime, less 2 s for rounding, which used up most of the margin. Those 2 s now count only for the refusal.
+A first guess was wrong for that script, but is a fault too: a replica took an old reading near the store's time for a new one. It now believes that clock's own count of the uptime, for up to 12 s.
 Beside a clock that was once set back, its deadlines can so be 12 s later for its first 20 s.
 
-The tests are `fixed/expire_is_early_by_a_small_lead.py` and `the_first_reading_of_a_clock_that_leads_by_seconds_has_its_age`.
+The tests are `fixed/expire_is_early_by_a_small_lead.py`, `fixed/expire_is_early_at_a_new_replica.py` and `the_first_reading_of_a_clock_that_leads_by_seconds_has_its_age`.

@@ -85,13 +85,19 @@ impl OtherClocks {
 
     /// The latest time that some machine's clock, of those that count in `header`, has reached `now`.
     pub fn reached_ms(&self, header: &TideHeader, now: Moment) -> u64 {
+        self.latest_ms(header, now, header.clocks.store.uptime_s)
+    }
+
+    /// The same, without the allowance for the uptime's rounding. So it may be too late.
+    pub fn estimate_ms(&self, header: &TideHeader, now: Moment) -> u64 {
+        self.latest_ms(header, now, header.clocks.store.uptime_s.saturating_add(UPTIME_ROUNDING_S))
+    }
+
+    fn latest_ms(&self, header: &TideHeader, now: Moment, uptime_s: u64) -> u64 {
         let dated = self.by_log.values().flatten().chain(&self.ended);
         let shown = live_readings(header).map(|(_, it)| it).chain(header.clocks.of_ended_logs());
         let shown = shown.map(|it| it.time_s.saturating_mul(1000));
-        dated
-            .map(|it| it.reached_ms(now, header.clocks.store.uptime_s))
-            .chain(shown)
-            .fold(0, u64::max)
+        dated.map(|it| it.reached_ms(now, uptime_s)).chain(shown).fold(0, u64::max)
     }
 }
 

@@ -6,7 +6,7 @@ use serde_json::json;
 use crate::{eventually, set, start};
 
 #[tokio::test]
-async fn scans_beyond_the_budget_get_429_and_small_requests_succeed() {
+async fn reads_beyond_the_budget_get_429_and_small_requests_succeed() {
     let (_cluster, client) = start(1, &[]).await;
     for batch in 0..8 {
         let large = |number| set(&format!("large-{batch}-{number}"), "v".repeat(60_000));
