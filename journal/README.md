@@ -20,6 +20,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [gathering](gathering.md) | One sequencer, measured against every replica reading every log. |
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
+| [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
@@ -36,6 +37,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [plain-keys](plain-keys.md) | Any string as an idempotency key. |
 | [expiry](expiry.md) | Deleting expired rows without losing an extension. **Partly superseded** by [no-clock](no-clock.md). |
 | [positive-facts](positive-facts.md) | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
+| [one-order](one-order.md) | One order for all writes, by a logical time with eras. Also what a register with a user's rank will store. |
 | [no-clock](no-clock.md) | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Detecting lost objects, rolled-back buckets and reused prefixes. |

@@ -1468,7 +1468,12 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_repair_that_is_interrupted_after_it_has_kept_later_tides…`, half of `the_loss_of_an_emptied_log_is_named…`, `a_batch_does_not_end_at_a_deduced_tide` and `a_session_that_saw_a_lost_tide…` | They are gone with the code that they tested. | Nothing makes such tides now. |
 | The four scripts about versions among merged tides | They demand the exact rows where they demanded or allowed a refusal. | Stricter. No script has tides that format 4 has merged any more. |
 | `restore_goes_on_across_a_repair`, `revert_misses_deletes_after_a_repair`, `promotion_after_a_repair…`, `lost_log_and_its_tides_leave_no_trace`, `…if_reads_are_slow` and `the_writes_of_a_first_history_are_moved…` | They lose the cuts too, or they would no longer reach their cases. | As strict |
-| `a_takeover_is_not_reported_as_contention` and `a_proposal_that_a_new_gatherer_drops…` | Slow reads made the new gatherer drop proposals, which was a bug. They now lose one of the last tides instead. | The same assertions |
+| `a_takeover_is_not_reported_as_contention` | Slow reads made the new gatherer drop proposals, which was a bug. It now loses one of the last tides instead. | The same assertions. With that fault, `a_proposal_that_a_new_gatherer_drops…` ran out of its client's time in 3 seeds of 6, which was not traced. That test keeps its slow reads, and no longer provokes a drop. |
+| The judges of `row_deleted`: `check_row_deleted` in the simulator, `row_deleted` in `promises` and in `torture` | They allowed it only after a strong pull. [A delayed write](delayed-writes.md) now gets it too. | They allow it for a dated key, if a delete that the session had not seen came 2 s after `BORN` (in `torture`, 1 s after the sending). The simulator no longer demands a pull for that receipt. The forgery `a_write_that_is_not_strong…` takes a write without a dated key. |
+| `ages` in `promises`, and `highest_age` in `quorum_ages.rs` | They took an `age_ms` of over a second for `stale`. [The age now counts from the last tide](bugs/one_lost_tide_lowers_age.md#a-tide-that-is-lost-with-its-copy). | The judge allows 2 s, and `staleness` still holds `stale` to 1 s. The scenarios demand that no answer is `stale`, which is the same condition as before. |
+| The three scripts about the turn for huge answers, and the test in `api/memory.rs` | Their scans of 30 MB now end at 8 MiB, and would test nothing. | They read the same rows as a batch. The scan is a fourth script. |
+| Three tests of `tide_reader` that make up tides | All their tides had one date, and [send times now count only as far as the dates advance](bugs/returning_replica_takes_old_tides_for_new.md). | The dates follow the send times. No assertion has changed. |
+| `a_page_of_large_rows_ends_early…` | It expected two pages of up to 128 MiB. | It follows every page, and holds each to three rows of 4 MB. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
 
 ## Stranded segments
@@ -1477,3 +1482,4 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 |---|---|---|
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
+| `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |

@@ -18,6 +18,9 @@ pub struct RowChanges {
     /// The registers that were cleared.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unset: Vec<Text>,
+    /// The counters that were removed. Their increments then came after that.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unset_counter: Vec<Text>,
     /// The sum of each counter's increments.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub incr: BTreeMap<Text, i128>,
@@ -42,6 +45,8 @@ impl Row {
     pub fn into_changes(self) -> RowChanges {
         let mut changes = RowChanges { deleted: self.tombstone.is_some(), ..RowChanges::default() };
         changes.incr = self.counters.visible(|counter| counter.value()).collect();
+        let unset_counters = self.counters.into_sorted().filter(|(_, it)| it.is_unset());
+        changes.unset_counter = unset_counters.map(|(field, _)| field).collect();
         for (field, register) in self.registers.into_sorted() {
             changes.note_register(&field, register.value().cloned());
         }
@@ -72,10 +77,11 @@ impl RowChanges {
                 lost.note_register(&field, asked);
             }
         }
+        made.unset_counter = self.unset_counter;
         for (field, asked) in self.incr {
-            let old = before.counter(&field).unwrap_or(0);
-            let by = after.counter(&field).map(|now| now.wrapping_sub(old));
-            let is_new = before.counter(&field).is_none();
+            let old = before.counter(&field).filter(|_| !made.unset_counter.contains(&field));
+            let by = after.counter(&field).map(|now| now.wrapping_sub(old.unwrap_or(0)));
+            let is_new = old.is_none();
             made.incr.extend(
                 by.filter(|&by| by != 0 || asked == 0 || is_new).map(|by| (field.clone(), by)),
             );
@@ -127,6 +133,7 @@ impl RowChanges {
         }
         self.set.retain(|field, value| part.set.get(field) != Some(value));
         self.unset.retain(|field| !part.unset.contains(field));
+        self.unset_counter.retain(|field| !part.unset_counter.contains(field));
         for (field, by) in &part.incr {
             match self.incr.remove(field).unwrap_or(0).wrapping_sub(*by) {
                 0 => {}

@@ -14,7 +14,13 @@ use crate::test_db::{TestDb, delete, incr, row};
 async fn propose(db: &mut TestDb, log: u32, behind: u64, key: &str, op: Op) -> Dot {
     let receipt_row = WriteKey::from_bytes(key.as_bytes()).unwrap().receipt_row().clone();
     let decision = Decision::SavedInTide(0);
-    let receipt = Receipt { decision, checksum: 0, proposal: None, until: None };
+    let receipt = Receipt {
+        decision,
+        checksum: 0,
+        hash: tidemark_crdt::RequestHash::Xxh3,
+        proposal: None,
+        until: None,
+    };
     let guards = [op.row.clone()].into_iter().collect();
     let segment = db.push_behind(log, behind, vec![op]).await;
     let receipt = Some((receipt_row, receipt));

@@ -56,14 +56,17 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
                 let is_checked = |a: &Event| a.write.commit_mode.tested == Tested::Unchanged;
                 let concurrent =
                     surviving.iter().filter(|a| is_rival(a) && !is_replaced(a) && !is_checked(a));
-                let winner =
-                    concurrent.max_by_key(|event| (event.write.timestamp, event.log, event.id));
+                let winner = concurrent
+                    .max_by_key(|event| (event.write.logical_time(), event.log, event.id));
                 if winner.is_some_and(|winner| winner.id == event.id) {
                     registers.insert(field.clone(), value.clone());
                 }
             }
             Change::Incr { field, by } => {
-                *counters.entry(field.clone()).or_default() += i128::from(*by);
+                let unset = Change::UnsetCounter { field: field.clone() };
+                if !all.iter().any(|other| *other.change() == unset && other.saw(event)) {
+                    *counters.entry(field.clone()).or_default() += i128::from(*by);
+                }
             }
             Change::Add { field, member } => {
                 let remove = Change::Remove { field: field.clone(), member: member.clone() };
@@ -71,7 +74,10 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
                     sets.entry(field.clone()).or_default().insert(member.clone());
                 }
             }
-            Change::Unset { .. } | Change::Remove { .. } | Change::Delete => {}
+            Change::Unset { .. }
+            | Change::UnsetCounter { .. }
+            | Change::Remove { .. }
+            | Change::Delete => {}
         }
     }
     let exists = !(registers.is_empty() && counters.is_empty() && sets.is_empty());

@@ -146,9 +146,18 @@ fn a_row_that_never_rests_gets_a_refusal_and_not_an_unknown_outcome() {
     });
 }
 
+/// The next gatherer finds one of the last tides gone, and so drops older proposals (rule K10b).
+async fn kill_gatherer_and_lose_a_tide(world: &World) {
+    gatherer(world).kill();
+    sleep(millis(500)).await;
+    let tide = world.newest_tide().previous();
+    world.lose(tide.key());
+    world.lose(tide.copy_key());
+}
+
 #[test]
 fn a_takeover_is_not_reported_as_contention() {
-    create_during_takeover(crate::proposals::kill_gatherer_and_lose_a_tide, true);
+    create_during_takeover(kill_gatherer_and_lose_a_tide, true);
 }
 
 #[test]

@@ -82,12 +82,19 @@ fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
                 let decision = Decision::SavedAtHome(seq);
                 (
                     key.receipt_row().clone(),
-                    Receipt { decision, checksum, proposal: None, until: None },
+                    Receipt {
+                        decision,
+                        checksum,
+                        hash: tidemark_crdt::RequestHash::Xxh3,
+                        proposal: None,
+                        until: None,
+                    },
                 )
             });
             let commit_mode = CommitMode { is_proposal, receipt, ..CommitMode::default() };
             let past = plus.into_iter().fold(Past::of_tides(seen), Past::with);
-            (log, Write { past, seq, tie, commit_mode, ..Write::new(seen, timestamp, ops) })
+            let order = tidemark_crdt::Order { era: tie % 2, ..tidemark_crdt::Order::of_tie(tie) };
+            (log, Write { past, seq, order, commit_mode, ..Write::new(seen, timestamp, ops) })
         })
 }
 
