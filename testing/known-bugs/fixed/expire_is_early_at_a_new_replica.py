@@ -1,7 +1,7 @@
 """`expire` must set no early deadline if the only right clock leads the others by 8 s (E4).
 
-The store, the compactor and the writer are behind. The writer starts when the right replica has been
-idle for a while. CONTROL=1 has right clocks."""
+The store, the compactor and the writer are behind. The writer starts when the right replica has
+been idle for a while. CONTROL=1 has right clocks."""
 
 import time
 
