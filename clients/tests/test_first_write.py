@@ -1,4 +1,4 @@
-"""A write that must first ask for the time: a new client's, or the first after a sleep."""
+"""The time in a key: a new client's, and the first after a sleep or a late answer."""
 
 import json
 import socket
@@ -29,7 +29,10 @@ class Replica:
         self.tells_time = True
         # So many of the next requests get no answer.
         self.unanswered = 0
+        self.answer_delay = 0
         self.errors: list[int] = []
+        # How far the last key's time was after its own.
+        self.lead = 0
 
 
 @contextmanager
@@ -47,7 +50,9 @@ def mock_replica() -> Iterator[Replica]:
                 self.send(400, {"code": "invalid", "detail": "", "outcome": "refused"})
                 return
             born = self.headers["Idempotency-Key"].removeprefix("tidemark:").split(".")[0]
-            replica.errors.append(abs(int(born) - replica.clock))
+            replica.lead = int(born) - replica.clock
+            replica.errors.append(abs(replica.lead))
+            time.sleep(replica.answer_delay)
             self.answer(saved={"log": 1, "seq": 1}, session="s", replayed=False)
 
         def answer(self, **fields: object) -> None:
@@ -134,3 +139,17 @@ def methods_sent_to(listener: socket.socket) -> set[bytes]:
             if select([connection], [], [], 0)[0]:
                 methods.update(connection.recv(4).split())
     return methods
+
+
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
+def test_a_late_answer_dates_no_key_early(connect: type[Client]) -> None:
+    """Such a write would look delayed, and be refused for a delete that came before it."""
+    with mock_replica() as replica:
+        db = connect(replica.url)
+        db.write(WRITE)
+        replica.answer_delay = 3
+        db.write(WRITE)
+        replica.answer_delay = 0
+        replica.clock += 3
+        db.write(WRITE)
+    assert replica.lead > -2

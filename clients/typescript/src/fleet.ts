@@ -241,13 +241,13 @@ export class Fleet {
       deadline,
     });
     if (result instanceof Failure) {
-      this.#keys.learn(replica.home, result.problem);
+      this.#keys.learn(replica.home, result.problem, began);
       // An error such as `no_such_row` shows data, as an answer does.
       if (result.problem.session !== undefined) session.advance(sent, result.problem.session);
       return result;
     }
     this.#budget.noteSuccess();
-    if (attempts) this.#keys.learn(replica.home, result.envelope);
+    if (attempts) this.#keys.learn(replica.home, result.envelope, began);
     if (!call.isSlow) replica.noteLatency(performance.now() - began);
     if (result.envelope.session !== undefined && !call.isBatch) {
       replica.setHealth(result.envelope.stale ? "degraded" : "working");
@@ -260,10 +260,11 @@ export class Fleet {
    * failure if the write must not follow, since its key could not be replaced.
    */
   async #sendEmptyWrite(call: Call<unknown>, attempt: Attempt): Promise<Failure | undefined> {
+    const began = performance.now();
     const result = await this.#sender.send({ ...call, body: "" }, attempt);
     if (!(result instanceof Failure)) return undefined;
     const { reason, problem, retryAfterMs, mayBeRepeat } = result;
-    this.#keys.learn(attempt.replica.home, problem);
+    this.#keys.learn(attempt.replica.home, problem, began);
     const isDirect = problem.code !== undefined && !mayBeRepeat;
     if (isDirect || PERMANENT.has(reason.code)) return undefined;
     return new Failure(reason, true, problem, retryAfterMs);
@@ -360,7 +361,7 @@ export class Fleet {
     const end = now + Math.min(timeoutMs, (deadline - now) / 2);
     const hints = await this.#sender.askReady(replica, path, end);
     if (typeof hints === "string") return hints;
-    this.#keys.learn(replica.home, hints);
+    this.#keys.learn(replica.home, hints, now);
     return "working";
   }
 }

@@ -79,13 +79,16 @@ export class Keys {
   }
 
   /** Notes an answer from the replica with `home`. One that has no log may not know the time. */
-  learn(home: Home, hints: Hints): void {
+  learn(home: Home, hints: Hints, sentMs: number): void {
     if (hints.clock === undefined) return;
     if (hints.home === undefined) {
       home.forget();
       return;
     }
-    this.#offsetMs = 1000 * hints.clock - performance.now();
+    // The answer may have waited to be read, so keep an offset that it does not contradict.
+    const lowestMs = 1000 * hints.clock - performance.now();
+    const highestMs = 1000 * hints.clock - sentMs;
+    this.#offsetMs = Math.min(Math.max(this.#offsetMs ?? lowestMs, lowestMs), highestMs);
     this.#wallOffsetMs = Date.now() - performance.now();
     home.observe(hints.home);
   }

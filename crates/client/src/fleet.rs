@@ -207,7 +207,7 @@ impl Fleet {
             }
             self.has_met_unready.fetch_or(matches!(answer.status().as_u16(), 502..=504), Relaxed);
             if let Ok(hints) = answer.json().await {
-                self.record_first_hints(replica, hints);
+                self.record_first_hints(replica, hints, sent);
             }
         }
         *ended = Some(Instant::now());
@@ -217,15 +217,16 @@ impl Fleet {
     /// failure if the write must not follow, since its key could not be replaced.
     async fn send_empty_write(&self, attempt: Attempt<'_>) -> Option<Box<Failure>> {
         let request = attempt.request(Method::POST, "/v1/write", None).header(CONTENT_LENGTH, 0);
+        let sent = Instant::now();
         let mut failure = attempt.with_timeout(attempt.send(request)).await.err()?;
-        self.record_first_hints(attempt.replica, failure.hints);
+        self.record_first_hints(attempt.replica, failure.hints, sent);
         let is_direct = failure.error.code().is_some() && !failure.may_be_repeat;
         (failure.refused, failure.may_be_repeat) = (true, false);
         (!is_direct && !failure.is_final).then(|| Box::new(failure))
     }
 
-    fn record_first_hints(&self, replica: usize, hints: Hints) {
-        self.keys.record_hints(replica, hints);
+    fn record_first_hints(&self, replica: usize, hints: Hints, sent: Instant) {
+        self.keys.record_hints(replica, hints, sent);
         if self.options.single_write {
             self.keys.forget_home(replica);
         }

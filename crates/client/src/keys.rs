@@ -122,12 +122,15 @@ impl Keys {
         format!("tidemark:{}.{:x}", now.as_secs(), u128::from_le_bytes(name))
     }
 
-    /// Records the hints in an answer from `replica`. A replica that has no log yet may not know
-    /// the time either.
-    pub fn record_hints(&self, replica: usize, hints: Hints) {
+    /// Records the hints in the answer of `replica` to a request that was `sent` then. A replica
+    /// that has no log yet may not know the time either.
+    pub fn record_hints(&self, replica: usize, hints: Hints, sent: Instant) {
         let clock = hints.clock.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         if let (Some(clock), Some(home)) = (clock, hints.home) {
             let mut state = self.state();
+            // The answer may have waited to be read, so keep a time that it does not contradict.
+            let known = state.clock.map_or(clock, Reading::now);
+            let clock = known.clamp(clock, clock.saturating_add(sent.elapsed()));
             state.clock =
                 Some(Reading { clock, monotonic: Instant::now(), wall: SystemTime::now() });
             state.homes[replica].observe(home);
@@ -159,14 +162,18 @@ mod tests {
     fn a_url_that_leads_to_many_replicas_stops_being_a_home() {
         let keys = Keys::new(1);
         let names_home_after = |home| {
-            keys.record_hints(0, Hints { clock: Some(1_800_000_000.5), home: Some(home) });
+            keys.record_hints(
+                0,
+                Hints { clock: Some(1_800_000_000.5), home: Some(home) },
+                Instant::now(),
+            );
             keys.make(0).contains('@')
         };
         assert!(!keys.make(0).contains('@'));
         assert!(names_home_after(7) && keys.make(0).ends_with("@7"));
         assert_eq!([8, 8, 9, 9, 9, 8, 8].map(names_home_after).iter().filter(|&&it| it).count(), 1);
         assert!([8; 7].map(names_home_after)[6]);
-        keys.record_hints(0, Hints { clock: Some(1_800_000_001.0), home: None });
+        keys.record_hints(0, Hints { clock: Some(1_800_000_001.0), home: None }, Instant::now());
         assert!(!keys.make(0).contains('@'), "a replica that drains is no home");
     }
 }

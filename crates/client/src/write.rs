@@ -6,6 +6,7 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use tidemark_api::IfExists;
 use tidemark_crdt::WriteKey;
+use tokio::time::Instant;
 
 use crate::client::json_body;
 use crate::fleet::{Access, Attempt, ExpectedLatency, Failure, check_token};
@@ -42,6 +43,8 @@ pub struct WriteOptions {
 struct Attempts {
     /// The key of the last attempt.
     key: Option<String>,
+    /// When that attempt began.
+    began: Option<Instant>,
     /// Whether an attempt may have been stored, so that the key must be used again. That is so from
     /// the start if the caller chose the key, since another call may have sent it.
     may_be_stored: bool,
@@ -156,6 +159,7 @@ impl Client {
         let attempt = |attempt| {
             let Attempt { replica, .. } = attempt;
             let mut attempts = lock();
+            let began = *attempts.began.insert(Instant::now());
             let key = attempts.key.take().filter(|_| attempts.may_be_stored);
             let make =
                 || if is_conditional { keys.make_without_home() } else { keys.make(replica) };
@@ -166,12 +170,12 @@ impl Client {
             async move {
                 let answer = attempt.send(request).await?.json::<Written>().await;
                 answer
-                    .inspect(|it| keys.record_hints(replica, it.hints))
+                    .inspect(|it| keys.record_hints(replica, it.hints, began))
                     .map_err(|it| attempt.broken(&it))
             }
         };
         let on_failure = |replica, failure: &mut Failure| {
-            keys.record_hints(replica, failure.hints);
+            keys.record_hints(replica, failure.hints, lock().began.unwrap_or_else(Instant::now));
             self.note_failure(sent, failure);
             lock().on_failure(failure);
         };

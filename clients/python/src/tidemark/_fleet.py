@@ -237,14 +237,14 @@ class Fleet:
                         reply.json["version"], self._vector = complete(reply.json["version"], known)
                     result, received = call.decode(reply)
                     if attempts:
-                        self._keys.learn(index, reply.json)
+                        self._keys.learn(index, reply.json, sent)
                     if call.is_quick:
                         self._health.note_latency(index, time.monotonic() - sent)
                     self._budget.note_success()
                     window.note_success()
                     return result, received, index
                 failure = _failure(reply)
-                self._keys.learn(index, failure.problem)
+                self._keys.learn(index, failure.problem, sent)
             except MALFORMED:
                 # Only a replica's answer makes a write refused. A proxy's 502 proves nothing.
                 failure = Failure("unanswered", f"something else answered: {reply!r}")
@@ -380,12 +380,12 @@ class Fleet:
         """
         if self._keys.has_clock or not (self._has_met_unready or self._keys.has_lost_clock):
             return None
-        empty = replace(call, body=b"")
+        empty, sent = replace(call, body=b""), time.monotonic()
         reply = yield self._request(self.origins[index], empty, None, None, timeout, deadline)
         assert reply is not None
         with suppress(*MALFORMED):
             failure = _failure(reply)
-            self._keys.learn(index, failure.problem)
+            self._keys.learn(index, failure.problem, sent)
             is_direct = failure.problem and not failure.may_be_repeat
             if is_direct or not failure.as_error(None, "").is_transient:
                 return None
@@ -408,7 +408,7 @@ class Fleet:
             self._has_met_unready |= isinstance(reply, Response) and reply.status in UNREADY
             return reply
         with suppress(*MALFORMED):
-            self._keys.learn(index, reply.json)
+            self._keys.learn(index, reply.json, now)
         return reply
 
     def _request(

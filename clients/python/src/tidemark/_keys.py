@@ -75,10 +75,13 @@ class Keys:
         home = "" if replica is None else self._homes[replica].suffix()
         return f"tidemark:{max(int(now), 0)}.{name}{home}"
 
-    def learn(self, replica: int, answer: dict[str, Any]) -> None:
+    def learn(self, replica: int, answer: dict[str, Any], sent: float) -> None:
         """Notes an answer from `replica`. A replica with no log yet may not know the time."""
         if "clock" in answer and "home" in answer:
-            self._offset = float(answer["clock"]) - time.monotonic()
+            # The answer may have waited to be read, so keep an offset that it does not contradict.
+            lowest, highest = (float(answer["clock"]) - at for at in (time.monotonic(), sent))
+            known = lowest if self._offset is None else self._offset
+            self._offset = min(max(known, lowest), highest)
             self._wall_offset = time.time() - time.monotonic()
             self._homes[replica].observe(int(answer["home"]))
         elif "clock" in answer:
