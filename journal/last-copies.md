@@ -40,7 +40,8 @@ It never runs by itself: a client that got no answer may have sent a write again
 
 ## Replaced files
 
-If a file is missing everywhere, the files that it has replaced may have the only copy of its rows. So files are now deleted only after the listing has ended, and has shown some copy of every named file.
+If a file is missing everywhere, the files that it has replaced may have the only copy of its rows. So files are now deleted only after the listing has ended, and has shown some copy of every file of the snapshot.
+A first version waited for the history's files too, so that one damaged pin stopped all sweeping of files.
 Tides are still swept after `keep`. No command reads the kept files yet.
 
 ## Cost

@@ -48,7 +48,7 @@ impl SweepTask {
             self.bucket.named_files(&manifest).into_iter().map(|file| file.name),
         );
         let damaged = named.iter().filter(is_damaged).filter(|it| still_named.contains(&it.name));
-        let missing: Vec<_> = match &self.place_healer {
+        let mut missing: Vec<_> = match &self.place_healer {
             Some(healer) => {
                 if !earlier.files().any(lacks_original) {
                     healer.note_whole(&earlier).await;
@@ -63,6 +63,9 @@ impl SweepTask {
                 damaged.filter(|it| objects_of(it).all(is_unseen)).cloned().collect()
             }
         };
+        // No replaced file can stand in for one of the history.
+        let in_snapshot = BTreeSet::from_iter(manifest.files().map(|file| file.name));
+        missing.retain(|file| in_snapshot.contains(&file.name));
         // A place of a quorum often lacks some files, and need not look for them if it deletes none.
         let is_needless = expired.is_empty() && self.place_healer.is_some();
         let is_whole = !is_needless && self.are_elsewhere(missing).await;

@@ -93,17 +93,15 @@ fn a_segment_that_returns_with_its_region_is_kept_without_an_alarm() {
 fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
     for quorum in [false, true] {
         let mut plan = Plan { quorum, ..short_timers() };
-        plan.settings.keep = secs(20);
+        plan.settings.keep = secs(60);
         run_scenario(plan, async |world| {
             all_ready(world).await?;
+            let files = || Vec::from_iter(world.manifest().files().map(|file| file.key()));
             world.client().write(&world.replicas[0], set("a", "booked")).await.unwrap();
-            let has_rows = |with_metadata| {
-                world.manifest().files().any(|it| (it.meta.rows_with_metadata > 0) == with_metadata)
-            };
-            expect(world, secs(10), "there is a file", || has_rows(true)).await?;
+            expect(world, secs(10), "there is a file", || !files().is_empty()).await?;
+            world.client().write(&world.replicas[0], set("a", "shipped")).await.unwrap();
             // No merge is under way after this, so nothing replaces the lost file.
-            expect(world, secs(60), "it is replaced", || !has_rows(true)).await?;
-            sleep(secs(2)).await;
+            sleep(secs(40)).await;
             let places = if quorum { &[UsEast, London, Sydney][..] } else { &[UsEast] };
             let has_replaced_file = || {
                 let mut keys = places.iter().flat_map(|&it| world.bucket(it).objects());
@@ -118,7 +116,7 @@ fn no_replaced_file_is_swept_while_a_file_is_missing_everywhere() {
                     false => world.lose(key),
                 }
             }
-            sleep(secs(40)).await;
+            sleep(secs(90)).await;
             assert!(has_replaced_file());
 
             let originals = lost.iter().filter(|it| matches!(it, ObjectKey::File(_)));
