@@ -111,7 +111,8 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
     if let Some(problem) = problem.clone() {
         return Ok(Report { problems: vec![problem], ..Report::default() });
     }
-    let history = History::check(store, &*progress).await?;
+    let (history, kept_writes) =
+        futures::try_join!(History::check(store, &*progress), Box::pin(stranded::find(store)))?;
     let mut is_harmless = true;
     for problem in &history.problems {
         is_harmless = is_harmless && history.is_harmless(store, problem).await?;
@@ -150,7 +151,6 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
     }
     let database = walk.manifest.database;
     problems.iter_mut().for_each(|problem| problem.database = Some(database));
-    let kept_writes = stranded::find(store).await?;
     let other_databases = other_databases(store, database).await?;
     let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
     Ok(Report {
