@@ -20,6 +20,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [gathering](gathering.md) | One sequencer, measured against every replica reading every log. |
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
+| [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
@@ -28,6 +29,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [sweeping](sweeping.md) | Garbage collection that is safe when a DELETE takes effect late. |
 | [last-copies](last-copies.md) | Keeping the segments and files that may be all that is left of a saved write. |
 | [keyed-writes](keyed-writes.md) | Writes that take effect once: receipts, proposals and homes. **Partly superseded** by [no-clock](no-clock.md). |
+| [checked-deletes](checked-deletes.md) | Why an expiry, or a delete of an unchanged row, spares a write that it has not seen. |
 | [conditional-writes](conditional-writes.md) | Linearizable conditions on top of proposals, and how slow one row is. |
 | [bulk-writes](bulk-writes.md) | Tying the writes of `revert`, `load` and `delete --prefix` to their reads. |
 | [typescript-client](typescript-client.md) | A client for browsers, one set of tests for all clients, and the budget for retries. |
@@ -35,6 +37,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [plain-keys](plain-keys.md) | Any string as an idempotency key. |
 | [expiry](expiry.md) | Deleting expired rows without losing an extension. **Partly superseded** by [no-clock](no-clock.md). |
 | [positive-facts](positive-facts.md) | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
+| [one-order](one-order.md) | One order for all writes, by a logical time with eras. Also what a register with a user's rank will store. |
 | [no-clock](no-clock.md) | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Detecting lost objects, rolled-back buckets and reused prefixes. |
@@ -120,6 +123,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [files](files.md) | CSV, gzip and DynamoDB's exports, and loading a live database once. |
 | [history](history.md) | Snapshots, restores, and a watch that resumes from the bucket. |
 | [export](export.md) | A consistent backup while compaction goes on. |
+| [cuts](cuts.md) | Storing the gatherer's decisions, so that a lost tide is made again byte for byte. |
 | [repair](repair.md) | What `repair` can restore, and what it refuses to guess. |
 | [upgrade](upgrade.md) | Switching format features on in a rolling upgrade. |
 | [data-folder](data-folder.md) | Marking and locking the folder that `--data` names. |

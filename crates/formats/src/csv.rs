@@ -18,6 +18,8 @@ use crate::{BUFFER_SIZE, Notes, Source, Text, json_string, split_head};
 
 /// The header must be in so much of the file.
 const HEAD_SIZE: usize = 1 << 20;
+/// What spreadsheets write before a row of sums.
+const TOTALS: [&str; 4] = ["total", "totals", "grand total", "sum"];
 
 pub(crate) struct Csv {
     table: Table<Text>,
@@ -32,6 +34,8 @@ struct Columns {
     layout: Layout,
     /// Whether the spaces around a cell without quotes are no part of it.
     is_padded: bool,
+    notes: Notes,
+    has_noted_totals: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +56,7 @@ impl Csv {
         let mut input = Recorded::new(Cursor::new(head).chain(rest), temp)?;
         let first_pass = BufReader::with_capacity(BUFFER_SIZE, &mut input);
         let survey = Survey::of(Table::new(first_pass, header.clone(), layout.clone()), &header)?;
-        let columns = survey.into_columns(&header, layout.clone(), &mut notes)?;
+        let columns = survey.into_columns(&header, layout.clone(), notes)?;
         Ok(Self { table: Table::new(Box::new(input.replay()?), header, layout), columns })
     }
 }
@@ -93,7 +97,7 @@ impl Survey {
         self,
         header: &Header,
         layout: Layout,
-        notes: &mut Notes,
+        mut notes: Notes,
     ) -> io::Result<Columns> {
         let is_padded = header.is_padded || self.is_padded == Some(true);
         let is_value =
@@ -109,7 +113,7 @@ impl Survey {
                 FieldKind::Set => Type::Set,
                 FieldKind::Register if layout.key.contains(name) => Type::Key,
                 FieldKind::Register => {
-                    evidence.verdict(name, file, notes)?.map_or(Type::Text, Type::Number)
+                    evidence.verdict(name, file, &mut notes)?.map_or(Type::Text, Type::Number)
                 }
             };
             if let Some(line) = quoted.or(plain.filter(|_| !is_padded && kind == Type::Text))
@@ -122,7 +126,15 @@ impl Survey {
             types.push(kind);
         }
         let separators = vec![None; types.len()];
-        Ok(Columns { names: header.names.clone(), types, separators, layout, is_padded })
+        Ok(Columns {
+            names: header.names.clone(),
+            types,
+            separators,
+            layout,
+            is_padded,
+            notes,
+            has_noted_totals: false,
+        })
     }
 }
 
@@ -147,8 +159,21 @@ impl Columns {
                         "the key `{text:.50}` has spaces around it; remove them, or put it in quotes"
                     ));
                 }
-                Type::Key => json_string(text).into(),
-                Type::Number(mark) => mark.parse(text).expect("the first pass has read this cell"),
+                Type::Key => {
+                    if TOTALS.iter().any(|it| it.eq_ignore_ascii_case(text))
+                        && !self.has_noted_totals
+                    {
+                        self.has_noted_totals = true;
+                        (self.notes)(format!(
+                            "Line {} may have totals, but is the row `{text}`.",
+                            record.line
+                        ));
+                    }
+                    json_string(text).into()
+                }
+                Type::Number(mark) => {
+                    mark.parse(text).expect("the first pass has read this cell").into()
+                }
                 Type::Counter if is_count(trimmed) => json_string(trimmed).into(),
                 Type::Counter => {
                     return Err(format!(
@@ -162,7 +187,7 @@ impl Columns {
             };
             fields.push(Field { name: name.into(), json, is_set: false });
         }
-        self.layout.row(&fields)
+        self.layout.row(&fields, &mut self.notes)
     }
 }
 

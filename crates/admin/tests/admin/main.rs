@@ -4,8 +4,10 @@
 //! object. Those in `live` run beside real replicas and a real compactor.
 
 mod backup;
+mod changes;
 mod configure;
 mod create_quorum;
+mod cuts;
 mod export;
 mod forced_promotion;
 mod identity;
@@ -15,7 +17,6 @@ mod keyed;
 mod large_rows;
 mod live;
 mod lost;
-mod lost_proposals;
 mod manifest_copy;
 mod overlap;
 mod overtaken;
@@ -24,7 +25,6 @@ mod quorum;
 mod quorum_places;
 mod quorum_rig;
 mod repair;
-mod repaired_twice;
 mod restored;
 mod returning;
 mod status;

@@ -18,6 +18,7 @@ const POSITION: Position = Position { log: 2, seq: 17 };
 const RECEIPT: Receipt = Receipt {
     decision: Decision::SavedAtHome(17),
     checksum: 0xfeed_face_cafe_beef,
+    hash: tidemark_crdt::RequestHash::Xxh3,
     proposal: None,
     until: None,
 };
@@ -42,6 +43,7 @@ fn keyed_write(key: &str, is_proposal: bool) -> Write {
         is_proposal,
         receipt: Some((row, Receipt { proposal, ..RECEIPT })),
         guards: RowKey::new("loads", "L1").into_iter().filter(|_| is_proposal).collect(),
+        ..CommitMode::default()
     };
     Write { commit_mode, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
 }

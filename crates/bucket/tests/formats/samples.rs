@@ -32,7 +32,6 @@ pub fn encoded() -> [Bytes; 16] {
         carried: Vec::new(),
         awaited_homes: vec![4],
         next_places: 0b101,
-        accepted: Vec::new(),
         send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,
@@ -138,7 +137,7 @@ fn announcements() -> Announcements {
         unread_ms: 0,
         distance_ms: 0,
         link_delay_ms: 0,
-        verdicts: None,
+        cuts: Default::default(),
     }
 }
 
@@ -174,6 +173,7 @@ pub fn header(tide: u64) -> TideHeader {
             )]
             .into(),
             slowest_s: 1_799_999_997,
+            ..Clocks::default()
         },
         keys: KeyWindow {
             remember: Duration::from_secs(90),
@@ -279,7 +279,7 @@ fn writes() -> [Write; 3] {
             past,
             seq: 17,
             checked: 39,
-            tie: 6,
+            order: tidemark_crdt::Order::of_tie(6),
             ..Write::new(seen, 1_800_000_000_000 + seen, ops)
         }
     };

@@ -1,11 +1,33 @@
 //! What came in the tides while a write was waiting, or since the read from which it was computed.
 
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Delete, ElementRange, Op, Past, RowKey, TideNo, changed_rows};
+use tidemark_crdt::{Delete, ElementRange, Past, RowKey, TideNo, Tombstone, Write, changed_rows};
 
 use super::Layers;
 
 impl Layers {
+    /// Notes the rows that the tide which was just added deletes.
+    pub fn note_deleted(&mut self, mut rows: Vec<KeyHash>) {
+        if let Some(tide) = self.tides.back_mut().filter(|_| !rows.is_empty()) {
+            rows.sort_unstable();
+            tide.deleted = rows.into();
+        }
+    }
+
+    /// The tombstones of the row `key` in those tides after `after` that are in memory, newest first.
+    pub fn recent_tombstones(
+        &self,
+        key: &RowKey,
+        after: TideNo,
+    ) -> impl Iterator<Item = Tombstone> {
+        let (bytes, hash) = (key.as_bytes(), KeyHash::of(key.as_bytes()));
+        let tides = self.tides.iter().rev().take_while(move |it| it.number > after);
+        tides.filter(move |it| it.deleted.binary_search(&hash).is_ok()).filter_map(move |it| {
+            let block = it.sst.resident_block_of(key)?;
+            block.tombstones(|other| other == bytes).pop().map(|(_, tombstone)| tombstone)
+        })
+    }
+
     /// Whether the tides after `since` are known to have no write to the row `key`.
     pub fn is_unchanged_since(&self, key: &RowKey, since: TideNo) -> bool {
         let hash = KeyHash::of(key.as_bytes());
@@ -29,12 +51,14 @@ impl Layers {
         Some(unseen)
     }
 
-    /// A row in which `ops` are overruled, because `past` lacks a delete in a tide in memory.
-    pub fn first_deleted_unseen(&self, ops: &[Op], past: &Past) -> Option<RowKey> {
+    /// A row in which a delete in a tide in memory overrules `write`.
+    pub fn first_overruled(&self, write: &Write) -> Option<RowKey> {
         // Nearly every write is stamped before the next tide comes.
-        self.tides_after(past.seen)?.next()?;
-        let is_deleted =
-            |row: &&RowKey| self.unseen_deletes(row, past).is_some_and(|it| !it.is_empty());
-        changed_rows(ops).into_iter().find(is_deleted).cloned()
+        self.tides_after(write.past.seen)?.next()?;
+        let is_deleted = |row: &&RowKey| {
+            let mut unseen = self.unseen_deletes(row, &write.past).into_iter().flatten();
+            unseen.any(|it| it.overrules(write.needs_its_rows()))
+        };
+        changed_rows(&write.ops).into_iter().find(is_deleted).cloned()
     }
 }
