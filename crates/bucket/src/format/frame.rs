@@ -62,7 +62,7 @@ impl Kind {
     fn version(self) -> u8 {
         match self {
             Self::Seal | Self::Signal => FORMAT_3,
-            Self::Manifest | Self::Mirror | Self::Vote | Self::RestorePlan => FORMAT_4,
+            Self::Mirror | Self::Vote | Self::RestorePlan => FORMAT_4,
             Self::File | Self::SavedMark | Self::Continuity => FORMAT_4,
             _ => VERSION,
         }
