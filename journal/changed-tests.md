@@ -1456,6 +1456,11 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
 | `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
 | `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |
+| `place_is_emptied_during_its_refill`, `second_pass_takes_the_refilled_twins` and `emptied_place_counts_before_it_has_marks` | They waited for a refill, or for places without marks to gather. [Neither happens now](replacing-places.md). The scenario `a_place_that_is_emptied_again…` and the tests in `mark_tests.rs` take their place. | No second reader yet. |
+| `slowly_emptied_place_counts_as_filled` | It waits for any mark in London, since the old key does not come back. | No second reader yet. |
+| `a_command_that_was_interrupted_before_the_marks_is_completed` | A second `init` must not give marks to one place that the others have a record of. It must still complete a database that has none. | No second reader yet. |
+| `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | No second reader yet. |
+| The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | No second reader yet. |
 
 ## Lost tides are made again from their cuts
 

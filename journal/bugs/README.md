@@ -102,6 +102,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [early_sighup_kills_a_server](early_sighup_kills_a_server.md) | A SIGHUP just after the start killed a server |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [emptied_place_counts_before_any_compactor_ran](emptied_place_counts_before_any_compactor_ran.md) | An emptied place counted until a compactor had run |
+| [emptied_place_counts_before_it_has_marks](emptied_place_counts_before_it_has_marks.md) | An emptied place counted after an upgrade or a move, until a compactor had run |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
 | [empty_segment_lifts_the_tidemark](empty_segment_lifts_the_tidemark.md) | An empty segment of `repair` lifted the tidemark past a later write |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
@@ -408,6 +409,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [sealed_replica_forgets_own_writes](sealed_replica_forgets_own_writes.md) | A replica stopped showing writes that it had saved and shown |
 | [seaweedfs_ports_are_taken](seaweedfs_ports_are_taken.md) | SeaweedFS sometimes could not start in the tests |
 | [second_cut_finds_no_copy](second_cut_finds_no_copy.md) | A replica that held every row lost that when its link returned briefly |
+| [second_pass_takes_the_refilled_twins](second_pass_takes_the_refilled_twins.md) | A place that was emptied twice cost a saved write |
 | [second_rebuild_counts_key_twice](second_rebuild_counts_key_twice.md) | A second repair of the tides counted a keyed write twice |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
@@ -582,4 +584,5 @@ script that first showed them on real processes. Such a script gives way to a re
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
 | [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | A wrong timestamp let half of a write win |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
+| [wrong_endpoint_counts_a_fourth_store](wrong_endpoint_counts_a_fourth_store.md) | An empty bucket in a fourth store counted as a place |
 | [wrong_endpoint_counts_one_store_twice](wrong_endpoint_counts_one_store_twice.md) | A process without a place's endpoint counted its own store twice |

@@ -14,3 +14,5 @@ At first it made two of the sweeper's rounds. An independent test showed that th
 **Left.** A quorum of `9cd28e54` has no marks until an upgraded compactor has reached all three places. The same holds for a new list of places, and for copies that become a quorum. `losses/emptied_place_counts_before_it_has_marks.py` shows the loss. It deletes the marks of `init`, and gives the same result with that release's `init`.
 
 **Found by** an independent test of the core.
+
+**Since format 5,** such a place is [replaced, and not refilled](../replacing-places.md).

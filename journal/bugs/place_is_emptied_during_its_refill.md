@@ -11,3 +11,5 @@
 **Cost.** Two round trips in each refill.
 
 **Found by** an independent test of the fixes for emptied places.
+
+**Since format 5,** such a place is [replaced, and not refilled](../replacing-places.md).

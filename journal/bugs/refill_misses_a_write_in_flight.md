@@ -14,3 +14,5 @@ That is one new timer, for both sides. To ask after every PUT needs none, but ad
 **Left.** A seal or a vote still counts an answer that is over 2 s old. Takeovers beside a slow place always take that long, and already miss their deadline.
 
 **Found by** an independent test of the core.
+
+**Since format 5,** such a place is [replaced, and not refilled](../replacing-places.md).

@@ -22,3 +22,5 @@ Both objects of a tide's copy still sort before the marks.
 That takes two passes while one write stays ungathered, and the outage. The old bug took one pass, so the fix stays. A further pair of marks before the twins might cover both, and was not built.
 
 **Found by** an independent test of the core.
+
+**Since format 5,** such a place is [replaced, and not refilled](../replacing-places.md).

@@ -24,3 +24,5 @@ No fix was built. An empty bucket in a fourth store gives the same answers as an
 A random id for each filling, recorded in the other places, would stop two buckets from counting for one place at once. That changes the format of the marks, and two compactors with different variables would take turns.
 
 **Found by** an independent test of the places.
+
+**Since format 5,** such a place is [replaced, and not refilled](../replacing-places.md).

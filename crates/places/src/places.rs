@@ -250,6 +250,17 @@ impl Places {
         (self.shared.connect)(place)
     }
 
+    /// The client of `place`, if that is in the quorum or in the one that it leaves. Unlike a new
+    /// client, it fails while the place is unsound.
+    pub fn client_in_quorum(&self, place: &PlaceInfo) -> Option<Bucket> {
+        let (known, _) = self.home().known_manifest()?;
+        let mut lists = [&known.places].into_iter().chain(known.places.leaving.as_deref());
+        lists.find_map(|list| {
+            let index = list.quorum.iter().position(|it| it == place)?;
+            Some(self.quorum_of(list, self.list()).places()[index].bucket().clone())
+        })
+    }
+
     /// The mirrors. There are none until a manifest has been read.
     pub fn mirrors(&self) -> Arc<[Arc<Mirror>]> {
         let (list, mirrors) = &mut *self.shared.known.lock();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
-use tidemark_places::{Places, Root, majority};
+use tidemark_places::{Places, Root, Subset, majority};
 
 use super::Changed;
 use super::examine::{Candidate, check_separate, unfit};
@@ -58,7 +58,11 @@ pub async fn adopt_copies(
             accepted.map(|it| &**it).filter(|it| it.rank() > known.rank()).unwrap_or(&known);
         (newest.places.version == after.version).then(|| renamed(newest))
     };
-    match copies.quorum().expect("the manifest names one").recover(&first, change).await? {
+    let quorum = copies.quorum().expect("the manifest names one");
+    // Copies that were not made at one instant look like places that have gone back.
+    quorum.refill_to_majority().await?;
+    quorum.vouch_for_addresses(Subset::ALL).await?;
+    match quorum.recover(&first, change).await? {
         true => Ok(Changed { before: after.clone(), after }),
         false => Err(OVERTAKEN),
     }

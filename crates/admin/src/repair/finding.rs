@@ -79,7 +79,7 @@ pub enum Remedy {
     RestoreFile,
     /// Give one place of a quorum what the others show that it should have.
     RestoreInPlace,
-    /// Let a place that has gone back count again, although a third place does not answer.
+    /// Let a place that has gone back count again, since no majority is left without it.
     TrustPlace,
     /// Give up some tides, and begin a new term in their place.
     Truncate {
@@ -288,8 +288,8 @@ impl Finding {
             }
             Remedy::TrustPlace => write!(
                 f,
-                "  Lost: any recent writes that only this place and the silent one had.\n\
-                 {action}refill it from the place that answers."
+                "  Lost: any recent writes that this place has lost, and no place that answers has.\n\
+                 {action}refill it from those."
             ),
             Remedy::RestoreInPlace => write!(f, "  Lost: nothing.\n{action}store it there again."),
             Remedy::Truncate { after, last, proposals, rows, lacks_segments, lacks_only_cuts } => {

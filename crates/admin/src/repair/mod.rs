@@ -100,7 +100,7 @@ pub async fn repair(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let (store, consent) = (store.into(), consent.into());
-    store.admit_emptied_place().await?;
+    store.check_places().await?;
     let mut findings = Vec::new();
     if consent > Consent::PlanOnly {
         findings = places::give_up_silent_place(&store).await?;

@@ -5,15 +5,25 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Terms};
-use tidemark_places::{Place, Quorum};
+use tidemark_places::{Place, Places, Quorum, Unfit};
+use tokio::time::Instant;
 
 use super::manifest::successor_of;
 use super::{Finding, Remedy, announce};
+use crate::status::NEXT_TIDE_TIMEOUT;
 use crate::verify::{Cure, Damage, History, Problem, Register, WeakSlot, find_weak_slots};
+use crate::walk::Walk;
 use crate::{Progress, Result, Store};
 
 const MAX_CONCURRENT_WRITES: usize = 64;
 const HAS_CHANGED: Remedy = Remedy::Blocked("a running process has changed it meanwhile");
+const IS_IN_USE: Remedy = Remedy::Blocked(
+    "the database is in use. A compactor replaces this place; otherwise stop every process first",
+);
+const IS_UNKNOWN: Remedy = Remedy::Blocked(
+    "another place is silent, or this one has never been found at this endpoint. If its variables are \
+     right, run `tidemark places set` with the same places",
+);
 
 /// Ends the `problem` of the votes, by choosing the newest manifest that still has its files.
 pub(super) async fn choose_manifest(
@@ -57,17 +67,43 @@ pub(super) async fn choose_manifest(
     Ok(finding)
 }
 
-/// Lets a place that has gone back count again, although another does not answer. Nothing else can be
-/// read before that.
+/// Lets the places that have gone back count again, if no majority is left without them. Nothing else
+/// can be read before that.
 pub(super) async fn give_up_silent_place(store: &Store) -> Result<Vec<Finding>> {
-    let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
-    let key = quorum.mark_key();
-    let finding = |place: &Place| Finding {
-        problem: Problem::in_place(place, key, Damage::Missing),
-        remedy: Remedy::TrustPlace,
-        applied: true,
+    let (mut findings, leaving) = (Vec::new(), store.places().leaving());
+    for quorum in store.quorum().into_iter().chain(leaving.as_ref().and_then(Places::quorum)) {
+        let finding = |place: &Place| Finding {
+            problem: Problem::in_place(place, quorum.mark_key(), Damage::Missing),
+            remedy: Remedy::TrustPlace,
+            applied: true,
+        };
+        findings.extend(quorum.refill_to_majority().await?.iter().map(finding));
+    }
+    Ok(findings)
+}
+
+/// Refills a place that has gone back, unless processes are running.
+async fn refill_place(store: &Store, quorum: &Quorum, act: bool) -> Result<Option<Finding>> {
+    let mut unfit = quorum.unfit_places().await?.into_iter();
+    let Some((index, _)) = unfit.find(|(_, unfit)| *unfit == Unfit::GoneBack) else {
+        return Ok(None);
     };
-    Ok(quorum.catch_up_without_third().await?.iter().map(finding).collect())
+    let place = &quorum.places()[index];
+    let mut walk = Walk::to_end(store, &mut ()).await?;
+    let is_in_use = walk.wait_for_tide(store, &mut (), Instant::now() + NEXT_TIDE_TIMEOUT).await?;
+    let applied = act && !is_in_use && !quorum.refill_at_rest().await?.is_empty();
+    if applied {
+        store.take_back(place);
+    }
+    let remedy = if is_in_use {
+        IS_IN_USE
+    } else if act && !applied {
+        IS_UNKNOWN
+    } else {
+        Remedy::RestoreInPlace
+    };
+    let problem = Problem::in_place(place, quorum.mark_key(), Damage::Missing);
+    Ok(Some(Finding { problem, remedy, applied }))
 }
 
 /// Gives each place the manifest, the vote and the slots that it has lost.
@@ -81,16 +117,15 @@ pub(super) async fn restore_places(
         let remedy = if act && !applied { HAS_CHANGED } else { Remedy::RestoreInPlace };
         Finding { problem, remedy, applied }
     };
+    let mut findings = Vec::from_iter(refill_place(store, quorum, act).await?);
     let register = Register::read(store, quorum).await?;
-    let (weaknesses, known) = (register.weaknesses(), store.manifest().await?);
+    let (mut weaknesses, known) = (register.weaknesses(), store.manifest().await?);
+    weaknesses.retain(|it| it.key != quorum.mark_key());
     let same = |found: Option<&Arc<Manifest>>| {
         Some(found.unwrap_or(&known).clone()).filter(|it| it.rank() >= known.rank())
     };
     let applied = act && !weaknesses.is_empty() && quorum.recover(&known, same).await?;
-    if applied {
-        quorum.catch_up().await?;
-    }
-    let mut findings = Vec::from_iter(weaknesses.into_iter().map(|it| finding(it, applied)));
+    findings.extend(weaknesses.into_iter().map(|it| finding(it, applied)));
 
     let mend = |WeakSlot { problem, cure, .. }| async move {
         let Some(Cure { place, key, old, new }) = cure else {

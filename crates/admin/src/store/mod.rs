@@ -98,13 +98,16 @@ impl Store {
         self.unreached.lock().clone()
     }
 
-    /// Lets a place of a quorum that has been emptied answer, so that what it lacks is found.
-    pub(crate) async fn admit_emptied_place(&self) -> Result<()> {
-        let Some(quorum) = self.quorum() else { return Ok(()) };
-        if let [silent] = quorum.admit_emptied_place().await?[..] {
-            self.leave_out(silent);
-        }
+    /// Finds out which places of a quorum are unsound, so that every step does without them.
+    pub(crate) async fn check_places(&self) -> Result<()> {
+        OptionFuture::from(self.quorum().map(Quorum::unfit_places)).await.transpose()?;
         Ok(())
+    }
+
+    /// Asks a `place` again that has been refilled.
+    pub(crate) fn take_back(&self, place: &Place) {
+        self.unreached.lock().remove(place.name());
+        self.left_out.lock().take_if(|index| *index == place.index());
     }
 
     /// Makes a silent `place` only a hedge until another is silent, or every step would wait for it.

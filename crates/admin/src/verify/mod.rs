@@ -101,7 +101,7 @@ pub struct OtherDatabase {
 /// or overlap.
 pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Result<Report> {
     let store = store.into();
-    store.admit_emptied_place().await?;
+    store.check_places().await?;
     let (store, problem) = &match check_manifest(store.clone()).await {
         Err(Error::Bucket(error)) if is_due_to_move(&error) => (store.across_move().await?, None),
         checked => checked?,

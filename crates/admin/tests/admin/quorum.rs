@@ -9,7 +9,7 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::format::{Manifest, PlaceInfo, Seal, TideId};
-use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Prefix};
 use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
 
@@ -456,7 +456,7 @@ async fn empty_buckets_that_wrong_variables_lead_to_make_no_majority() {
     let places = astray();
     let quorum = places.quorum().unwrap();
     assert!(quorum.publish(&manifest).await.is_err());
-    assert!(quorum.keep_continuity().await.is_err());
+    assert!(quorum.begin_replacement(&mut Nonce(1)).await.is_err());
     assert!(repair(&astray(), true, Arc::new(())).await.is_err());
     assert_eq!(wrong.list(None).count().await, 0);
 }

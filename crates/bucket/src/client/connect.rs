@@ -138,6 +138,7 @@ impl Bucket {
             lists_only_from_start: false.into(),
             limits_keys: super::busy_key::is_known_to_limit(url, s3_endpoint(variables)).into(),
             origin: Some((address.clone(), resources)),
+            address_hash: Some(variables.hash_with(url)),
             sharing_replicas: 1.into(),
             imitated_replicas: 0.into(),
             published: Default::default(),

@@ -19,7 +19,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Manifest, PlaceInfo, VERSION};
+use crate::format::{Manifest, VERSION};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -35,8 +35,6 @@ pub(super) struct Database {
     /// See [`Bucket::accept_earlier_formats`].
     accepts_earlier_formats: AtomicBool,
     pub known_places: super::known_places::KnownPlaces,
-    /// The places whose buckets have [shown the database](Bucket::shows_database).
-    pub identified: Mutex<Vec<PlaceInfo>>,
     pub trust: Mutex<Trust>,
     /// Held by the task that is looking for a copy which is newer than the manifest.
     pub copies_check: tokio::sync::Mutex<()>,
@@ -75,7 +73,7 @@ impl Bucket {
             shared: self.shared.clone(),
             patience: self.patience,
             register: None,
-            identity: self.identity.clone(),
+            identity: self.identity.clone().filter(|_| self.database.id.get() == Some(&id)),
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
         }
     }
@@ -177,11 +175,9 @@ impl Bucket {
         self.database.id.get().map_or_else(|| key.to_string(), |&id| key.stored_name(id))
     }
 
-    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt, or to a
-    /// bucket that may not be the [expected](Self::expecting) place.
+    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt.
     pub(super) async fn path(&self, key: ObjectKey) -> Result<Path> {
         self.check_may_send()?;
-        self.check_identity().await?;
         let id = if key.is_in_database() { self.database().await? } else { Self::PRIVATE };
         Ok(Path::parse(key.stored_name(id)).expect("keys are plain ASCII"))
     }

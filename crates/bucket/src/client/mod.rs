@@ -19,7 +19,7 @@
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `published` has the manifest of one place in a quorum, and `damage` says when that is damaged.
-//! - `identity` keeps a bucket out of a quorum until it has shown the database.
+//! - `identity` keeps a bucket out of a quorum unless it is known to be its place.
 //! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date`, `repeated_date` and `missed_time` follow the store's clock, and `clock` checks this machine's. `peers` has those of a quorum.
 //! - `pins` knows which further files the manifest names through its pins.
@@ -78,6 +78,7 @@ use self::database::Database;
 pub use self::date::StoreClock;
 pub use self::download::DownloadWatch;
 use self::hedge::Sender;
+pub use self::identity::Identity;
 pub use self::list::Listing;
 pub use self::manifest::check_follows;
 use self::priority::Patience;
@@ -132,7 +133,7 @@ pub struct Bucket {
     /// Present if this is a client of one place in a quorum, or of a home that may become one.
     register: Option<Arc<dyn Register>>,
     /// See [`Bucket::expecting`].
-    identity: Option<Arc<identity::Identity>>,
+    identity: Option<Arc<dyn Identity>>,
 }
 
 struct Shared {
@@ -148,6 +149,8 @@ struct Shared {
     limits_keys: AtomicBool,
     /// Where the store is, if it is reached by HTTP.
     origin: Option<(Address, connect::Resources)>,
+    /// See [`Bucket::address_hash`].
+    address_hash: Option<u64>,
     sharing_replicas: AtomicUsize,
     /// See [`Bucket::imitate_fleet_of`].
     imitated_replicas: AtomicUsize,
@@ -205,6 +208,7 @@ impl Bucket {
             lists_only_from_start: false.into(),
             limits_keys: false.into(),
             origin: None,
+            address_hash: None,
             sharing_replicas: 1.into(),
             imitated_replicas: 0.into(),
             published: Default::default(),

@@ -130,17 +130,13 @@ impl Bucket {
 
     async fn read_published(&self) -> Result<Option<Held>> {
         let last_seen = self.shared.published.0.lock().clone();
-        let held = self.unchecked().fetch_published(last_seen).await?;
-        match held {
-            Some(_) => self.trust_as_place(),
-            None => self.check_identity().await?,
-        }
+        let held = self.fetch_published(last_seen).await?;
         self.shared.published.0.lock().clone_from(&held);
         held.iter().flat_map(|held| &held.value).try_for_each(|it| self.learn_manifest(it))?;
         Ok(held)
     }
 
-    pub(super) async fn fetch_published(&self, last_seen: Option<Held>) -> Result<Option<Held>> {
+    async fn fetch_published(&self, last_seen: Option<Held>) -> Result<Option<Held>> {
         let if_none_match = last_seen.as_ref().and_then(|held| held.revision.0.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         let found = match self.fetch(ObjectKey::Manifest, options).await? {

@@ -56,7 +56,12 @@ impl Bucket {
             }
         };
         let class = RequestClass::read_of(key);
-        self.read_patiently(|| self.shared.sender.send_hedged(class, 0, attempt)).await
+        let size =
+            self.read_patiently(|| self.shared.sender.send_hedged(class, 0, attempt)).await?;
+        if size.is_none() {
+            self.check_identity().await?;
+        }
+        Ok(size)
     }
 
     /// As [`Self::head`], but quicker, since the store reads no byte of the object. `None` does not
@@ -152,7 +157,8 @@ impl Bucket {
                     Ok(bodies.receive(object, Box::pin(self.download(class, answer, ask))).await)
                 }
                 Ok(answer) => Ok(self.download(class, answer, ask).await),
-                Err(nothing) => Ok::<_, Error>(Ok(nothing)),
+                Err(Fetched::Missing) => self.check_identity().await.map(|()| Ok(Fetched::Missing)),
+                Err(unchanged) => Ok(Ok(unchanged)),
             }
         };
         match once().await? {

@@ -10,6 +10,8 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::urls::operator_of;
 use crate::format::PlaceInfo;
 
@@ -102,6 +104,19 @@ impl Variables {
         own.is_some() && own == other
     }
 
+    /// A hash of `url`, and of the store in which these variables make a client look for it.
+    pub fn hash_with(&self, url: &str) -> u64 {
+        let cloud = match url.split_once(':') {
+            Some(("az", _)) => "AZURE",
+            Some(("gs", _)) => "GOOGLE",
+            _ => "AWS",
+        };
+        let store = endpoint(&self.values, cloud).and_then(operator_of).unwrap_or_default();
+        let account = self.values.get(&format!("{cloud}_STORAGE_ACCOUNT_NAME"));
+        let address = [&*store, account.map_or("", String::as_str), url.trim_end_matches('/')];
+        xxh3_64(address.join(" ").as_bytes())
+    }
+
     pub fn set(&mut self, name: &str, value: &str) {
         self.values.insert(name.into(), value.into());
     }
@@ -118,13 +133,6 @@ impl Variables {
             .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
             .fold(builder, |builder, (key, value)| set(builder, key, value.clone()))
     }
-}
-
-/// Whether this process has a usual endpoint, which `place` does not override.
-pub(super) fn inherits_endpoint(place: &str) -> bool {
-    let all = of_process();
-    let own = below(&all, &PlaceInfo::variable_prefix(place));
-    CLOUDS.into_iter().any(|it| endpoint(&all, it).is_some() && endpoint(&own, it).is_none())
 }
 
 fn of_process() -> BTreeMap<String, String> {

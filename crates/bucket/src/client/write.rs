@@ -68,6 +68,7 @@ impl Bucket {
         body: Bytes,
         mode: PutMode,
     ) -> Result<Option<Revision>> {
+        self.check_identity().await?;
         let attempt = || self.store_once(key, &body, mode.clone());
         let (sender, began) = (&self.shared.sender, Instant::now());
         let send = || sender.send_hedged(RequestClass::write_of(key), body.len(), attempt);
@@ -102,6 +103,7 @@ impl Bucket {
 
     /// Stores an object if there is none, and returns whichever bytes hold the key.
     pub async fn create_or_get(&self, key: ObjectKey, body: &Bytes) -> Result<Bytes> {
+        self.check_identity().await?;
         // One attempt is both steps, so that a hedge which collides with the slow original does not
         // cancel it.
         let attempt = || async {
@@ -141,6 +143,7 @@ impl Bucket {
         count: usize,
         paths: impl Fn() -> F,
     ) -> Result<()> {
+        self.check_identity().await?;
         let sender = &self.shared.sender;
         let attempt = || async {
             let paths = futures::stream::iter(paths().await?).map(Ok).boxed();

@@ -58,6 +58,11 @@ impl Mark {
         frame::unpack(ObjectKey::Mark(list), Kind::Mark, bytes)
     }
 
+    /// The inverse of [`Self::decode_format_4`], for tests of the upgrade.
+    pub fn encode_format_4(version: u32, counters: [u64; 3]) -> Bytes {
+        frame::pack(ObjectKey::Continuity(version), Kind::Continuity, Features::NONE, &counters)
+    }
+
     /// The counters in the object that format 4 had in place of a mark, under this `version` of the list.
     pub fn decode_format_4(version: u32, bytes: &[u8]) -> Result<[u64; 3]> {
         frame::unpack(ObjectKey::Continuity(version), Kind::Continuity, bytes)

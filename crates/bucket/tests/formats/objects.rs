@@ -42,6 +42,7 @@ macro_rules! fixture {
 pub const MANIFEST: Fixture = fixture!("v4-manifest", "manifest");
 pub const MIRROR_MANIFEST: Fixture = fixture!("v4-mirror-manifest", "manifest");
 pub const VOTE: Fixture = fixture!("v4-vote", "copies/vote-1");
+pub const MARK: Fixture = fixture!("v5-mark", "copies/0-continuity-1-00000000000000c1");
 pub const JOIN: Fixture = fixture!("v3-join", "joins/00000000000000b2");
 pub const SEGMENT: Fixture = fixture!("v4-segment", "logs/2/000000000017");
 pub const LOG_SEAL: Fixture = fixture!("v3-log-seal", "logs/2/000000000018");
@@ -66,7 +67,7 @@ pub const OLD_TIDE: Fixture = fixture!("v3-tide", TIDE.path);
 pub const OLD_SAVED_MARK: Fixture = fixture!("v3-saved-mark", SAVED_MARK.path);
 
 /// One of each kind of object that this version stores.
-pub const FIXTURES: [Fixture; 16] = [
+pub const FIXTURES: [Fixture; 17] = [
     MANIFEST,
     JOIN,
     SEGMENT,
@@ -83,6 +84,7 @@ pub const FIXTURES: [Fixture; 16] = [
     RESTORE_PLAN,
     MIRROR_MANIFEST,
     VOTE,
+    MARK,
 ];
 
 /// All that the object at `key` means, as text. A file is described by `manifest`.

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    Ages, Announcements, Ballot, Clocks, Entry, Features, File, GathererInfo, History, JoinRequest,
-    Manifest, MirrorManifest, Owner, Pin, PlaceList, Placement, Reading, RestorePlan, Retained,
-    Retention, Role, Run, SavedMark, Seal, Segment, SendTiming, Settings, Signal, Term, Tide,
-    TideHeader, TideId, Vote, WriteTimes,
+    Ages, Announcements, Ballot, Clocks, Entry, Features, Fences, File, GathererInfo, History,
+    JoinRequest, Manifest, Mark, MirrorManifest, Owner, Pin, PlaceList, Placement, Reading,
+    RestorePlan, Retained, Retention, Role, Run, SavedMark, Seal, Segment, SendTiming, Settings,
+    Signal, Term, Tide, TideHeader, TideId, Vote, WriteTimes, Writer,
 };
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
-use tidemark_bucket::{FileName, Nonce, ObjectKey};
+use tidemark_bucket::{FileName, ListId, Nonce, ObjectKey};
 use tidemark_crdt::{
     Change, Dot, Format3Receipts, Json, KeyWindow, Op, Past, Position, Row, RowKey, RowValue, Span,
     VersionVector, Write, gather,
@@ -24,7 +24,7 @@ const SEND_TIMING: SendTiming =
     SendTiming { at_ms: 123_456, gap_ms: 100, steady: true, jitter_ms: 35, pressure: 1 };
 
 /// Each object as this version writes it, in the order of the fixtures.
-pub fn encoded() -> [Bytes; 16] {
+pub fn encoded() -> [Bytes; 17] {
     let (position, writes) = (Position { log: 2, seq: 17 }, writes());
     let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
     let shared = writes.iter().cloned().map(Arc::new).collect();
@@ -85,6 +85,7 @@ pub fn encoded() -> [Bytes; 16] {
         .encode(),
         mirror_manifest().encode(),
         vote().encode(ObjectKey::Vote(1)),
+        mark().encode(ListId { version: 1, nonce: Nonce(0xc1) }),
     ]
 }
 
@@ -124,6 +125,12 @@ fn vote() -> Vote {
         promised: Ballot { round: 8, ..accepted },
         accepted: Some((accepted, manifest.with_term(TERM, term).unwrap().into())),
     }
+}
+
+fn mark() -> Mark {
+    let mut fences = Fences::default();
+    [Writer::Log(2), Writer::Log(3), Writer::Term(6)].into_iter().for_each(|it| fences.insert(it));
+    Mark { place: 1, creator: Nonce(0xc2), counters: vec![7, 9, 8], addresses: vec![0xad], fences }
 }
 
 fn announcements() -> Announcements {

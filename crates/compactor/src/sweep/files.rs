@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use tidemark_bucket::format::File;
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix, Result};
 use tidemark_places::{Answers, Kind};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::segments::MAX_BATCH;
 use super::{DELETE_CONCURRENCY, SweepTask};
@@ -20,11 +20,7 @@ use super::{DELETE_CONCURRENCY, SweepTask};
 impl SweepTask {
     pub(super) async fn sweep_files(self) {
         loop {
-            let pause = self.pause_after(self.sweep_files_once().await);
-            match &self.place_healer {
-                Some(healer) => _ = timeout(pause, healer.until_refilled()).await,
-                None => sleep(pause).await,
-            }
+            sleep(self.pause_after(self.sweep_files_once().await)).await;
         }
     }
 

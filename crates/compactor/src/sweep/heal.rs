@@ -2,7 +2,7 @@
 //!
 //! A place that was silent, or has forgotten, lacks files and seals. The sweeper's listings show
 //! which, and they are copied from the other places. Segments, tides and votes need no healing, since
-//! the next snapshot replaces them, unless the whole place has gone back.
+//! the next snapshot replaces them. A place that has gone back is healed only once it has been replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,8 +15,7 @@ use tidemark_bucket::format::{File, Manifest, Seal, may_be_seal};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_log::is_exactly_seal;
 use tidemark_places::{Kind, Place, Quorum};
-use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::sync::watch;
 
 use super::{SweepTask, report_failure};
 
@@ -24,8 +23,6 @@ const COPY_CONCURRENCY: usize = 6;
 const SEAL_CONCURRENCY: usize = 8;
 /// A listing shows no damage that leaves the size as it was. So this many seals are read after each.
 const SCRUBBED_SEALS: usize = 8;
-/// A place that is rolled back by less than twice this may not be seen to have gone back.
-const CONTINUITY_INTERVAL: Duration = Duration::from_secs(2);
 /// With a shorter `keep`, an earlier snapshot's files are gone too soon to be of use.
 const MIN_KEEP_FOR_WHOLE: Duration = Duration::from_secs(10);
 
@@ -42,7 +39,6 @@ pub(super) struct PlaceHealer {
     scrubbed: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// The named files that the last listing lacked. The first is the newest.
     missing: watch::Sender<Vec<File>>,
-    refilled: Arc<Notify>,
 }
 
 impl PlaceHealer {
@@ -55,7 +51,6 @@ impl PlaceHealer {
             seals: seals.clone(),
             scrubbed: Arc::default(),
             missing: watch::Sender::default(),
-            refilled: Arc::default(),
         };
         quorum.places().iter().map(healer).collect()
     }
@@ -85,11 +80,6 @@ impl PlaceHealer {
         }
     }
 
-    /// Returns once the place has gone back and caught up. Its last listing is then out of date.
-    pub async fn until_refilled(&self) {
-        self.refilled.notified().await;
-    }
-
     pub fn set_missing(&self, files: Vec<File>) {
         self.missing.send_replace(files);
     }
@@ -105,10 +95,6 @@ impl PlaceHealer {
             files.retain(|file| !copied.contains(&file.name));
             copied.clear();
             gauge.set(files.len() as f64);
-            // An operator takes a place that has all files for one that counts again.
-            if !files.is_empty() && self.has_lost_marks().await {
-                self.quorum.keep_continuity().await.ok();
-            }
             let copy = |file| self.copy(&sweep, file);
             let mut copies = stream::iter(files).map(copy).buffer_unordered(COPY_CONCURRENCY);
             while let Some(result) = copies.next().await {
@@ -124,11 +110,6 @@ impl PlaceHealer {
                 copied.clear();
             }
         }
-    }
-
-    async fn has_lost_marks(&self) -> bool {
-        let marks = self.quorum.mark_key();
-        matches!(self.place.bucket().head(marks).await, Ok(None))
     }
 
     async fn copy(&self, sweep: &SweepTask, file: File) -> Result<File> {
@@ -244,23 +225,6 @@ impl PlaceHealer {
         let place = self.place.name().to_owned();
         metrics::counter!("tidemark_place_healed_total", "place" => place, "kind" => kind)
             .increment(1);
-    }
-}
-
-/// Keeps the marks that show whether a place has gone back, for ever (rules Q27 and Q28).
-pub(super) async fn keep_continuity(quorum: Quorum, healers: Vec<PlaceHealer>) {
-    // The first round gives each place a counter, and only the second tells the others of it.
-    for round in 0u64.. {
-        match quorum.keep_continuity().await {
-            Ok(refilled) => {
-                let healers = healers.iter().filter(|it| refilled.contains(it.place.index()));
-                healers.for_each(|it| it.refilled.notify_one());
-            }
-            Err(error) => {
-                tracing::debug!(%error, "some place has missed a round of the continuity marks");
-            }
-        }
-        sleep(CONTINUITY_INTERVAL * u32::from(round > 0)).await;
     }
 }
 

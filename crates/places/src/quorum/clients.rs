@@ -1,7 +1,7 @@
 //! The clients of every place that a process has met in a list (rule Q16 in `docs/protocol.md`).
 //!
 //! A place that is in two lists has one client, and so keeps its connections and its silence.
-//! It counts only once its bucket has shown the database (rule Q29), as a home that was in use has.
+//! In each list it counts only while that list's mark shows it to be sound (rule Q29).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ impl Clients {
     ) -> Result<()> {
         PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
         for (index, info) in list.quorum.iter().enumerate() {
-            let client = connect(info)?.expecting(info);
+            let client = connect(info)?;
             let place = Place::new(index, &info.name, client, self.view(list, index));
             self.places.lock().push((info.clone(), place));
         }
@@ -59,7 +59,8 @@ impl Clients {
     pub fn quorum(self: &Arc<Self>, list: &PlaceList, own: usize, model: &Bucket) -> Quorum {
         let place = |index| {
             let place = self.place(list, index, model);
-            place.with_client(self.register_with(place.bucket().used_like(model)))
+            let client = place.bucket().used_like(model).expecting(place.view().clone());
+            place.with_client(self.register_with(client))
         };
         let places = (0..list.quorum.len()).map(place).collect();
         Quorum { places, own, version: list.version, clients: self.clone() }
@@ -85,7 +86,7 @@ impl Clients {
             self.home
                 .clone()
                 .filter(|home| was_home && home.has_known_home())
-                .map_or_else(|| Ok((self.connect)(info)?.expecting(info)), Ok)
+                .map_or_else(|| (self.connect)(info), Ok)
         };
         // A running process goes on with the other two.
         let client = connect().unwrap_or_else(|error| {

@@ -1,7 +1,7 @@
 //! The counters that show whether a place has been emptied or rolled back (rule Q27 in
 //! `docs/protocol.md`).
 //!
-//! In each *round* the sweeper raises the counter in each sound place's mark, and records there the
+//! In each *round* the compactor raises the counter in each sound place's mark, and records there the
 //! counters that the others had. A place that was only down is still sound, and counts at once when it
 //! returns.
 
@@ -24,49 +24,51 @@ const MAX_MISSED_ROUNDS: u64 = 2;
 pub enum Unfit {
     /// It has been emptied or rolled back, and is not sound.
     GoneBack,
-    /// The sweeper has failed to raise its counter several times in a row.
+    /// The compactor has failed to raise its counter several times in a row.
     TakesNoWrites,
 }
 
 impl Quorum {
-    /// Fails unless every place answers, since any may be the only one that shows a rollback.
-    pub(super) async fn read_marks(&self) -> Result<Vec<Marks>> {
-        try_join_all(self.places().iter().cloned().map(Marks::read)).await
+    /// Fails unless all of these `places` answer.
+    pub(super) async fn read_marks(&self, places: Subset) -> Result<Vec<Marks>> {
+        let asked = self.places().iter().filter(|it| places.contains(it.index()));
+        let all = try_join_all(Vec::from_iter(asked.cloned().map(Marks::read))).await?;
+        all.iter().for_each(Marks::conclude);
+        Ok(all)
     }
 
     /// Makes the `places` of a list that is not in use yet sound. Returns whether they all are.
     ///
     /// It may be repeated at any time: a place that another has a record of gets no new mark.
     pub async fn begin_marks(&self, places: Subset) -> Result<bool> {
-        let all = self.read_marks().await?;
-        let is_wanted = |it: &&Marks| places.contains(it.place().index());
-        let is_new = |it: &&Marks| it.place().view().record() == 0;
-        let new = Vec::from_iter(all.iter().filter(is_wanted).filter(is_new));
-        if new.is_empty() {
-            return Ok(all.iter().filter(is_wanted).all(Marks::is_sound));
-        }
-        try_join_all(Vec::from_iter(new.iter().map(|it| it.create()))).await?;
-        let raises = new.iter().map(|marks| {
+        let mut all = self.read_marks(places).await?;
+        let begin = async |marks: &Marks| {
             let place = marks.place();
-            place.update_mark(|mark| mark.raise(place.index(), 1))
-        });
-        try_join_all(Vec::from_iter(raises)).await?;
-        // The second round records counters above 1, which a paused rival may yet store.
-        raise_counters(&self.read_marks().await?).await?;
-        let all = self.read_marks().await?;
-        raise_counters(&all).await?;
-        Ok(all.iter().filter(is_wanted).all(Marks::is_sound))
+            marks.create().await?;
+            place.update_mark(|mark| mark.raise(place.index(), 1)).await
+        };
+        let new =
+            Vec::from_iter(all.iter().filter(|it| it.place().view().record() == 0).map(begin));
+        if !try_join_all(new).await?.is_empty() {
+            // The second round records counters above 1, which a paused rival may yet store.
+            for _ in 0..2 {
+                all = self.read_marks(places).await?;
+                raise_counters(&all).await?;
+            }
+        }
+        Ok(all.iter().all(Marks::is_sound))
     }
 
     /// Whether every place is sound. Fails unless all answer.
     pub async fn are_all_sound(&self) -> Result<bool> {
-        Ok(self.read_marks().await?.iter().all(Marks::is_sound))
+        Ok(self.read_marks(Subset::ALL).await?.iter().all(Marks::is_sound))
     }
 
     /// What the marks show against any place, by its index.
     pub async fn unfit_places(&self) -> Result<BTreeMap<usize, Unfit>> {
         let answers = self.ask_all(Kind::Read, Marks::read).await?;
         let all = Vec::from_iter(answers.into_pairs().map(|(_, marks)| marks));
+        all.iter().for_each(Marks::conclude);
         let judge = |marks: &Marks| match marks.counter() {
             None => Some(Unfit::GoneBack),
             Some(counter) if counter + MAX_MISSED_ROUNDS < last_round(&all) => {
@@ -74,7 +76,10 @@ impl Quorum {
             }
             Some(_) => None,
         };
-        Ok(all.iter().filter_map(|it| Some((it.place().index(), judge(it)?))).collect())
+        // A place that is known to be unsound is silent, and may not have been asked.
+        let unsound = self.places().iter().filter(|it| it.is_unsound());
+        let judged = all.iter().filter_map(|it| Some((it.place().index(), judge(it)?)));
+        Ok(unsound.map(|it| (it.index(), Unfit::GoneBack)).chain(judged).collect())
     }
 }
 
@@ -85,7 +90,10 @@ pub(super) async fn raise_counters(all: &[Marks]) -> Result<()> {
     let raise = async |&(place, _): &(&Place, u64)| {
         let change = |mark: &mut Mark| {
             if place.is_sound(mark) {
-                sound.iter().for_each(|(other, counter)| mark.raise(other.index(), *counter));
+                for (other, counter) in &sound {
+                    mark.raise(other.index(), *counter);
+                    other.bucket().address_hash().into_iter().for_each(|it| mark.note_address(it));
+                }
                 mark.raise(place.index(), round);
             }
         };

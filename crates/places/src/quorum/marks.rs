@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Mark, PlaceInfo};
-use tidemark_bucket::{Bucket, Error, ListId, Nonce, ObjectKey, Result, Versioned};
+use tidemark_bucket::{Bucket, Error, Identity, ListId, Nonce, ObjectKey, Result, Versioned};
 
 use super::Place;
 
@@ -32,11 +33,44 @@ pub(super) struct View {
     records: Arc<Records>,
     /// This saves the read before a change.
     last_seen: Mutex<BTreeMap<ObjectKey, Object>>,
+    /// What the last read has shown, if there has been one.
+    was_sound: Mutex<Option<bool>>,
+    /// The requests that wait for a check of the place's identity share the outcome of one.
+    identity_check: tokio::sync::Mutex<Result<()>>,
+    identity_checks: AtomicU64,
 }
 
 impl View {
     pub fn new(list: ListId, index: usize, place: PlaceInfo, records: Arc<Records>) -> Self {
-        Self { list, index, place, records, last_seen: Mutex::default() }
+        Self {
+            list,
+            index,
+            place,
+            records,
+            last_seen: Mutex::default(),
+            was_sound: Mutex::default(),
+            identity_check: Ok(()).into(),
+            identity_checks: AtomicU64::default(),
+        }
+    }
+
+    /// Whether the last read has found the place unsound.
+    pub fn is_unsound(&self) -> bool {
+        *self.was_sound.lock() == Some(false)
+    }
+
+    /// Notes what a read of both objects has `found`, or of the first if that is sound.
+    fn conclude<T>(&self, found: Option<T>) -> Result<T> {
+        let was_sound = self.was_sound.lock().replace(found.is_some());
+        if found.is_none() && was_sound == Some(true) {
+            tracing::warn!(
+                place = self.place.name,
+                version = self.list.version,
+                "{}",
+                self.unsound()
+            );
+        }
+        found.ok_or_else(|| self.unsound())
     }
 
     /// The keys of the mark and of its twin.
@@ -85,14 +119,14 @@ impl View {
         Ok(object)
     }
 
-    async fn check(&self, bucket: &Bucket) -> Result<Arc<Mark>> {
+    async fn read_sound(&self, bucket: &Bucket) -> Result<Arc<Mark>> {
         for key in self.keys() {
             let mark = self.read(bucket, key).await?.and_then(|it| it.value);
             if let Some(mark) = mark.filter(|it| self.is_sound(it)) {
-                return Ok(mark);
+                return self.conclude(Some(mark));
             }
         }
-        Err(self.unsound())
+        self.conclude(None)
     }
 
     /// Returns what `key` holds once `change` leaves that as it is, unless it is missing or damaged.
@@ -128,10 +162,42 @@ impl View {
     }
 }
 
+impl Identity for View {
+    fn is_known(&self) -> bool {
+        *self.was_sound.lock() == Some(true)
+    }
+
+    fn check(&self, unchecked: Bucket) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let ended_before = self.identity_checks.load(Relaxed);
+            let mut outcome = self.identity_check.lock().await;
+            if self.identity_checks.load(Relaxed) == ended_before {
+                *outcome = self.read_sound(&unchecked).await.map(drop);
+                self.identity_checks.fetch_add(1, Relaxed);
+            }
+            outcome.clone()
+        })
+    }
+}
+
 impl Place {
+    /// Applies `change` to the mark and its twin, and then makes only the twin sound, with this `counter`.
+    /// So the compactor replaces the place as soon as it can.
+    pub(super) async fn readmit(&self, counter: u64, change: impl Fn(&mut Mark)) -> Result<()> {
+        let (view, bucket) = (self.view(), self.bucket().unchecked());
+        try_join_all(view.keys().map(|key| view.update(&bucket, key, &change))).await?;
+        let raise = |mark: &mut Mark| mark.raise(view.index, counter);
+        view.conclude(view.update(&bucket, view.keys()[1], &raise).await?).map(drop)
+    }
+
     /// Reads the place's mark, or its twin if that is of no use. Fails if the place is unsound.
     pub async fn check_mark(&self) -> Result<Arc<Mark>> {
-        self.view().check(&self.bucket().unchecked()).await
+        self.view().read_sound(&self.bucket().unchecked()).await
+    }
+
+    /// Whether the last read of the mark has found the place unsound.
+    pub fn is_unsound(&self) -> bool {
+        self.view().is_unsound()
     }
 
     /// Whether `mark`, which was just read here, is not behind what the other places showed when they
@@ -145,8 +211,7 @@ impl Place {
     pub async fn update_mark(&self, change: impl Fn(&mut Mark)) -> Result<Arc<Mark>> {
         let (view, bucket) = (self.view(), self.bucket().unchecked());
         let both = try_join_all(view.keys().map(|key| view.update(&bucket, key, &change)));
-        let sound = both.await?.into_iter().flatten().find(|it| view.is_sound(it));
-        sound.ok_or_else(|| view.unsound())
+        view.conclude(both.await?.into_iter().flatten().find(|it| view.is_sound(it)))
     }
 }
 
@@ -161,6 +226,11 @@ impl Marks {
         let (view, bucket) = (place.view(), place.bucket().unchecked());
         let objects = try_join_all(view.keys().map(|key| view.read(&bucket, key))).await?;
         Ok(Self { place, objects })
+    }
+
+    /// Makes the place's client act on these marks. The other places' should have been read by now.
+    pub fn conclude(&self) {
+        self.place.view().conclude(self.counter()).ok();
     }
 
     pub fn place(&self) -> &Place {
@@ -187,6 +257,14 @@ impl Marks {
     /// Whether the place would still be sound without either object.
     pub fn is_whole(&self) -> bool {
         self.sound().count() == self.objects.len()
+    }
+
+    /// Whether any of `all` shows that a sound place has been at the address of this one's client.
+    /// Otherwise a wrong endpoint may have led to a bucket that only has the same name.
+    pub fn has_known_address(&self, all: &[Self]) -> bool {
+        let is_known =
+            |it| all.iter().flat_map(Self::intact).any(|mark| mark.addresses.contains(&it));
+        self.place.bucket().address_hash().is_none_or(is_known)
     }
 
     /// Stores a new mark in place of each object that is missing or damaged. That makes no place sound.

@@ -12,7 +12,8 @@
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
 //! - `decide` says when the answers of two places may show an absence.
 //! - `marks` says whether a place is sound, and `continuity` keeps the counters that show it.
-//! - `catch_up` refills a place that is not, and `upgrade` gives those of format 4 their marks.
+//! - `replace` replaces a place that is not, and `refill` is what an operator can do instead.
+//! - `upgrade` gives the places of format 4 their marks.
 //! - `trust` says whose answers may prove a tide.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
@@ -21,7 +22,6 @@
 //! - `gauges` reports silence, and `spare` says whether one more place can be lost.
 
 mod ask;
-mod catch_up;
 mod clients;
 mod continuity;
 mod decide;
@@ -29,9 +29,13 @@ mod files;
 mod gauges;
 mod last_check;
 mod lateness;
+#[cfg(test)]
+mod mark_tests;
 mod marks;
 mod place;
+mod refill;
 mod register;
+mod replace;
 mod signals;
 mod slots;
 mod spare;
@@ -50,6 +54,7 @@ pub(crate) use self::clients::Clients;
 pub use self::continuity::Unfit;
 pub use self::place::{Kind, Place};
 pub use self::register::{Promise, Votes};
+pub use self::replace::Upkeep;
 pub use self::slots::{Filled, Verdict};
 
 /// The places of a quorum, in the order of the manifest's list. Clones share their clients.
@@ -114,9 +119,7 @@ impl Quorum {
     ) -> Result<Self> {
         let clients = Clients::new(Arc::new(|_| Err(tidemark_bucket::Error::NoDatabase)), None);
         clients.connect_all(&manifest.places, &connect)?;
-        let quorum = Self::open(&clients, manifest, own, &connect(&manifest.places.quorum[own])?)?;
-        quorum.places().iter().for_each(|it| it.bucket().trust_as_place());
-        Ok(quorum)
+        Self::open(&clients, manifest, own, &connect(&manifest.places.quorum[own])?)
     }
 
     /// The version of the list of these places.

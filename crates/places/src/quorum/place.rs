@@ -197,7 +197,8 @@ impl Place {
         let kinds = self.shared.kinds.lock();
         let failure =
             |kind: Kind| kinds[kind as usize].failure.filter(|it| it.noted.elapsed() < SILENCE_TTL);
-        failure(kind).is_some()
+        self.view.is_unsound()
+            || failure(kind).is_some()
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
     }
 
@@ -240,7 +241,7 @@ impl Place {
     /// Whether the place is silent for any kind of request.
     pub fn is_silent_for_any(&self) -> bool {
         let kinds = self.shared.kinds.lock();
-        kinds.iter().any(KindState::has_failed_lately)
+        self.view.is_unsound() || kinds.iter().any(KindState::has_failed_lately)
     }
 
     /// Notes a timely answer, even one that says "no such object".
@@ -255,6 +256,10 @@ impl Place {
 
     /// Notes that the request which was `sent` has failed or is late, while another place answers.
     pub fn note_failure(&self, kind: Kind, sent: Instant) {
+        // The same bucket may be a sound place of the next list.
+        if self.view.is_unsound() {
+            return;
+        }
         let failure = Failure { sent, noted: Instant::now() };
         let mut kinds = self.shared.kinds.lock();
         let heard = kinds.iter().filter_map(|it| it.heard).max();

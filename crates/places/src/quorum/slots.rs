@@ -15,9 +15,10 @@ use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
 use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
 use tokio::time::Instant;
 
-use super::catch_up::REFILL_DELAY;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
+/// An owner whose PUTs have taken this long looks whether the places still have its entry.
+const REFILL_DELAY: std::time::Duration = std::time::Duration::from_secs(2);
 const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
 
 /// What has become of an owner's entry.

@@ -15,16 +15,20 @@ use super::*;
 const AT: Position = Position { log: 1, seq: 1 };
 const KEY: ObjectKey = ObjectKey::Segment(AT);
 
-fn new_quorum() -> (Quorum, bytes::Bytes) {
-    quorum_of(|_| Arc::new(InMemory::new()))
+async fn new_quorum() -> (Quorum, bytes::Bytes) {
+    quorum_of(|_| Arc::new(InMemory::new())).await
 }
 
-fn quorum_of(store: fn(&PlaceInfo) -> Arc<dyn ObjectStore>) -> (Quorum, bytes::Bytes) {
+async fn quorum_of(store: fn(&PlaceInfo) -> Arc<dyn ObjectStore>) -> (Quorum, bytes::Bytes) {
     let places = ["a=s3://a", "b=s3://b", "c=s3://c"].map(|it| it.parse().unwrap()).into();
     let manifest = Manifest::new(Nonce(1), Nonce(2), Default::default()).in_quorum(places);
     let connect = |place: &PlaceInfo| Ok(Bucket::new(store(place), Env::system(0)));
     let segment = Segment::empty(manifest.header.id()).encode(AT);
-    (Quorum::connect(&manifest, 0, connect).unwrap(), segment)
+    let quorum = Quorum::connect(&manifest, 0, connect).unwrap();
+    assert!(quorum.begin_marks(Subset::ALL).await.unwrap());
+    // Those answers are older than any request of the test.
+    sleep(Duration::from_millis(1)).await;
+    (quorum, segment)
 }
 
 /// Asks places that answer after these times, and returns how many are heard and how long it takes.
@@ -40,7 +44,7 @@ async fn ask(quorum: &Quorum, kind: Kind, delays_ms: [Option<u64>; 3]) -> (usize
 
 #[tokio::test(start_paused = true)]
 async fn a_far_place_is_waited_for_and_a_silent_one_only_once_for_each_kind() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     let (healthy, hung) = ([Some(10), Some(80), Some(400)], [Some(10), Some(80), None]);
     assert_eq!(ask(&quorum, Kind::List, healthy).await, (3, 400));
     assert_eq!(ask(&quorum, Kind::List, hung).await, (2, 760));
@@ -55,7 +59,7 @@ async fn a_far_place_is_waited_for_and_a_silent_one_only_once_for_each_kind() {
 
 #[tokio::test(start_paused = true)]
 async fn a_place_that_answers_no_get_is_silent_for_all_kinds_but_is_used_if_another_fails() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     ask(&quorum, Kind::Read, [Some(10), Some(10), None]).await;
     assert_eq!(ask(&quorum, Kind::Write, [Some(10), Some(10), None]).await, (2, 10));
     assert_eq!(ask(&quorum, Kind::Write, [Some(10), None, Some(10)]).await.0, 2);
@@ -63,7 +67,7 @@ async fn a_place_that_answers_no_get_is_silent_for_all_kinds_but_is_used_if_anot
 
 #[tokio::test(start_paused = true)]
 async fn a_place_that_has_begun_to_answer_is_not_late_because_it_has_more_to_send() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     let request = |place: Place| async move {
         if place.index() == 2 {
             place.note_progress();
@@ -76,7 +80,7 @@ async fn a_place_that_has_begun_to_answer_is_not_late_because_it_has_more_to_sen
 
 #[tokio::test(start_paused = true)]
 async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
-    let (quorum, segment) = new_quorum();
+    let (quorum, segment) = new_quorum().await;
     quorum.places()[2].bucket().put(KEY, segment.clone()).await.unwrap();
     let sealed = quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
     assert!(matches!(sealed, Verdict::Entry(Some(2), ..)));
@@ -86,7 +90,7 @@ async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_uses_the_third_place_only_if_it_must() {
-    let (quorum, segment) = new_quorum();
+    let (quorum, segment) = new_quorum().await;
     let (first, third) = (Subset::from_iter([0, 2]), quorum.places()[1].bucket());
     assert_eq!(quorum.fill_slot(KEY, segment.clone(), first, || ()).await, Filled::Stored);
     assert_eq!(third.get(KEY).await.unwrap(), None);
@@ -98,7 +102,7 @@ async fn an_owner_uses_the_third_place_only_if_it_must() {
 
 #[tokio::test(start_paused = true)]
 async fn a_slot_is_sealed_only_by_every_place_and_damage_in_two_decides_nothing() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     let put = async |index: usize, bytes: bytes::Bytes| {
         let bucket = quorum.places()[index].bucket();
         try_join_all(KEY.with_twin().map(|key| bucket.put(key, bytes.clone()))).await
@@ -117,7 +121,7 @@ async fn a_slot_is_sealed_only_by_every_place_and_damage_in_two_decides_nothing(
 
 #[tokio::test(start_paused = true)]
 async fn a_seal_asks_a_place_that_was_silent_a_moment_ago() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     ask(&quorum, Kind::Read, [Some(10), Some(10), None]).await;
     assert_eq!(ask(&quorum, Kind::Seal, [Some(10), Some(10), None]).await, (2, 450));
     assert_eq!(ask(&quorum, Kind::Seal, [Some(10), Some(10), Some(400)]).await, (3, 400));
@@ -125,7 +129,7 @@ async fn a_seal_asks_a_place_that_was_silent_a_moment_ago() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_timed_out_in_a_pause_is_sent_again() {
-    let ((quorum, _), resumed) = (new_quorum(), Instant::now() + Duration::from_secs(9));
+    let ((quorum, _), resumed) = (new_quorum().await, Instant::now() + Duration::from_secs(9));
     let request = |place: Place| async move {
         let times_out = place.index() == 2 && Instant::now() < resumed;
         tokio::time::sleep_until(resumed).await;
@@ -136,7 +140,7 @@ async fn a_request_that_timed_out_in_a_pause_is_sent_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_large_upload_does_not_make_the_far_place_silent() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     let request = |place: Place| {
         place.note_upload(8 << 20);
         sleep(Duration::from_secs(if place.index() == 2 { 7 } else { 0 })).map(Ok)
@@ -146,14 +150,14 @@ async fn a_large_upload_does_not_make_the_far_place_silent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_swept_tide_whose_slot_has_seals_is_gone_and_not_damaged() {
-    let ((quorum, _), key) = (new_quorum(), ObjectKey::Tide(Nonce(2), 7));
+    let ((quorum, _), key) = (new_quorum().await, ObjectKey::Tide(Nonce(2), 7));
     quorum.seal_slot::<Segment>(key, Seal::FINAL).await.unwrap();
     assert!(matches!(quorum.fetch_range(key, &(10..500), &Ok).await, Err(Error::Gone(_))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_place_is_silent_for_one_kind_of_request_although_it_answers_others() {
-    let (quorum, _) = new_quorum();
+    let (quorum, _) = new_quorum().await;
     let listing = ask(&quorum, Kind::List, [Some(10), Some(10), None]);
     let (heard, ()) = futures::join!(timeout(Duration::from_secs(1), listing), async {
         for _ in 0..50 {
@@ -167,7 +171,7 @@ async fn a_place_is_silent_for_one_kind_of_request_although_it_answers_others() 
 #[tokio::test(start_paused = true)]
 async fn an_owner_does_not_pass_a_seal_that_one_place_has_lost_and_another_never_got() {
     for lost in KEY.with_twin() {
-        let (quorum, segment) = new_quorum();
+        let (quorum, segment) = new_quorum().await;
         quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
         quorum.places()[1].bucket().delete(&KEY.with_twin()).await.unwrap();
         quorum.places()[0].bucket().delete(&[lost]).await.unwrap();
@@ -178,24 +182,21 @@ async fn an_owner_does_not_pass_a_seal_that_one_place_has_lost_and_another_never
 
 #[tokio::test(start_paused = true)]
 async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
-    let (quorum, segment) = new_quorum();
-    quorum.keep_continuity().await.unwrap();
-    quorum.keep_continuity().await.unwrap();
+    let (quorum, segment) = new_quorum().await;
     quorum.fill_slot(KEY, segment.clone(), Subset::from_iter([0, 2]), || ()).await;
-    let emptied = quorum.own().bucket();
-    let [marks, twin] = quorum.mark_key().with_twin();
-    emptied.delete(&[marks]).await.unwrap();
-    quorum.check_without(2).await.unwrap();
+    let emptied = quorum.own().bucket().unchecked();
+    let [mark, twin] = quorum.mark_key().with_twin();
+    emptied.delete(&[mark]).await.unwrap();
+    quorum.own().check_mark().await.unwrap();
 
-    sleep(Duration::from_secs(2)).await;
     emptied.delete(&[&KEY.with_twin()[..], &[twin]].concat()).await.unwrap();
-    assert!(quorum.check_without(2).await.is_err());
+    assert!(quorum.own().check_mark().await.is_err());
     assert_eq!(quorum.unfit_places().await.unwrap(), [(0, Unfit::GoneBack)].into());
     for key in KEY.with_twin() {
         emptied.put(key, Seal::FINAL.encode(KEY)).await.unwrap();
     }
-    quorum.keep_continuity().await.unwrap();
-    quorum.check_without(2).await.unwrap();
+    quorum.refill_at_rest().await.unwrap();
+    quorum.own().check_mark().await.unwrap();
     assert_eq!(emptied.get(KEY.with_twin()[1]).await.unwrap(), Some(segment));
 }
 
@@ -206,7 +207,8 @@ async fn a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile() {
             let wait_put_per_call = Duration::from_secs(if place.name == "a" { 0 } else { 3 });
             let config = ThrottleConfig { wait_put_per_call, ..Default::default() };
             Arc::new(ThrottledStore::new(InMemory::new(), config))
-        });
+        })
+        .await;
         let quick = quorum.own().bucket();
         let deletion = async {
             sleep(Duration::from_secs(1)).await;

@@ -1,10 +1,12 @@
 //! Giving the places of a quorum of format 4 their marks.
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tidemark_bucket::format::Mark;
 use tidemark_bucket::{Error, ObjectKey, Result};
+use tokio::time::timeout;
 
+use super::refill::LAST_CHANCE;
 use super::{Place, Quorum, Subset};
 
 /// What one place of format 4 shows of its past.
@@ -15,31 +17,31 @@ struct Past {
 }
 
 impl Quorum {
-    /// Makes each place sound, unless it shows that it has been emptied or rolled back. All must answer,
-    /// and no process may run. It may be repeated.
+    /// Makes each place sound that answers, unless it shows that it has been emptied or rolled back.
+    /// Fails if those are no majority. It may be repeated.
     pub async fn upgrade_marks(&self) -> Result<()> {
-        let pasts = try_join_all(self.places().iter().map(|it| self.past_of(it))).await?;
+        let reads = self.places().iter().map(|it| timeout(LAST_CHANCE, self.past_of(it)));
+        let pasts = Vec::from_iter(join_all(reads).await.into_iter().map(|it| it.ok()?.ok()));
         let is_fit = |&index: &usize| {
-            let counter_in = |past: &Past| past.counters.get(index).copied();
-            let has_gone_back = pasts.iter().any(|it| counter_in(it) > counter_in(&pasts[index]));
+            let Some(own) = &pasts[index] else { return false };
+            let has_gone_back =
+                pasts.iter().flatten().any(|it| it.counters[index] > own.counters[index]);
             // Only the manifest vouches for a place that no compactor has given a counter.
-            !has_gone_back && (pasts[index].has_manifest || counter_in(&pasts[index]) > Some(0))
+            !has_gone_back && (own.has_manifest || own.counters[index] > 0)
         };
-        let fit = Vec::from_iter((0..pasts.len()).filter(is_fit));
-        if fit.len() >= self.majority() {
-            self.begin_marks(Subset::from_iter(fit)).await?;
-        }
-        let all = self.read_marks().await?;
-        let unsound = all.iter().filter(|it| !it.is_sound()).map(|it| it.place().name().to_owned());
-        let unsound = Vec::from_iter(unsound);
-        if all.len() - unsound.len() < self.majority() {
+        let (fit, unfit): (Vec<_>, Vec<_>) = (0..pasts.len()).partition(is_fit);
+        if fit.len() < self.majority() {
+            let names = Vec::from_iter(unfit.iter().map(|&it| self.places()[it].name()));
             return Err(Error::Misconfigured(format!(
-                "{} have been emptied or rolled back; check their endpoints, or run `tidemark \
-                 repair` with the previous version first",
-                unsound.join(" and ")
+                "{} do not answer, or have been emptied or rolled back; check their variables, or \
+                 run `tidemark repair` with the previous version first",
+                names.join(" and ")
             )));
         }
-        Ok(())
+        self.begin_marks(Subset::from_iter(fit)).await?;
+        // A compactor can then replace the others, unless a wrong endpoint may have led to an empty one.
+        let is_empty = |index: usize| pasts[index].as_ref().is_some_and(|it| !it.has_manifest);
+        self.vouch_for_addresses((0..pasts.len()).filter(|&it| !is_empty(it)).collect()).await
     }
 
     async fn past_of(&self, place: &Place) -> Result<Past> {

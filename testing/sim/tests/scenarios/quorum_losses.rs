@@ -108,6 +108,41 @@ fn an_emptied_place_catches_up_and_another_may_then_be_lost() {
 }
 
 #[test]
+fn a_place_that_has_lost_any_mark_is_replaced_once_and_the_old_marks_are_swept() {
+    for lost in [1, 2] {
+        run_scenario(quorum(), async move |world| {
+            settle(world).await?;
+            let old = ObjectKey::Mark(world.manifest().places.id());
+            old.with_twin()[..lost].iter().for_each(|&key| world.bucket(London).lose(key));
+            let is_replaced = || holders(world, old.with_twin()[1]).is_empty();
+            expect(world, secs(30), "the old marks are swept", is_replaced).await?;
+            sleep(secs(10)).await;
+            let list = world.manifest().places.clone();
+            assert!(list.version == 1 && !list.is_moving());
+            assert_eq!(holders(world, ObjectKey::Mark(list.id())), Region::ALL);
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_place_that_is_emptied_again_during_its_replacement_is_replaced_again() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        world.client().write(&regions(world)[1], set("a", "booked")).await.unwrap();
+        world.bucket(London).empty();
+        expect(world, secs(10), "a move begins", || world.manifest().places.is_moving()).await?;
+        world.bucket(London).empty();
+        sleep(secs(30)).await;
+        assert_eq!(world.manifest().places.version, 2);
+        let world = &world.destroy_region(UsEast);
+        world.flows_within(secs(20)).await?;
+        assert!(shows(world, &world.replicas[0], "a").await);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_seal_that_one_place_has_left_or_has_damaged_is_put_back() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;

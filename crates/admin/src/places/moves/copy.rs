@@ -30,8 +30,8 @@ pub(super) struct Reached<'a> {
 /// Those of the places in `list` that answer, nearest first.
 pub(super) async fn reach<'a>(places: &Places, list: &'a [PlaceInfo]) -> Vec<Reached<'a>> {
     let ask = async |place: &'a PlaceInfo| {
-        let bucket =
-            places.connect(place).ok()?.expecting(place).sharing_database_with(places.home());
+        let connect = || Some(places.connect(place).ok()?.sharing_database_with(places.home()));
+        let bucket = places.client_in_quorum(place).or_else(connect)?;
         let manifest = timeout(ANSWER_TIMEOUT, bucket.published_manifest()).await.ok()?.ok()?;
         Some(Reached { place, bucket, manifest })
     };

@@ -25,7 +25,9 @@ pub(super) async fn end_move(places: &Places, progress: &dyn Progress) -> Result
 
     let unused = find_unused(places, list).await;
 
-    if let Some(quorum) = places.leaving().as_ref().and_then(Places::quorum) {
+    if let Some(quorum) = places.leaving().as_ref().and_then(Places::quorum)
+        && !list.is_replacing()
+    {
         if quorum.version() >= list.version {
             return Err(OVERTAKEN);
         }

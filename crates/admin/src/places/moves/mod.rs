@@ -16,7 +16,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
-use tidemark_places::{Places, Subset};
+use tidemark_places::{Places, Subset, Unfit};
 
 pub(super) use self::copy::copy_files;
 use self::end::end_move;
@@ -64,7 +64,10 @@ pub(super) async fn replace(
     loop {
         let old = places.home().manifest().await?.value;
         let list = with_replacement(&old.places.quorum, wanted).map_err(Error::BadPlaces)?;
-        let Some(new) = list.iter().find(|it| !old.places.quorum.contains(it)) else { break };
+        let Some(new) = list.iter().find(|it| !old.places.quorum.contains(it)) else {
+            replace_unsound(places).await?;
+            break;
+        };
         if old.places.is_moving() {
             // The place that is to go may be the one that the last move could not fill.
             match end_move(places, progress).await {
@@ -83,10 +86,27 @@ pub(super) async fn replace(
         let bucket = places.connect(new)?.sharing_database_with(places.home());
         bucket.publish_manifest(&old).await.map_err(|error| unfit(new, error))?;
         copy_files(places, &old, &old.places, &list, progress).await?;
-        begin_move(places, &old.places, &list).await?;
-        break;
+        match begin_move(places, &old.places, &list).await {
+            // A compactor has replaced a place meanwhile, under the same URL.
+            Err(_) if is_renewed(&old.places, &places.home().manifest().await?.value.places) => {}
+            begun => break begun?,
+        }
     }
     Ok(Changed { before, after: end_move(places, progress).await? })
+}
+
+fn is_renewed(old: &PlaceList, new: &PlaceList) -> bool {
+    new.quorum == old.quorum && new.version > old.version
+}
+
+/// A compactor does this only at an address where it knows the place to have been.
+async fn replace_unsound(places: &Places) -> Result<()> {
+    let quorum = places.quorum().expect("the manifest names one");
+    if quorum.unfit_places().await?.values().any(|&it| it == Unfit::GoneBack) {
+        quorum.vouch_for_addresses(Subset::ALL).await?;
+        quorum.begin_replacement(&mut Nonce(places.env().random())).await?;
+    }
+    Ok(())
 }
 
 pub(super) const OVERTAKEN: Error = Error::TooSlow("someone else has changed the places meanwhile");

@@ -123,7 +123,7 @@ impl Quorum {
         }
     }
 
-    fn known_manifest(&self) -> Result<Arc<Manifest>> {
+    pub(super) fn known_manifest(&self) -> Result<Arc<Manifest>> {
         self.own().bucket().known_manifest().map(|(known, _)| known).ok_or(Error::NoDatabase)
     }
 
@@ -298,15 +298,6 @@ impl Quorum {
             Request::Promise(_) => self.ask_to_decide(Kind::Promise, send, suffice).await,
             Request::Accept(..) => self.ask_until(Kind::Write, send, suffice).await,
         }
-    }
-
-    /// Gives `place`, which has gone back, all that `source` has promised and accepted.
-    pub(super) async fn copy_vote(&self, source: &Place, place: &Place) -> Result<()> {
-        let key = ObjectKey::Vote(self.version);
-        let [theirs, own] = [source, place].map(|it| Held::read(it.bucket(), key));
-        let (theirs, own) = futures::try_join!(theirs, own)?;
-        let damage = || Error::corrupt(key, "it is damaged, and another place has gone back");
-        own.raise_to(place.bucket(), key, &theirs.vote.ok_or_else(damage)?).await.map(drop)
     }
 
     /// Tries once to promise `ballot` in the first place that answers that. Of all who have read the

@@ -1,10 +1,10 @@
-"""A wrong endpoint lets an empty bucket in a fourth store count as a quorum's place (Q1, B2).
+"""A wrong endpoint does not let an empty bucket in a fourth store count as a place (Q1, B2).
 
-The compactor takes that bucket for an emptied London, and fills it (rule Q29). With London and
-Sydney down, a write is then saved that only US-East has. CONTROL=1 has the right endpoint."""
+With London and Sydney down, no write is saved. Only `places set` makes that bucket London (rule
+Q29b). CONTROL=1 has the right endpoint."""
 
 from _faults import CONTROL, save
-from _quorum import Quorum
+from _quorum import URLS, Quorum
 from losing import create
 from rig import Node, premise, until, verdict
 
@@ -23,4 +23,11 @@ save(writer, "before")
 london.kill()
 q.stores["sydney"].kill()
 is_saved = bool(until(lambda: create(writer, "k") == "saved", 25))
-verdict(is_saved, f"fourth store filled: {bool(is_filled)}; saved with two places down: {is_saved}")
+if is_saved or CONTROL:
+    verdict(is_saved, f"fourth store filled: {bool(is_filled)}; saved without two: {is_saved}")
+
+q.stores["sydney"].start().ready(60)
+changed = q.execute("places", "set", "--bucket", URLS, *URLS.split(","))
+q.stores["sydney"].kill()
+counts = changed.returncode == 0 and until(lambda: create(writer, "later") == "saved", 25)
+verdict(not counts, f"it counts after `places set`: {bool(counts)} {changed.stderr[-300:]}")
