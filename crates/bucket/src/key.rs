@@ -89,6 +89,9 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
+    /// The gatherer of this term has stopped, because the bucket was rolled back. It is stored among
+    /// the copies.
+    RolledBack(Nonce),
     /// A slot up to which this log is saved. Its replica stores this among the copies, while
     /// many segments are waiting for a tide.
     SavedMark(LogId),
@@ -225,6 +228,7 @@ impl ObjectKey {
                     Self::Twin(Original::Continuity(version.parse().ok()?))
                 }
                 ["whole"] => Self::WholeSnapshot,
+                ["rolled", "back", term] => Self::RolledBack(Nonce::parse(term)?),
                 ["predecessor"] => Self::Predecessor,
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
@@ -305,6 +309,7 @@ impl fmt::Display for ObjectKey {
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::WholeSnapshot => write!(f, "copies/whole"),
+            Self::RolledBack(term) => write!(f, "copies/rolled-back-{term}"),
             Self::Predecessor => write!(f, "copies/predecessor"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
             Self::GenerationMark(generation) => write!(f, "copies/reached-{generation:012}"),

@@ -82,6 +82,7 @@ impl Compactor {
         let tide_reader =
             TideReader::catching_up(gather_places.clone(), manifest.header.clone(), CATCH_UP);
         let gatherer = GathererInfo::new(Role::Compactor, &name);
+        tide_reader.rechecks().gathers_as(gatherer.clone());
         let config = tidemark_gatherer::Config { gatherer, settings: manifest.settings, tide_gap };
         let progress = tide_reader.progress();
         let gathering = Gatherer::start(gather_places.clone(), progress.clone(), config);

@@ -154,6 +154,7 @@ impl StatusTracker {
                 | ObjectKey::Twin(_)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
+                | ObjectKey::RolledBack(_)
                 | ObjectKey::SavedMark(_)
                 | ObjectKey::GenerationMark(_)
                 | ObjectKey::FalseTakeovers(_),

@@ -145,7 +145,7 @@ impl Bucket {
         let is_open = |it: &Manifest| it.header.tide < first.tide && !it.places.is_quorum();
         while is_open(&old.value) {
             let (is_marked, read) = futures::join!(self.mark(&old, first.term), patient.manifest());
-            if is_marked? {
+            if is_marked?.is_some() {
                 return Ok(true);
             }
             old = read?;
@@ -177,15 +177,19 @@ impl Bucket {
         Ok(new.revision != old.revision && !new.value.places.is_quorum())
     }
 
-    /// Swaps `old` for the same manifest in other bytes. `false` does not prove failure.
-    async fn mark(&self, old: &Versioned<Arc<Manifest>>, term: Nonce) -> Result<bool> {
+    /// Swaps `old` for the same manifest in other bytes. `None` does not prove failure.
+    pub async fn mark(
+        &self,
+        old: &Versioned<Arc<Manifest>>,
+        term: Nonce,
+    ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         if old.value.places.is_quorum() {
-            return Ok(false);
+            return Ok(None);
         }
         let bytes = old.value.encode_marked(term);
         let revision = self.swap_checked(bytes, &old.revision).await?;
         let marked = revision.map(|revision| Versioned { revision, value: old.value.clone() });
-        Ok(marked.inspect(|marked| self.remember_manifest(marked)).is_some())
+        Ok(marked.inspect(|marked| self.remember_manifest(marked)))
     }
 
     /// The newest manifest that this process knows, after a look for a newer copy.

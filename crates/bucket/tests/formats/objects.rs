@@ -145,6 +145,7 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
         ObjectKey::Handover(_)
         | ObjectKey::Mailbox(_)
         | ObjectKey::Lease
+        | ObjectKey::RolledBack(_)
         | ObjectKey::GenerationMark(_)
         | ObjectKey::LossReport(_)
         | ObjectKey::Scratch(_)

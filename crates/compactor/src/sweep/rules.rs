@@ -109,6 +109,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Join(_)
             | ObjectKey::Mailbox(_)
             | ObjectKey::Handover(_)
+            | ObjectKey::RolledBack(_)
             | ObjectKey::TurnRequest => Verdict::Request,
             ObjectKey::Manifest
             | ObjectKey::NewestCopy

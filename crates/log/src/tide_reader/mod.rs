@@ -7,7 +7,7 @@
 //! - `freshness` says how new the last tide is known to be. No I/O.
 //! - `checks` finds out why a slot is free, and restores what is lost.
 //!
-//! `catch_up` and `probes` decide on extra requests. `recheck` and `samples` notice a rollback.
+//! `catch_up` and `probes` decide on extra requests. `recheck` and `kept` notice a rollback.
 //! `home_checks`, `loss_watch`, `copy_probes` and `confirmed` serve only tides that have one home, and
 //! `quorum_checks` and `quorum_age` only those of a quorum. `moves` takes the reader from one list of
 //! places to the next.
@@ -20,6 +20,7 @@ mod cursor;
 mod cut_time;
 mod freshness;
 mod home_checks;
+mod kept;
 mod loss_watch;
 mod moves;
 mod probes;
@@ -27,7 +28,6 @@ mod progress;
 mod quorum_age;
 mod quorum_checks;
 mod recheck;
-mod samples;
 
 use std::sync::Arc;
 use std::time::Duration;

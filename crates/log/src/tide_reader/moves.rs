@@ -10,7 +10,6 @@ use tidemark_bucket::{Backoff, Error, Nonce};
 use tidemark_places::Places;
 
 use super::checks::Checks;
-use super::recheck::Rechecks;
 use super::{Step, TideReader};
 use crate::tide_source::TideSources;
 
@@ -103,7 +102,7 @@ impl TideReader {
         let Some(places) = places.filter(is_later) else { return };
         (self.loss_watch, self.copy_probes) = (None, None);
         (self.bucket, self.cursor.sources) = (places.home().clone(), TideSources::new(&places));
-        (self.rechecks, self.rechecking) = Rechecks::start(&places, self.progress());
+        (self.rechecks, self.rechecking) = self.rechecks.moved_to(&places, self.progress());
         self.checks = Checks::new(places.clone());
         self.term_places = TermPlaces { version: places.version(), places, search: None };
     }

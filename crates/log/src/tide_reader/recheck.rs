@@ -1,70 +1,132 @@
 //! Notices a rollback while tides keep coming (rules X4 and Q18 in `docs/protocol.md`).
 //!
 //! A gatherer that outlives a rollback goes on in its term, and its readers follow. If no manifest
-//! was published since the backup, nothing that they read has changed, and they would save writes
-//! that a new process cannot reach. So every reader looks again at [samples](super::samples) of the
-//! tides that it has read. If one is gone, it checks the whole chain.
+//! was published since the backup, nothing that they read has changed. So some reader must look again
+//! at the tides that it has read, and [find out why](super::kept) if one is gone.
 //!
-//! A recheck begins every few seconds, and beside each PUT of writes. The latter keeps a replica from
-//! reporting a write as saved after a rollback.
+//! The gatherer's own reader looks at every tide that has gathered something. After a rollback it
+//! leaves a signal and stops. The others look for that signal when the tides stall, and otherwise at
+//! only one tide every few seconds. In a small fleet each reader looks at every such tide, and also
+//! beside each PUT of writes, so that no write is reported as saved after a rollback.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Manifest, TideId, may_be_seal};
+use tidemark_bucket::format::{GathererInfo, Signal, TideHeader, TideId};
 use tidemark_bucket::timing::VERIFY_404_AFTER;
-use tidemark_bucket::{Backoff, Bucket, Error, Priority, Result, Task};
-use tidemark_places::{Kind, Places, Quorum};
+use tidemark_bucket::{Backoff, Nonce, ObjectKey, Priority, Result, Task};
+use tidemark_crdt::TideNo;
+use tidemark_places::Places;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::samples::Samples;
-use crate::tide_source::download_anywhere;
-use crate::{FreeSlot, Progress, check_reachable, restore_slot};
+use super::kept::{explain_missing, find_missing};
+use crate::Progress;
 
 /// The longest time between two rechecks.
 const INTERVAL: Duration = Duration::from_secs(3);
+/// The most live logs that a small fleet has.
+const SMALL_FLEET: usize = 8;
+/// A recheck begins once this many tides wait for one. It takes at most twice as many.
+const BATCH_SIZE: usize = 8;
 /// Writes must go on while reads are slow or fail. So they wait for the probes of a recheck only for
 /// this long, besides two round trips.
 const MAX_WAIT: Duration = Duration::from_millis(250);
-/// They do not wait at all if the reader has had no answer for this long, since the probes would get none.
+/// They do not wait at all if no read has had an answer for this long, since the probes would get none.
 const READ_SILENCE: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// Lets the writer of a log ask a [`TideReader`](super::TideReader) for rechecks.
 #[derive(Clone)]
 pub struct Rechecks {
-    bucket: Bucket,
-    is_in_quorum: bool,
+    places: Places,
     shared: Arc<Shared>,
 }
 
 /// This has no `watch` channel, which wakes several waiters in an order that the simulator cannot replay.
 struct Shared {
-    samples: Mutex<Samples>,
-    /// No write waits in a quorum, where a rollback of one place takes nothing.
+    unchecked: Mutex<Unchecked>,
+    /// No write waits where a rollback of one place takes nothing.
     hold: Mutex<Option<Hold>>,
-    /// Wakes the task, for a write or a batch of samples.
+    /// Wakes the task.
     wanted: Notify,
     hold_changed: Notify,
 }
 
+/// Which tides a reader looks at again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    /// Each that has gathered something, also beside each PUT of writes.
+    SmallFleet,
+    /// Each that has gathered something.
+    Gatherer,
+    /// One in each [`INTERVAL`].
+    Follower,
+}
+
+/// What the next rechecks have to look at.
+struct Unchecked {
+    /// What this process is called in the tides that it gathers.
+    own: Option<GathererInfo>,
+    duty: Duty,
+    /// The term of each tide.
+    tides: BTreeMap<TideNo, Nonce>,
+    /// A term that has stalled or ended, so that its gatherer may have left a signal.
+    stalled_term: Option<Nonce>,
+    /// The reader's last tide, and when it came.
+    last: Arc<TideHeader>,
+    came_at: Instant,
+}
+
+impl Unchecked {
+    fn add(&mut self, ids: impl IntoIterator<Item = TideId>) {
+        self.tides.extend(ids.into_iter().map(|id| (id.tide, id.term)));
+    }
+
+    /// Adds every tide after the snapshot.
+    fn add_chain(&mut self, places: &Places) {
+        let last = self.last.clone();
+        let snapshot = places.home().known_manifest().map_or(last.tide, |it| it.0.header.tide);
+        let id = |tide| Some(TideId { term: last.term_of(tide)?, tide });
+        self.add((snapshot + 1..=last.tide).filter_map(id));
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.own.as_ref() == Some(&self.last.gatherer)
+    }
+
+    fn is_due(&self) -> bool {
+        self.stalled_term.is_some()
+            || self.tides.range(..=self.last.acknowledged).nth(BATCH_SIZE - 1).is_some()
+    }
+
+    /// The newest tides that the last one acknowledges. A backup that lacks one of those lacks the last
+    /// one too, and that is left for a later recheck. So no rollback falls between two rechecks.
+    fn take(&mut self) -> Vec<TideId> {
+        let ready = self.tides.range(..=self.last.acknowledged).rev().take(2 * BATCH_SIZE);
+        let taken = Vec::from_iter(ready.map(|(&tide, &term)| TideId { term, tide }));
+        taken.iter().for_each(|id| _ = self.tides.remove(&id.tide));
+        self.add([self.last.id()]);
+        taken
+    }
+}
+
 /// Which writes must wait.
 struct Hold {
-    /// Whether there is a request that the task has not seen yet.
+    /// Whether a write has asked for a recheck that the task has not begun yet.
     is_requested: bool,
+    /// Whether such a recheck is running, and is not overdue.
     is_checking: bool,
     /// Whether a recheck has found a tide missing, and does not know why yet.
     is_examining: bool,
     /// Otherwise, no write waits that was stamped by this time.
     passed: Instant,
-    /// When the reader last had an answer.
+    /// When a read of a tide last had an answer.
     answered_at: Instant,
 }
 
@@ -105,27 +167,83 @@ impl Rechecks {
     /// Starts the task that checks the tides of the reader with `progress`, and halts the process
     /// after a rollback.
     pub(super) fn start(places: &Places, progress: watch::Receiver<Progress>) -> (Self, Task<()>) {
-        let samples = Samples::new(progress.borrow().header.clone());
-        let ((is_requested, is_checking, is_examining), now) = (Default::default(), Instant::now());
-        let hold = Hold { is_requested, is_checking, is_examining, passed: now, answered_at: now };
-        let hold = places.quorum().is_none().then_some(hold);
-        let (wanted, hold_changed) = Default::default();
-        let shared =
-            Arc::new(Shared { samples: samples.into(), hold: hold.into(), wanted, hold_changed });
-        let (env, bucket) = (places.env(), places.home().clone());
-        let task = match places.quorum() {
-            Some(quorum) => env.spawn(recheck_in_quorum(quorum.clone(), progress, shared.clone())),
-            None => env.spawn(recheck_at_home(bucket.clone(), progress, Release(shared.clone()))),
+        let (last, now) = (progress.borrow().header.clone(), Instant::now());
+        let unchecked = Unchecked {
+            own: None,
+            duty: Duty::Follower,
+            tides: [(last.tide, last.term)].into(),
+            stalled_term: None,
+            last,
+            came_at: now,
         };
-        (Self { bucket, is_in_quorum: places.quorum().is_some(), shared }, task)
+        let hold = has_one_place(places).then_some(Hold {
+            is_requested: false,
+            is_checking: false,
+            is_examining: false,
+            passed: now,
+            answered_at: now,
+        });
+        let shared = Arc::new(Shared {
+            unchecked: unchecked.into(),
+            hold: hold.into(),
+            wanted: Notify::new(),
+            hold_changed: Notify::new(),
+        });
+        let task = run_rechecks(places.clone(), progress, Release(shared.clone()));
+        (Self { places: places.clone(), shared }, places.env().spawn(task))
+    }
+
+    /// As [`Self::start`], for the same process in other `places`.
+    pub(super) fn moved_to(
+        &self,
+        places: &Places,
+        progress: watch::Receiver<Progress>,
+    ) -> (Self, Task<()>) {
+        let (moved, task) = Self::start(places, progress);
+        moved.shared.unchecked.lock().own = self.shared.unchecked.lock().own.clone();
+        (moved, task)
+    }
+
+    /// Says what this process is called in the tides that it gathers.
+    pub fn gathers_as(&self, own: GathererInfo) {
+        self.shared.unchecked.lock().own = Some(own);
     }
 
     /// Notes that the reader has come to another tide.
     pub(super) fn on_tide(&self, at: &Progress) {
-        let is_sparse = self.is_in_quorum || self.bucket.limits(Priority::ColdRead);
-        let mut samples = self.shared.samples.lock();
-        (samples.is_sparse, samples.min_logs) = (is_sparse, self.bucket.imitated_replicas());
-        if samples.on_tide(at) {
+        let unchecked = &mut *self.shared.unchecked.lock();
+        let before = std::mem::replace(&mut unchecked.last, at.header.clone());
+        let waited = std::mem::replace(&mut unchecked.came_at, Instant::now()).elapsed();
+        // A reader that is still catching up comes to the hole by itself.
+        if at.current_at.is_none() {
+            return;
+        }
+        let bucket = self.places.home();
+        let is_small = at.header.vector.logs.len().max(bucket.imitated_replicas()) <= SMALL_FLEET;
+        let duty = if is_small && has_one_place(&self.places) && !bucket.limits(Priority::ColdRead)
+        {
+            Duty::SmallFleet
+        } else if unchecked.is_gathering() {
+            Duty::Gatherer
+        } else {
+            Duty::Follower
+        };
+        let is_new_term = before.term != at.header.term;
+        if std::mem::replace(&mut unchecked.duty, duty) == Duty::Follower && is_new_term {
+            unchecked.stalled_term = Some(before.term);
+            // The last gatherer may have died before it had looked at its tides.
+            if unchecked.is_gathering() {
+                unchecked.add_chain(&self.places);
+            }
+        }
+        // This process may have been paused, while another history began.
+        if waited > VERIFY_404_AFTER {
+            unchecked.add([before.id()]);
+        }
+        if duty != Duty::Follower && at.header.vector != before.vector {
+            unchecked.add([at.header.id()]);
+        }
+        if unchecked.is_due() {
             self.shared.wanted.notify_one();
         }
     }
@@ -135,8 +253,11 @@ impl Rechecks {
         self.shared.hold.lock().iter_mut().for_each(|hold| hold.answered_at = Instant::now());
     }
 
-    /// Asks for a recheck now, because writes are being stored.
+    /// In a small fleet, asks for a recheck now, because writes are being stored.
     pub fn request(&self) {
+        if self.shared.unchecked.lock().duty != Duty::SmallFleet {
+            return;
+        }
         let Some(hold) = &mut *self.shared.hold.lock() else { return };
         if hold.answered_at.elapsed() > READ_SILENCE {
             hold.passed = Instant::now();
@@ -152,142 +273,125 @@ impl Rechecks {
         loop {
             let changed = self.shared.hold_changed.notified();
             if !self.shared.holds(stamped_at) {
-                return self.bucket.check_not_halted().is_ok();
+                return self.places.home().check_not_halted().is_ok();
             }
             changed.await;
         }
     }
 }
 
-async fn recheck_at_home(bucket: Bucket, progress: watch::Receiver<Progress>, release: Release) {
-    let (bucket, shared, mut began) = (&bucket, &*release.0, Instant::now());
-    // The probes of the rechecks in flight, and when each began.
-    let (mut probes, mut starts) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
+fn has_one_place(places: &Places) -> bool {
+    places.deciding_places().count() == 1
+}
+
+/// The probes that begin together.
+struct Recheck {
+    tides: Vec<TideId>,
+    stalled_term: Option<Nonce>,
+    is_for_write: bool,
+}
+
+struct Found {
+    missing: Vec<TideId>,
+    /// Whether the gatherer of the stalled term has found a rollback.
+    has_signal: bool,
+}
+
+impl Recheck {
+    async fn probe(&self, places: &Places) -> Result<Found> {
+        let has_signal = async {
+            let Some(term) = self.stalled_term else { return Ok(false) };
+            let paced = places.map_clients(|it| it.periodic());
+            Ok(paced.get_signal(ObjectKey::RolledBack(term)).await?.is_some())
+        };
+        let missing = find_missing(places, &self.tides, self.is_for_write);
+        let (missing, has_signal) = futures::try_join!(missing, has_signal)?;
+        Ok(Found { missing, has_signal })
+    }
+}
+
+async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, release: Release) {
+    let (places, shared, mut began) = (&places, &*release.0, Instant::now());
+    // The rechecks in flight, and when each of those began that writes wait for.
+    let (mut running, mut awaited) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
     loop {
-        let wait_until = starts.front().map(|&at| at + 2 * bucket.min_rtt() + MAX_WAIT);
+        let wait_until = awaited.front().map(|&at| at + 2 * places.home().min_rtt() + MAX_WAIT);
         let is_slow = wait_until.is_some_and(|at| at <= Instant::now());
-        shared.change_hold(|hold| hold.is_checking = !starts.is_empty() && !is_slow);
+        shared.change_hold(|hold| hold.is_checking = !awaited.is_empty() && !is_slow);
+        let wake_at =
+            wait_until.filter(|_| !is_slow).or(running.is_empty().then_some(began + INTERVAL));
         tokio::select! {
             biased;
-            Some((tides, found)) = probes.next() => {
+            Some((recheck, found)) = running.next() => {
+                let Recheck { tides, is_for_write, .. } = recheck;
                 match found {
-                    Ok(missing) => {
-                        shared.change_hold(|hold| hold.is_examining = !Vec::is_empty(&missing));
-                        examine_missing(bucket, missing, &progress).await;
+                    Ok(Found { missing, has_signal }) => {
+                        if !missing.is_empty() {
+                            examine(places, shared, &missing, &progress).await;
+                        }
+                        let mut unchecked = shared.unchecked.lock();
+                        if has_signal {
+                            unchecked.add_chain(places);
+                        }
+                        if unchecked.is_due() {
+                            shared.wanted.notify_one();
+                        }
                     }
-                    Err(_) => shared.samples.lock().put_back(tides),
+                    Err(_) => shared.unchecked.lock().add(tides),
                 }
-                let passed = starts.pop_front().expect("each recheck has a start");
-                shared.change_hold(|hold| (hold.is_examining, hold.passed) = (false, hold.passed.max(passed)));
+                if is_for_write {
+                    let at = awaited.pop_front().expect("each awaited recheck has a start");
+                    shared.change_hold(|hold| hold.passed = hold.passed.max(at));
+                }
                 continue;
             }
             () = shared.wanted.notified() => {}
-            () = sleep_until(wait_until.unwrap_or(began + INTERVAL)), if !is_slow => {}
+            Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
         }
-        let (is_for_write, mut samples) = (shared.take_request(), shared.samples.lock());
-        let interval = samples.interval();
-        let is_due = match is_for_write {
-            true => !is_slow && began.elapsed() >= interval,
-            false => starts.is_empty(),
-        };
-        if is_due {
+        let is_for_write = shared.take_request() && !is_slow;
+        let mut unchecked = shared.unchecked.lock();
+        let is_due = unchecked.is_due() || began.elapsed() >= INTERVAL;
+        if is_for_write || is_due && running.is_empty() {
             began = Instant::now();
-            let (mut tides, last) = (samples.take(), progress.borrow().header.id());
+            let mut tides = unchecked.take();
+            let has_stalled =
+                unchecked.duty == Duty::Follower && unchecked.came_at.elapsed() > VERIFY_404_AFTER;
+            let stalled_term =
+                unchecked.stalled_term.take().or(has_stalled.then_some(unchecked.last.term));
             // The reader itself checks its last tide while no other comes, but too late for a write.
-            tides.retain(|&id| id != last || is_for_write && interval.is_zero());
-            probes.push_back(async move {
-                let found = find_missing(bucket, &tides).await;
-                (tides, found)
+            if is_for_write {
+                tides.push(unchecked.last.id());
+                awaited.push_back(began);
+            }
+            let recheck = Recheck { tides, stalled_term, is_for_write };
+            running.push_back(async move {
+                let found = recheck.probe(places).await;
+                (recheck, found)
             });
-            starts.push_back(began);
         }
     }
 }
 
-/// Those of `tides` that are not in their slots. The reader itself checks the manifest, so those that
-/// it covers are left out.
-async fn find_missing(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<TideId>> {
-    let probe = async |id: TideId| -> Result<Option<TideId>> {
-        let is_kept = bucket.known_manifest().is_none_or(|(it, _)| it.header.tide >= id.tide)
-            || bucket.periodic().head(id.key()).await?.is_some_and(|size| !may_be_seal(size));
-        Ok((!is_kept).then_some(id))
-    };
-    let found = try_join_all(Vec::from_iter(tides.iter().map(|&id| probe(id)))).await?;
-    Ok(found.into_iter().flatten().collect())
-}
-
-/// Puts the `missing` tides back, or finds out whether a rollback took them. Retries until it knows.
-/// Writes wait meanwhile, so these reads do not take turns with the periodic ones.
-async fn examine_missing(
-    bucket: &Bucket,
-    missing: Vec<TideId>,
+/// Retries until it knows why the tides are `missing`. After a rollback it halts the process, and
+/// never returns.
+async fn examine(
+    places: &Places,
+    shared: &Shared,
+    missing: &[TideId],
     progress: &watch::Receiver<Progress>,
 ) {
-    let Some(newest) = missing.iter().map(|id| id.tide).max() else { return };
-    let bucket = &bucket.persistent();
-    let examine = async || {
-        // After an absence they have all been swept, which one read shows.
-        if missing.len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
-            return Ok(());
+    shared.change_hold(|hold| hold.is_examining = true);
+    while let Err(error) = explain_missing(places, missing, progress).await {
+        let own_term = {
+            let unchecked = shared.unchecked.lock();
+            unchecked.is_gathering().then_some(unchecked.last.term)
+        };
+        // If this is lost, the next gatherer finds the rollback too.
+        if let Some(key) = own_term.filter(|_| error.is_fatal()).map(ObjectKey::RolledBack) {
+            timeout(READ_SILENCE, places.put_signal(key, Signal(0).encode(key))).await.ok();
         }
-        let restores = Vec::from_iter(missing.iter().map(|&id| restore_slot(bucket, id, true)));
-        let slots = try_join_all(restores).await?;
-        if slots.iter().all(|it| matches!(it, FreeSlot::Covered(_))) {
-            return Ok(());
-        }
-        // Only later tides can show that one was merely lost with its copy.
-        if slots.iter().any(|it| matches!(it, FreeSlot::Lost)) {
-            let attested = async {
-                while progress.borrow().header.acknowledged < newest {
-                    sleep(POLL_INTERVAL).await;
-                }
-            };
-            timeout(VERIFY_404_AFTER, attested).await.ok();
-        }
-        let last = progress.borrow().header.clone();
-        check_reachable(bucket, &bucket.manifest().await?.value.header, &last).await
-    };
-    while let Err(error) = examine().await {
-        bucket.halt_if_fatal(&error);
-        RETRY_BACKOFF.wait(bucket.env()).await;
+        places.home().halt_if_fatal(&error);
+        RETRY_BACKOFF.wait(places.env()).await;
     }
-}
-
-async fn recheck_in_quorum(
-    quorum: Quorum,
-    progress: watch::Receiver<Progress>,
-    shared: Arc<Shared>,
-) {
-    loop {
-        timeout(INTERVAL, shared.wanted.notified()).await.ok();
-        let (mut tides, last) = (shared.samples.lock().take(), progress.borrow().header.clone());
-        // A reader that has just come to these places has its last tides from others.
-        tides.retain(|id| quorum.version() == last.placement.version_at(id.tide));
-        while let Err(error) = check_kept(&quorum, &tides).await {
-            quorum.own().bucket().halt_if_fatal(&error);
-            RETRY_BACKOFF.wait(quorum.env()).await;
-        }
-    }
-}
-
-/// Fails if one of these applied `tides` is absent from `quorum`, or a takeover has cut it off. One
-/// fault cannot cause either.
-async fn check_kept(quorum: &Quorum, tides: &[TideId]) -> Result<()> {
-    let (own, nearest) = (quorum.own().bucket(), quorum.nearest(Kind::TideRead)[0].bucket());
-    let check = async |id: TideId| {
-        let is_covered = |manifest: &Manifest| manifest.header.tide >= id.tide;
-        let Some((known, _)) = own.known_manifest() else { return Ok(()) };
-        let is_cut_off = known.terms.holding(id.tide).is_some_and(|term| term.id != id.term);
-        let is_kept = !is_cut_off
-            && (is_covered(&known)
-                || matches!(nearest.periodic().head(id.key()).await, Ok(Some(size)) if !may_be_seal(size))
-                || download_anywhere(quorum, id).await?.is_some()
-                || is_covered(&own.manifest().await?.value));
-        if is_kept {
-            return Ok(());
-        }
-        Error::lost(id.key()).raise_alarm();
-        Err(Error::Diverged(format!("its places no longer have the tide {}", id.key())))
-    };
-    try_join_all(Vec::from_iter(tides.iter().map(|&id| check(id)))).await.map(drop)
+    shared.change_hold(|hold| hold.is_examining = false);
 }

@@ -166,9 +166,8 @@ fn running_processes_stop_after_a_short_rollback_that_a_swap_of_the_manifest_ove
     });
 }
 
-/// Still open. Only the compactor knows that the lost files had just been stored.
+/// Only the compactor knows that the lost files had just been stored.
 #[test]
-#[should_panic(expected = "files are lost")]
 fn a_swap_that_follows_a_rollback_is_undone_although_its_compactor_dies() {
     run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
         all_ready(world).await?;
@@ -263,15 +262,81 @@ fn running_processes_stop_after_a_rollback_that_comes_as_soon_as_a_write_is_gath
     }
 }
 
-/// Still open. Each of its replicas looks again at only some of the tides.
-#[test]
-#[should_panic(expected = "has not stopped")]
-fn all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
+fn large_fleet() -> Plan {
     let mut plan = Plan::default();
     plan.replicas = plan.replicas.into_iter().cycle().take(30).collect();
-    // It shows in about one run in eight.
+    plan
+}
+
+/// Only its gatherer looks again at every tide.
+#[test]
+fn all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
     for phase in 0..12 {
-        run_scenario(plan.clone(), async |it| all_stop_after_briefest_rollback(it, phase).await);
+        run_scenario(large_fleet(), async |it| all_stop_after_briefest_rollback(it, phase).await);
+    }
+}
+
+/// The gatherer stores more tides, so the last one that each replica has read is there.
+#[test]
+fn all_of_a_large_fleet_stops_after_a_short_rollback_although_its_gatherer_has_not_noticed() {
+    for compactors in [0, 1] {
+        let settings = Settings { snapshot_every: secs(600), ..Settings::DEFAULT };
+        run_scenario(Plan { compactors, settings, ..large_fleet() }, async |world| {
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            sleep(secs(5)).await;
+            let first = gatherer(world);
+            first.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+            let backup = world.back_up();
+            let saved = world
+                .client()
+                .write(first_other(world, first), set("undone", "booked"))
+                .await
+                .unwrap();
+            while !world.newest_tide().vector.includes(saved.position) {
+                sleep(millis(10)).await;
+            }
+            sleep(millis(200)).await;
+            world.restore_carelessly(&backup);
+            sleep(millis(400)).await;
+            first.kill();
+            world.within(secs(15), Promise::History, || world.outdated_have_stopped()).await
+        });
+    }
+}
+
+fn first_other<'a>(world: &'a World, node: &Node) -> &'a Node {
+    world.replicas.iter().find(|it| it.name() != node.name()).unwrap()
+}
+
+/// The backup has the manifest that the compactor has checked, and so all that was checked.
+#[test]
+fn a_rollback_just_before_either_swap_of_a_snapshot_leaves_it_with_all_its_files() {
+    for earlier_swaps in 0..2 {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            next_snapshot(world).await?;
+            sleep(secs(8)).await;
+            let (backup, compactor) = (world.back_up(), &world.compactors[0]);
+            let undone = save(world, &regions(world)[0], "undone").await.unwrap();
+            let mut seen = 0;
+            compactor
+                .pause_at(false, move |it| {
+                    seen += usize::from(swaps(it));
+                    seen > earlier_swaps
+                })
+                .await;
+            world.restore_carelessly(&backup);
+            compactor.resume();
+            for _ in 0..20 {
+                sleep(millis(20)).await;
+                assert_eq!(
+                    world.objects().iter().filter(|it| world.manifest().names(**it)).count(),
+                    2 * world.manifest().all_files().count()
+                );
+            }
+            all_stop_and_name(world, &[undone]).await
+        });
     }
 }
 

@@ -1,7 +1,5 @@
-"""A replica that cannot read the tides answers "saved" to writes just after a rollback (B2, O9).
-
-A write does not wait for a recheck that fails (log/src/tide_reader/recheck.rs). New processes do
-not show the writes, unless an operator runs `repair`. CONTROL=1 rolls nothing back."""
+"""A replica that cannot read the tides must not answer "saved" to writes just after a rollback,
+since their copies show it too (B2, O9). CONTROL=1 rolls nothing back."""
 
 import time
 
