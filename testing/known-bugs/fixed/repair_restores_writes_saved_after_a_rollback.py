@@ -1,9 +1,10 @@
-"""A replica whose reads all fail reports writes as saved just after a rollback, as one of a large fleet
-can. It must then stop and name them, `verify` must complain, and `repair` must restore them (O9)."""
+"""A replica whose reads all fail reports writes as saved just after a rollback, as one of a large
+fleet can. It must then stop and name them, `verify` must complain, and `repair` must restore them
+(O9)."""
 
 import time
 
-from _faults import save, settle, start_gatherer, store_call, strong_rows, restart_fleet
+from _faults import restart_fleet, save, settle, start_gatherer, store_call, strong_rows
 from losing import create, kill_all, repair, verify_complains
 from rig import Rig, premise, until, verdict
 

@@ -1,6 +1,6 @@
-"""London is promoted by force while the home is down, and the home returns. However London then fails
-to answer, no server starts on the old database and no command changes it (rule M12). A replica that
-has been running all along stops."""
+"""London is promoted by force while the home is down, and the home returns. However London then
+fails to answer, no server starts on the old database and no command changes it (rule M12).
+A replica that has been running all along stops."""
 
 from concurrent.futures import ThreadPoolExecutor
 
