@@ -37,6 +37,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [no-clock](no-clock.md) | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Detecting lost objects, rolled-back buckets and reused prefixes. |
+| [one-rollback-check](one-rollback-check.md) | The gatherer looks for rollbacks exactly, and tells the others. |
 
 ### Several buckets
 

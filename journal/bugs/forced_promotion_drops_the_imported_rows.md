@@ -10,6 +10,8 @@
 
 **Cost.** An import takes as long as the copies do, and 4 s more if a mirror does not answer.
 
-**Left.** If the first start came more than `remember` after an earlier release's import of plain rows, such a mirror holds exactly what it would hold without an import. A refusal would lose every database that began empty and had no compactor yet. So the command then says that any imported rows are missing, before and after `--accept-loss`. It says the same of a mirror that has no tides either, and so no rows at all.
+**The doubtful cases.** If the first start came more than `remember` after an earlier release's import of plain rows, such a mirror holds exactly what it would hold without an import. So does one that has no tides.
+At first the command only warned, since a refusal would lose every database that began empty and had no compactor yet. It now refuses, unless the operator adds `--began-empty`.
+That is not needed if the mirror has tide 2, and its empty snapshot has a feature of the release whose imports retire log 1. `forced_promotion.rs` in the tests of `admin` has both cases.
 
 **Found by** an independent test of the operator's tools.

@@ -38,4 +38,4 @@ One seed of the quiet scenario met this by chance. That scenario now begins afte
 **Failed attempts.** The first sampled every tide on a throttled store too, and examined a missing one at the pace of periodic checks. One replica had not stopped after 10 s.
 It also took its samples from a `watch` channel, which can skip tides, and wakes several waiters in an order that the simulator cannot replay.
 
-**Left.** A rollback can still fall between two samples of a large or throttled fleet. To see every one would double the reads of tides. `all_of_a_large_fleet_stops…` is an expected failure.
+**Left then.** A rollback could still fall between two samples of a large or throttled fleet. [The gatherer now checks every tide](../one-rollback-check.md), and `all_of_a_large_fleet_stops…` passes.

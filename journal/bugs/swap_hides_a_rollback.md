@@ -20,3 +20,5 @@ To exit alone would not have been enough: a standby would have swept on the new 
 
 **The first attempt** sent those HEADs with the client that reads the tides, and waited up to 2 s for them. A compactor that alone got 503s for files then did not give way in time.
 They now use the files' client, and get at most a quarter of `snapshot-every`.
+
+**Later.** [The check now comes before the swap](../one-rollback-check.md#the-swap), so the compactor's death no longer matters, and `…although_its_compactor_dies` passes.

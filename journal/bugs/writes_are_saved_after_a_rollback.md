@@ -13,4 +13,5 @@
 **Cost.** A HEAD for each segment with writes in a small fleet. If it is slow, a write takes up to two round trips and 250 ms.
 At first it did so even if no read of a tide had been answered for seconds, which failed `a_timer_that_jumps…`. After a second of that, writes no longer wait.
 
-**Left.** Writes do not wait for probes that fail or are slower, or they would stop whenever reads do: `losses/writes_are_saved_after_a_rollback_while_reads_fail.py`. In a large fleet, a replica checks only twice a second.
+**Left.** Writes do not wait for probes that fail or are slower, or they would stop whenever reads do, and a large fleet's do not wait at all. [`repair` restores them](../one-rollback-check.md#what-is-left).
+If only the reads of tides fail, their copies show the rollback: `fixed/writes_are_saved_after_a_rollback_while_reads_fail.py`.

@@ -28,7 +28,7 @@ pub use self::create::create_quorum;
 pub(crate) use self::examine::enclosing_place;
 use self::examine::{Examined, examine, unfit};
 pub use self::moves::make_quorum;
-pub use self::promote::{Given, Promoted, Salvage, promote};
+pub use self::promote::{Consent, Given, Promoted, Salvage, promote};
 use crate::change::{change_manifest, read_before_change};
 use crate::{Progress, Result};
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tidemark_admin::places::{Promoted, set};
+use tidemark_admin::places::{Consent, Promoted, set};
+use tidemark_bucket::format::{Features, MirrorManifest, Settings};
 use tidemark_bucket::{Address, Bucket, Env, Error, ObjectKey, Result};
 use tidemark_places::{MayBeSilent, Objection, find_database, find_with_objections};
 use tidemark_replica::RequestOptions;
@@ -71,4 +72,27 @@ async fn the_new_homes_compactor_stops_the_old_processes_until_an_operator_undoe
     let (_restarted, (_compactor, replica)) = (stores.serve(1).await, stores.serve(0).await);
     sleep(Duration::from_secs(15)).await;
     assert!(shows(&replica, late.last().unwrap(), &RequestOptions::default()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_cannot_show_that_nothing_was_imported_is_promoted_only_on_the_operators_word()
+ {
+    for has_tides in [false, true] {
+        let snapshot_every = Duration::from_secs(600);
+        let stores = Stores::with(Settings { snapshot_every, ..Settings::DEFAULT }).await;
+        let london = stores.connect(&place(1).url).unwrap();
+        let first = london.get(ObjectKey::Manifest).await.unwrap().unwrap();
+        if has_tides {
+            write_rows(&stores.serve(0).await.1, "a", 2).await;
+            // An earlier release stored the empty snapshot, and its import would have left no trace.
+            let mut old = MirrorManifest::decode(&first).unwrap();
+            old.snapshot.as_mut().unwrap().features = Features::FORMAT_4;
+            london.put(ObjectKey::Manifest, old.encode()).await.unwrap();
+        }
+        let left = Stores([InMemory::new(), stores.0[1].clone(), InMemory::new()]);
+        let refusal = left.promote(1, true).await.unwrap_err().to_string();
+        assert!(refusal.contains("--began-empty"), "{refusal}");
+        let consent = Consent { accepts_loss: true, began_empty: true };
+        assert!(matches!(left.promote_with(1, consent).await.unwrap(), Promoted::Forced(_)));
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tidemark_admin::places::{Given, Promoted, promote, set};
+use tidemark_admin::places::{Consent, Given, Promoted, promote, set};
 use tidemark_admin::verify::verify;
 use tidemark_bucket::format::{PlaceInfo, Settings};
 use tidemark_bucket::{Address, Bucket, Env, Error};
@@ -75,11 +75,19 @@ impl Stores {
     pub async fn promote(
         &self,
         index: usize,
-        accept_loss: bool,
+        accepts_loss: bool,
+    ) -> tidemark_admin::Result<Promoted> {
+        self.promote_with(index, Consent { accepts_loss, began_empty: false }).await
+    }
+
+    pub async fn promote_with(
+        &self,
+        index: usize,
+        consent: Consent,
     ) -> tidemark_admin::Result<Promoted> {
         let places = self.with_home(self.connect(&place(index).url).unwrap());
         let given = Given::read(&[Address::from(&place(0))], |it| self.connect(&it.url)).await?;
-        promote(&places, &place(index), &given, accept_loss, &()).await
+        promote(&places, &place(index), &given, consent, &()).await
     }
 
     /// Starts a compactor and a replica, which are given the URL of the store at `index`.

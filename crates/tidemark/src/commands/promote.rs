@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use tidemark_admin::places::{Given, Promoted, Salvage, promote};
+use tidemark_admin::places::{Consent, Given, Promoted, Salvage, promote};
 use tidemark_bucket::format::PlaceInfo;
 use tidemark_bucket::{Address, Bucket, Env};
 use tidemark_places::Places;
@@ -28,6 +28,13 @@ pub struct Args {
     // once the home is known to be gone for good. See journal/promotion.md.
     #[arg(long)]
     accept_loss: bool,
+
+    /// With --accept-loss: the database did not begin with `import` or `restore`. Only needed if the
+    /// mirror cannot show that
+    // This promotes a mirror that has never had a snapshot; the gain has no figure. Off because the
+    // imported rows would be missing. See journal/bugs/forced_promotion_drops_the_imported_rows.md.
+    #[arg(long)]
+    began_empty: bool,
 
     #[command(flatten)]
     silent: SilentMirrors,
@@ -54,8 +61,9 @@ impl Args {
             };
             let places =
                 Places::from(connect(&Address::from(&place))?).allowing(self.silent.allowed());
+            let consent = Consent { accepts_loss: self.accept_loss, began_empty: self.began_empty };
             let done = bar::with_progress(async |bar| {
-                promote(&places, &place, &given, self.accept_loss, &*bar).await
+                promote(&places, &place, &given, consent, &*bar).await
             });
             report(&place, done.await.context("the promotion has not finished")?)
         })
@@ -63,12 +71,11 @@ impl Args {
 }
 
 fn report(place: &PlaceInfo, promoted: Promoted) -> Result<()> {
-    let describe = |Salvage { why, tide, time_s, may_lack_import }| {
-        let imported = if may_lack_import { "any rows that were imported, and " } else { "" };
+    let describe = |Salvage { why, tide, time_s }| {
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time_s));
         format!(
             "{why}. The places that are left have the tides up to {tide}, which was cut at {time}. \
-             They lack {imported}the writes that were saved later, or in the second before"
+             They lack the writes that were saved later, or in the second before"
         )
     };
     match promoted {

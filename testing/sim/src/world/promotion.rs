@@ -1,6 +1,6 @@
 //! The operator's `places promote`.
 
-use tidemark_admin::places::{Given, Promoted, promote};
+use tidemark_admin::places::{Consent, Given, Promoted, promote};
 use tidemark_crdt::TideNo;
 use tidemark_replica::Pull;
 
@@ -25,7 +25,8 @@ impl World {
             let given =
                 Given::read(&addresses, |it| context.connect_to_url(&it.url, &process, &link));
             let (given, places) = (given.await?, context.places(home, &process, &link));
-            promote(&places, &region.place(), &given, accept_loss, &()).await
+            let consent = Consent { accepts_loss: accept_loss, began_empty: true };
+            promote(&places, &region.place(), &given, consent, &()).await
         };
         let result = env.spawn(Box::pin(run)).await;
         tracing::info!("the promotion ends with {result:?}");

@@ -16,8 +16,8 @@ use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
 
 use super::files::{copy_missing, put_slot, sizes_in};
-use super::{COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
-use crate::import::traces::{follows_import, may_precede_import};
+use super::{COPY_CONCURRENCY, Consent, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
+use crate::import::traces::{MissedImport, missed_import};
 use crate::places::examine::unfit;
 use crate::{Progress, Result};
 
@@ -40,7 +40,7 @@ pub(super) async fn promote(
     target: &Target<'_>,
     old_home: Option<PlaceInfo>,
     why: String,
-    accept_loss: bool,
+    consent: Consent,
     progress: &dyn Progress,
 ) -> Result<Promoted> {
     progress.begin("reading", None);
@@ -49,16 +49,21 @@ pub(super) async fn promote(
         unfit(target.place, format!("{why}, and no place that is left has a whole snapshot"))
     })?;
     let found = read_tides(survivors, &base.header).await?;
-    let may_lack_import = may_precede_import(base);
-    if may_lack_import && found.iter().any(|(tide, _)| follows_import(tide)) {
-        let why = format!("{why}, and no place that is left has all the rows that were imported");
-        return Err(unfit(target.place, why));
+    let lack = match missed_import(base, found.iter().map(|(header, _)| &**header)) {
+        MissedImport::Yes => Some("no place that is left has all the rows that were imported"),
+        MissedImport::Maybe if !consent.began_empty => Some(
+            "the places that are left may lack rows that were imported. If the database began with \
+             `import` or `restore`, do that again in a new prefix. If not, add --began-empty",
+        ),
+        MissedImport::Maybe | MissedImport::No => None,
+    };
+    if let Some(lack) = lack {
+        return Err(unfit(target.place, format!("{why}, and {lack}")));
     }
     let tides = proven_tides(&base.header, &found);
     let last = tides.last().map_or(&base.header, |(header, _)| header);
-    let salvage =
-        Salvage { why, tide: last.tide, time_s: last.clocks.store.time_s, may_lack_import };
-    if !accept_loss {
+    let salvage = Salvage { why, tide: last.tide, time_s: last.clocks.store.time_s };
+    if !consent.accepts_loss {
         return Ok(Promoted::WouldLose(salvage));
     }
 

@@ -4,7 +4,7 @@ use tidemark_bucket::format::{Manifest, PlaceList};
 use tidemark_places::{Places, majority};
 
 use super::forced::{self, find_survivors};
-use super::{Promoted, Target};
+use super::{Consent, Promoted, Target};
 use crate::places::examine::unfit;
 use crate::{Error, Progress, Result};
 
@@ -13,7 +13,7 @@ pub(super) async fn promote(
     places: &Places,
     manifest: &Manifest,
     target: &Target<'_>,
-    accept_loss: bool,
+    consent: Consent,
     progress: &dyn Progress,
 ) -> Result<Promoted> {
     let mut newest = manifest.clone();
@@ -50,5 +50,5 @@ pub(super) async fn promote(
     let gone = lost.iter().filter(|&place| survivors.iter().all(|it| it.place != *place));
     let gone = Vec::from_iter(gone.map(ToString::to_string)).join(" and ");
     let why = format!("the quorum cannot go on without {gone}");
-    forced::promote(&survivors, target, None, why, accept_loss, progress).await
+    forced::promote(&survivors, target, None, why, consent, progress).await
 }

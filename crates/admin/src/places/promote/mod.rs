@@ -64,8 +64,15 @@ pub struct Salvage {
     pub tide: TideNo,
     /// When that tide was cut, by the old home's clock, in seconds since 1970.
     pub time_s: u64,
-    /// Whether the snapshot is from before the first start, and so lacks any rows that were imported.
-    pub may_lack_import: bool,
+}
+
+/// What an operator has agreed to.
+#[derive(Clone, Copy, Debug)]
+pub struct Consent {
+    /// The last writes may be given up, if the old home cannot be used.
+    pub accepts_loss: bool,
+    /// The database did not begin with an import, so a mirror cannot have missed one.
+    pub began_empty: bool,
 }
 
 /// The mirror that is to become the home.
@@ -86,14 +93,15 @@ enum Step {
 /// Makes `place` the home: a mirror, the last place of a quorum, or a home whose move is to be undone.
 /// `places` only makes the clients.
 ///
-/// If the old home cannot be used, this changes nothing unless it may `accept_loss`.
+/// If the old home cannot be used, this changes nothing without `consent`.
 pub async fn promote(
     places: &Places,
     place: &PlaceInfo,
     given: &Given,
-    accept_loss: bool,
+    consent: Consent,
     progress: &dyn Progress,
 ) -> Result<Promoted> {
+    let accept_loss = consent.accepts_loss;
     let target = Target { place, bucket: places.connect(place).map_err(|it| unfit(place, it))? };
     let root = target.read_settled_root(places, given).await?;
     let own = root.database().zip(root.places().cloned());
@@ -108,7 +116,7 @@ pub async fn promote(
     }
     match &root {
         Root::Home(manifest) if manifest.places.is_quorum() => {
-            return last_place::promote(places, manifest, &target, accept_loss, progress).await;
+            return last_place::promote(places, manifest, &target, consent, progress).await;
         }
         Root::Home(manifest) if manifest.places.home.as_ref() == Some(place) => {
             let baseline = Baseline { bucket: &target.bucket, manifest };
@@ -160,12 +168,12 @@ pub async fn promote(
         {
             Some(Survivor { list, snapshots, .. }) if list.is_quorum() => {
                 let manifest = snapshots.last().expect("a place of a quorum has a manifest");
-                return last_place::promote(places, manifest, &target, accept_loss, progress).await;
+                return last_place::promote(places, manifest, &target, consent, progress).await;
             }
             Some(later) if later.list.home.as_ref() != Some(place) => list = later.list.clone(),
             _ => {
                 forced::keep_history_of(place, &mut survivors);
-                return forced::promote(&survivors, &target, Some(old), why, accept_loss, progress)
+                return forced::promote(&survivors, &target, Some(old), why, consent, progress)
                     .await;
             }
         }

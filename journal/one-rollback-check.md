@@ -1,0 +1,49 @@
+# One process looks for rollbacks
+
+## The problem
+
+A rollback under a running gatherer leaves only a hole in its tides. Every reader looked again at a sample of them, which had three faults.
+
+- In a fleet of over eight, a short rollback fell between the samples of some replicas, and those went on.
+- A write waited for any check that was running when its PUT ended, also one that had begun after the PUT. That made Sydney's saves a round trip slower.
+- A compactor looked for its new files after its swap. If it died between the two, the snapshot lacked files.
+
+## The rule
+
+The gatherer's reader probes each tide that has gathered segments, once a later tide acknowledges it. That later tide is probed in the next round.
+It was cut after the first was stored, so a backup that lacks the first lacks it too, and no rollback falls between two rounds.
+
+The gatherer then has to stop the others.
+
+| Option | Requests of 300 replicas at a healthy takeover | |
+|---|--:|---|
+| Each checks its whole chain when tides stall | 300 LISTs, or up to 60,000 HEADs without LIST | Slowness would cause work, at the worst moment |
+| Each checks its last 64 tides | 19,000 HEADs | The same, and not exact if the gatherer's reads are slow |
+| **The gatherer leaves a signal, which each asks for** | 300 GETs, and up to 200 HEADs by the new gatherer | Chosen |
+
+These are counts at 20 tides a second and a snapshot every 10 s. Only the last was built. If the gatherer dies before its check or its signal, the next one checks every tide after the snapshot.
+The signal only makes a reader check, so a false one stops nobody.
+
+A fleet of up to eight logs still checks beside each PUT, and only that check holds the answer. If the tide's slot does not answer, its copy is probed, which lies under another prefix.
+The schedule, the signal and the hold are the same in a quorum. Only `kept.rs` knows the layout, and the hold applies wherever one place decides.
+
+## The swap
+
+The compactor now swaps the manifest for the same one in other bytes, then checks its tides and files, and then publishes on that revision. A backup from before the first swap fails the second.
+That replaces the check after the swap and its undo. It costs one more PUT for each snapshot with new files, and a second on a store that allows one write a second to a key.
+
+## Results
+
+RESULTS
+
+`samples.rs` and its three durations are gone, and so are the undo and its retries. There is one new delay, the 100 ms before the probe of a copy.
+
+## What is left
+
+**Writes that are reported as saved just after a rollback.** A PUT succeeds in a bucket that was rolled back, so only a read can tell. To be sure, each write would have to wait for a read that began after it, however slow.
+In a large fleet that doubles the requests for each segment, and in any fleet it stops writes whenever reads fail. So it is a limit: the replica stops and names the rows, `verify` complains, and `repair` restores them (`fixed/repair_restores_writes_saved_after_a_rollback.py`).
+
+**An old manifest that is put back with all that would show it, while LIST fails.** The argument was that every GET then finds what it would in an older, healthy database.
+That is too strong. The newer manifest's copy and the newer tides are still there, but at numbers that nothing names, and a log's mark can show a later write too.
+A search by GET has no bound, since any number of generations may have passed, and the mark can be put back like the rest. So for any finite set of probes there is such a fault that answers them as a healthy database does.
+The only remedy is to start nothing while LIST fails, which [the database must survive](outage-of-list.md). The process stops once LIST works, and `repair` returns to the first history.
