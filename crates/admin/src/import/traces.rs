@@ -37,12 +37,12 @@ pub(super) fn leave_in(vector: &mut VersionVector) {
     vector.next_log = vector.next_log.max(VersionVector::default().next_log + 1);
 }
 
-/// Whether `tide`, the first that a gatherer has cut, has what only an import leaves: a retired log.
+/// Whether `tide` is the first that a gatherer has cut, and has what only an import leaves: a retired log.
 /// An earlier release's import of plain rows has left only a horizon that the clocks do not explain, and
 /// that lasts for `remember`.
-fn follows_import(tide: &TideHeader) -> bool {
+pub(crate) fn follows_import(tide: &TideHeader) -> bool {
     let mut by_clocks = KeyWindow::new(tide.keys.remember);
     by_clocks.advance_horizon(tide.clocks.slowest_ms());
     let has_retired_log = tide.vector.is_retired(VersionVector::default().next_log);
-    tide.keys.horizon > by_clocks.horizon || has_retired_log
+    tide.tide == 2 && (tide.keys.horizon > by_clocks.horizon || has_retired_log)
 }
