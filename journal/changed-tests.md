@@ -1456,3 +1456,14 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
 | `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
 | `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |
+
+## Silent mirrors, and one check for rollbacks
+
+None of these has had a second reader yet.
+
+| Test | Change |
+|---|---|
+| `start_misses_a_silent_promoted_mirror.py` | It must pass now, and tries five kinds of non-answer. The hung mirror meets commands there, and a server's start in `forced_promotion.rs`. |
+| `undo_misses_a_silent_promoted_mirror.py` | Its set-up promotes a mirror that has never had a tide, and so adds `--began-empty`. The verdict is unchanged. |
+| The simulator's forced promotions | They say that the database began empty, which is true. |
+| `writes_are_saved_after_a_rollback_while_reads_fail.py`, `all_of_a_large_fleet_stops…`, `…although_its_compactor_dies` | They must pass now, and are otherwise unchanged. |

@@ -22,7 +22,8 @@ The gatherer then has to stop the others.
 | **The gatherer leaves a signal, which each asks for** | 300 GETs, and up to 200 HEADs by the new gatherer | Chosen |
 
 These are counts at 20 tides a second and a snapshot every 10 s. Only the last was built. If the gatherer dies before its check or its signal, the next one checks every tide after the snapshot.
-The signal only makes a reader check, so a false one stops nobody.
+The signal names a missing tide, which each reader confirms, so a stale one stops nobody.
+At first it only made each reader check its whole chain. That took over 10 s for 30 replicas, which all tried to put the same tides back, and for a throttled one.
 
 A fleet of up to eight logs still checks beside each PUT, and only that check holds the answer. If the tide's slot does not answer, its copy is probed, which lies under another prefix.
 The schedule, the signal and the hold are the same in a quorum. Only `kept.rs` knows the layout, and the hold applies wherever one place decides.
@@ -34,7 +35,14 @@ That replaces the check after the swap and its undo. It costs one more PUT for e
 
 ## Results
 
-RESULTS
+`visible` on virtual time, with one bucket on `cloud`, one run each. Times are in ms.
+
+| | Saved p99: US-East, London, Sydney | Visible p50 / p99 | GETs a second |
+|---|---|---|--:|
+| `--replicas 60 --writers 60 --rate 3000 --seconds 15`, before | 323, 460, 635 | 556 / 698 | 2,709 |
+| After | 321, 392, **453** | 548 / 651 | 2,568 |
+| `--replicas 6 --writers 6 --rate 600 --seconds 30`, before | 320, 397, 457 | 530 / 641 | 478 |
+| After | 324, 392, 454 | 531 / 636 | 482 |
 
 `samples.rs` and its three durations are gone, and so are the undo and its retries. There is one new delay, the 100 ms before the probe of a copy.
 

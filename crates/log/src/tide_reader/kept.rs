@@ -8,6 +8,7 @@ use futures::future::{select_ok, try_join_all};
 use tidemark_bucket::format::{TideId, may_be_seal};
 use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
+use tidemark_crdt::TideNo;
 use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -19,6 +20,27 @@ use crate::{FreeSlot, Progress, check_reachable, restore_slot};
 /// another prefix, and a store can fail for one prefix alone.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Tides that a reader has applied, and that seem to be gone.
+pub(super) enum Missing {
+    /// The reader's own probes have not found these.
+    Probed(Vec<TideId>),
+    /// A gatherer says that a rollback has taken this one.
+    Signalled(TideId),
+}
+
+impl Missing {
+    fn tides(&self) -> &[TideId] {
+        match self {
+            Self::Probed(ids) => ids,
+            Self::Signalled(id) => std::slice::from_ref(id),
+        }
+    }
+
+    pub fn newest(&self) -> Option<TideNo> {
+        self.tides().iter().map(|id| id.tide).max()
+    }
+}
 
 /// Those of `tides` that one probe does not find. The reader itself checks the manifest, so those that
 /// it covers are left out.
@@ -42,7 +64,7 @@ pub(super) async fn find_missing(
 /// `progress`.
 pub(super) async fn explain_missing(
     places: &Places,
-    missing: &[TideId],
+    missing: &Missing,
     progress: &watch::Receiver<Progress>,
 ) -> Result<()> {
     let Some(quorum) = places.quorum() else {
@@ -51,7 +73,8 @@ pub(super) async fn explain_missing(
     };
     // A reader that has just come to these places has its last tides from others.
     let last = progress.borrow().header.clone();
-    let own = missing.iter().filter(|id| quorum.version() == last.placement.version_at(id.tide));
+    let own =
+        missing.tides().iter().filter(|id| quorum.version() == last.placement.version_at(id.tide));
     try_join_all(Vec::from_iter(own.map(|&id| check_in_quorum(quorum, id)))).await.map(drop)
 }
 
@@ -80,18 +103,21 @@ async fn is_at_home(bucket: &Bucket, id: TideId, is_urgent: bool) -> Result<bool
 /// Puts the `missing` tides back, or finds out whether a rollback took them.
 async fn explain_at_home(
     bucket: &Bucket,
-    missing: &[TideId],
+    missing: &Missing,
     progress: &watch::Receiver<Progress>,
 ) -> Result<()> {
-    let Some(newest) = missing.iter().map(|id| id.tide).max() else { return Ok(()) };
+    let Some(newest) = missing.newest() else { return Ok(()) };
     // After an absence they have all been swept, which one read shows.
-    if missing.len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
+    if missing.tides().len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
         return Ok(());
     }
-    let restores = Vec::from_iter(missing.iter().map(|&id| restore_slot(bucket, id, true)));
+    let restores = Vec::from_iter(missing.tides().iter().map(|&id| restore_slot(bucket, id, true)));
     let slots = try_join_all(restores).await?;
     if slots.iter().all(|it| matches!(it, FreeSlot::Covered(_))) {
         return Ok(());
+    }
+    if let (Missing::Signalled(id), [FreeSlot::Lost]) = (missing, &slots[..]) {
+        return Err(Error::Diverged(format!("its tides no longer lead to {}", id.key())));
     }
     // Only later tides can show that one was merely lost with its copy.
     if slots.iter().any(|it| matches!(it, FreeSlot::Lost)) {

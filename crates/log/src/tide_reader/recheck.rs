@@ -25,7 +25,7 @@ use tidemark_places::Places;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::kept::{explain_missing, find_missing};
+use super::kept::{Missing, explain_missing, find_missing};
 use crate::Progress;
 
 /// The longest time between two rechecks.
@@ -98,6 +98,11 @@ impl Unchecked {
 
     fn is_gathering(&self) -> bool {
         self.own.as_ref() == Some(&self.last.gatherer)
+    }
+
+    /// When the gatherer will have been silent for so long that it may have left a signal.
+    fn stall_at(&self) -> Option<Instant> {
+        (self.duty == Duty::Follower).then_some(self.came_at + VERIFY_404_AFTER)
     }
 
     fn is_due(&self) -> bool {
@@ -291,23 +296,23 @@ struct Recheck {
     is_for_write: bool,
 }
 
-struct Found {
-    missing: Vec<TideId>,
-    /// Whether the gatherer of the stalled term has found a rollback.
-    has_signal: bool,
+impl Recheck {
+    async fn probe(&self, places: &Places, last: &TideHeader) -> Result<Missing> {
+        if let Some(term) = self.stalled_term
+            && let Some(id) = signalled_tide(places, term, last).await
+        {
+            return Ok(Missing::Signalled(id));
+        }
+        find_missing(places, &self.tides, self.is_for_write).await.map(Missing::Probed)
+    }
 }
 
-impl Recheck {
-    async fn probe(&self, places: &Places) -> Result<Found> {
-        let has_signal = async {
-            let Some(term) = self.stalled_term else { return Ok(false) };
-            let paced = places.map_clients(|it| it.periodic());
-            Ok(paced.get_signal(ObjectKey::RolledBack(term)).await?.is_some())
-        };
-        let missing = find_missing(places, &self.tides, self.is_for_write);
-        let (missing, has_signal) = futures::try_join!(missing, has_signal)?;
-        Ok(Found { missing, has_signal })
-    }
+/// The tide that the gatherer of `term` has found missing, if it leads to `last`.
+async fn signalled_tide(places: &Places, term: Nonce, last: &TideHeader) -> Option<TideId> {
+    let key = ObjectKey::RolledBack(term);
+    let Signal(low_bits) = Signal::decode(key, &places.get_signal(key).await.ok()??).ok()?;
+    let tide = last.tide.checked_sub((last.tide as u32).wrapping_sub(low_bits).into())?;
+    Some(TideId { term: last.term_of(tide)?, tide })
 }
 
 async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, release: Release) {
@@ -318,22 +323,19 @@ async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, relea
         let wait_until = awaited.front().map(|&at| at + 2 * places.home().min_rtt() + MAX_WAIT);
         let is_slow = wait_until.is_some_and(|at| at <= Instant::now());
         shared.change_hold(|hold| hold.is_checking = !awaited.is_empty() && !is_slow);
-        let wake_at =
-            wait_until.filter(|_| !is_slow).or(running.is_empty().then_some(began + INTERVAL));
+        let stall_at = shared.unchecked.lock().stall_at();
+        let due_at = stall_at
+            .filter(|&at| at > began)
+            .map_or(began + INTERVAL, |at| at.min(began + INTERVAL));
+        let wake_at = wait_until.filter(|_| !is_slow).or(running.is_empty().then_some(due_at));
         tokio::select! {
             biased;
             Some((recheck, found)) = running.next() => {
                 let Recheck { tides, is_for_write, .. } = recheck;
                 match found {
-                    Ok(Found { missing, has_signal }) => {
-                        if !missing.is_empty() {
-                            examine(places, shared, &missing, &progress).await;
-                        }
-                        let mut unchecked = shared.unchecked.lock();
-                        if has_signal {
-                            unchecked.add_chain(places);
-                        }
-                        if unchecked.is_due() {
+                    Ok(missing) => {
+                        examine(places, shared, &missing, &progress).await;
+                        if shared.unchecked.lock().is_due() {
                             shared.wanted.notify_one();
                         }
                     }
@@ -350,22 +352,21 @@ async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, relea
         }
         let is_for_write = shared.take_request() && !is_slow;
         let mut unchecked = shared.unchecked.lock();
-        let is_due = unchecked.is_due() || began.elapsed() >= INTERVAL;
+        let stalled_at = unchecked.stall_at().filter(|&at| at <= Instant::now());
+        let is_due = unchecked.is_due() || stalled_at > Some(began) || began.elapsed() >= INTERVAL;
         if is_for_write || is_due && running.is_empty() {
             began = Instant::now();
             let mut tides = unchecked.take();
-            let has_stalled =
-                unchecked.duty == Duty::Follower && unchecked.came_at.elapsed() > VERIFY_404_AFTER;
-            let stalled_term =
-                unchecked.stalled_term.take().or(has_stalled.then_some(unchecked.last.term));
+            let last = unchecked.last.clone();
+            let stalled_term = unchecked.stalled_term.take().or(stalled_at.map(|_| last.term));
             // The reader itself checks its last tide while no other comes, but too late for a write.
             if is_for_write {
-                tides.push(unchecked.last.id());
+                tides.push(last.id());
                 awaited.push_back(began);
             }
             let recheck = Recheck { tides, stalled_term, is_for_write };
             running.push_back(async move {
-                let found = recheck.probe(places).await;
+                let found = recheck.probe(places, &last).await;
                 (recheck, found)
             });
         }
@@ -377,9 +378,10 @@ async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, relea
 async fn examine(
     places: &Places,
     shared: &Shared,
-    missing: &[TideId],
+    missing: &Missing,
     progress: &watch::Receiver<Progress>,
 ) {
+    let Some(newest) = missing.newest() else { return };
     shared.change_hold(|hold| hold.is_examining = true);
     while let Err(error) = explain_missing(places, missing, progress).await {
         let own_term = {
@@ -388,7 +390,9 @@ async fn examine(
         };
         // If this is lost, the next gatherer finds the rollback too.
         if let Some(key) = own_term.filter(|_| error.is_fatal()).map(ObjectKey::RolledBack) {
-            timeout(READ_SILENCE, places.put_signal(key, Signal(0).encode(key))).await.ok();
+            timeout(READ_SILENCE, places.put_signal(key, Signal(newest as u32).encode(key)))
+                .await
+                .ok();
         }
         places.home().halt_if_fatal(&error);
         RETRY_BACKOFF.wait(places.env()).await;

@@ -309,7 +309,7 @@ fn first_other<'a>(world: &'a World, node: &Node) -> &'a Node {
     world.replicas.iter().find(|it| it.name() != node.name()).unwrap()
 }
 
-/// The backup has the manifest that the compactor has checked, and so all that was checked.
+/// The first swap only changes the manifest's revision.
 #[test]
 fn a_rollback_just_before_either_swap_of_a_snapshot_leaves_it_with_all_its_files() {
     for earlier_swaps in 0..2 {

@@ -94,6 +94,7 @@ enum Step {
 /// `places` only makes the clients.
 ///
 /// If the old home cannot be used, this changes nothing without `consent`.
+#[crate::boxed]
 pub async fn promote(
     places: &Places,
     place: &PlaceInfo,
