@@ -23,7 +23,7 @@ The gatherer then has to stop the others.
 
 These are counts at 20 tides a second and a snapshot every 10 s. Only the last was built. If the gatherer dies before its check or its signal, the next one checks every tide after the snapshot.
 The signal names a missing tide, which each reader confirms, so a stale one stops nobody.
-At first it only made each reader check its whole chain. That took over 10 s for 30 replicas, which all tried to put the same tides back, and for a throttled one.
+At first it only made each reader check its whole chain. That took over 10 s for 30 replicas, which all tried to put the same tides back, and for a throttled one. It also waited behind a reader's own slow examination, and now has a task of its own.
 
 A fleet of up to eight logs still checks beside each PUT, and only that check holds the answer. If the tide's slot does not answer, its copy is probed, which lies under another prefix.
 The schedule, the signal and the hold are the same in a quorum. Only `kept.rs` knows the layout, and the hold applies wherever one place decides.
@@ -44,7 +44,7 @@ That replaces the check after the swap and its undo. It costs one more PUT for e
 | `--replicas 6 --writers 6 --rate 600 --seconds 30`, before | 320, 397, 457 | 530 / 641 | 478 |
 | After | 324, 392, 454 | 531 / 636 | 482 |
 
-`samples.rs` and its three durations are gone, and so are the undo and its retries. There is one new delay, the 100 ms before the probe of a copy.
+`samples.rs` and its three durations are gone, and so are the undo and its retries. Two are new: the 100 ms before the probe of a copy, and the 1.5 s between two looks for the signal.
 
 ## What is left
 

@@ -13,8 +13,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{GathererInfo, Signal, TideHeader, TideId};
@@ -23,13 +24,15 @@ use tidemark_bucket::{Backoff, Nonce, ObjectKey, Priority, Result, Task};
 use tidemark_crdt::TideNo;
 use tidemark_places::Places;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::kept::{Missing, explain_missing, find_missing};
 use crate::Progress;
 
 /// The longest time between two rechecks.
 const INTERVAL: Duration = Duration::from_secs(3);
+/// The time between two looks for a signal, while the tides stall.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(1500);
 /// The most live logs that a small fleet has.
 const SMALL_FLEET: usize = 8;
 /// A recheck begins once this many tides wait for one. It takes at most twice as many.
@@ -76,8 +79,6 @@ struct Unchecked {
     duty: Duty,
     /// The term of each tide.
     tides: BTreeMap<TideNo, Nonce>,
-    /// A term that has stalled or ended, so that its gatherer may have left a signal.
-    stalled_term: Option<Nonce>,
     /// The reader's last tide, and when it came.
     last: Arc<TideHeader>,
     came_at: Instant,
@@ -100,14 +101,8 @@ impl Unchecked {
         self.own.as_ref() == Some(&self.last.gatherer)
     }
 
-    /// When the gatherer will have been silent for so long that it may have left a signal.
-    fn stall_at(&self) -> Option<Instant> {
-        (self.duty == Duty::Follower).then_some(self.came_at + VERIFY_404_AFTER)
-    }
-
     fn is_due(&self) -> bool {
-        self.stalled_term.is_some()
-            || self.tides.range(..=self.last.acknowledged).nth(BATCH_SIZE - 1).is_some()
+        self.tides.range(..=self.last.acknowledged).nth(BATCH_SIZE - 1).is_some()
     }
 
     /// The newest tides that the last one acknowledges. A backup that lacks one of those lacks the last
@@ -127,8 +122,8 @@ struct Hold {
     is_requested: bool,
     /// Whether such a recheck is running, and is not overdue.
     is_checking: bool,
-    /// Whether a recheck has found a tide missing, and does not know why yet.
-    is_examining: bool,
+    /// How many searches for the reason of a missing tide are running.
+    examinations: usize,
     /// Otherwise, no write waits that was stamped by this time.
     passed: Instant,
     /// When a read of a tide last had an answer.
@@ -146,7 +141,7 @@ impl Shared {
     fn holds(&self, stamped_at: Instant) -> bool {
         let hold = self.hold.lock();
         hold.as_ref().is_some_and(|it| {
-            it.is_examining || (it.is_requested || it.is_checking) && stamped_at > it.passed
+            it.examinations > 0 || (it.is_requested || it.is_checking) && stamped_at > it.passed
         })
     }
 
@@ -177,14 +172,13 @@ impl Rechecks {
             own: None,
             duty: Duty::Follower,
             tides: [(last.tide, last.term)].into(),
-            stalled_term: None,
             last,
             came_at: now,
         };
         let hold = has_one_place(places).then_some(Hold {
             is_requested: false,
             is_checking: false,
-            is_examining: false,
+            examinations: 0,
             passed: now,
             answered_at: now,
         });
@@ -194,7 +188,12 @@ impl Rechecks {
             wanted: Notify::new(),
             hold_changed: Notify::new(),
         });
-        let task = run_rechecks(places.clone(), progress, Release(shared.clone()));
+        let (own_places, release) = (places.clone(), Release(shared.clone()));
+        let task = async move {
+            let (places, release) = (&own_places, release);
+            let rechecks = run_rechecks(places, &release.0, &progress);
+            futures::join!(rechecks, run_signal_watch(places, &release.0, &progress));
+        };
         (Self { places: places.clone(), shared }, places.env().spawn(task))
     }
 
@@ -233,13 +232,10 @@ impl Rechecks {
         } else {
             Duty::Follower
         };
-        let is_new_term = before.term != at.header.term;
-        if std::mem::replace(&mut unchecked.duty, duty) == Duty::Follower && is_new_term {
-            unchecked.stalled_term = Some(before.term);
-            // The last gatherer may have died before it had looked at its tides.
-            if unchecked.is_gathering() {
-                unchecked.add_chain(&self.places);
-            }
+        let has_taken_over = before.term != at.header.term && unchecked.is_gathering();
+        // The last gatherer may have died before it had looked at its tides.
+        if std::mem::replace(&mut unchecked.duty, duty) == Duty::Follower && has_taken_over {
+            unchecked.add_chain(&self.places);
         }
         // This process may have been paused, while another history began.
         if waited > VERIFY_404_AFTER {
@@ -289,52 +285,58 @@ fn has_one_place(places: &Places) -> bool {
     places.deciding_places().count() == 1
 }
 
-/// The probes that begin together.
-struct Recheck {
-    tides: Vec<TideId>,
-    stalled_term: Option<Nonce>,
-    is_for_write: bool,
-}
-
-impl Recheck {
-    async fn probe(&self, places: &Places, last: &TideHeader) -> Result<Missing> {
-        if let Some(term) = self.stalled_term
-            && let Some(id) = signalled_tide(places, term, last).await
+/// Looks for a gatherer's signal when the tides stall, and after each takeover. This does not wait for
+/// the reader's own rechecks, which can be slow.
+async fn run_signal_watch(places: &Places, shared: &Shared, progress: &watch::Receiver<Progress>) {
+    let mut checked_term = progress.borrow().header.term;
+    loop {
+        sleep(SIGNAL_INTERVAL).await;
+        let (last, has_stalled) = match &*shared.unchecked.lock() {
+            it if it.duty == Duty::SmallFleet => continue,
+            it => (it.last.clone(), it.came_at.elapsed() > VERIFY_404_AFTER),
+        };
+        if (has_stalled || last.term != checked_term)
+            && let Ok(signalled) = signalled_tides(places, &last).await
         {
-            return Ok(Missing::Signalled(id));
+            checked_term = last.term;
+            for id in signalled {
+                examine(places, shared, &Missing::Signalled(id), progress).await;
+            }
         }
-        find_missing(places, &self.tides, self.is_for_write).await.map(Missing::Probed)
     }
 }
 
-/// The tide that the gatherer of `term` has found missing, if it leads to `last`.
-async fn signalled_tide(places: &Places, term: Nonce, last: &TideHeader) -> Option<TideId> {
-    let key = ObjectKey::RolledBack(term);
-    let Signal(low_bits) = Signal::decode(key, &places.get_signal(key).await.ok()??).ok()?;
-    let tide = last.tide.checked_sub((last.tide as u32).wrapping_sub(low_bits).into())?;
-    Some(TideId { term: last.term_of(tide)?, tide })
+/// The tides between the snapshot and `last` that a gatherer of those has found missing.
+async fn signalled_tides(places: &Places, last: &TideHeader) -> Result<Vec<TideId>> {
+    let snapshot = places.home().known_manifest().map_or(last.tide, |it| it.0.header.tide);
+    let ended = last.lineage.iter().filter(|end| end.tide > snapshot).map(|end| end.term);
+    let keys = Vec::from_iter(ended.chain([last.term]).map(ObjectKey::RolledBack));
+    let signals =
+        try_join_all(Vec::from_iter(keys.iter().map(|&key| places.get_signal(key)))).await?;
+    let named = |(key, bytes): (ObjectKey, Option<Bytes>)| {
+        let Signal(low_bits) = Signal::decode(key, &bytes?).ok()?;
+        let tide = last.tide.checked_sub((last.tide as u32).wrapping_sub(low_bits).into())?;
+        Some(TideId { term: last.term_of(tide)?, tide })
+    };
+    Ok(keys.into_iter().zip(signals).filter_map(named).collect())
 }
 
-async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, release: Release) {
-    let (places, shared, mut began) = (&places, &*release.0, Instant::now());
+async fn run_rechecks(places: &Places, shared: &Shared, progress: &watch::Receiver<Progress>) {
     // The rechecks in flight, and when each of those began that writes wait for.
     let (mut running, mut awaited) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
+    let mut began = Instant::now();
     loop {
         let wait_until = awaited.front().map(|&at| at + 2 * places.home().min_rtt() + MAX_WAIT);
         let is_slow = wait_until.is_some_and(|at| at <= Instant::now());
         shared.change_hold(|hold| hold.is_checking = !awaited.is_empty() && !is_slow);
-        let stall_at = shared.unchecked.lock().stall_at();
-        let due_at = stall_at
-            .filter(|&at| at > began)
-            .map_or(began + INTERVAL, |at| at.min(began + INTERVAL));
-        let wake_at = wait_until.filter(|_| !is_slow).or(running.is_empty().then_some(due_at));
+        let wake_at =
+            wait_until.filter(|_| !is_slow).or(running.is_empty().then_some(began + INTERVAL));
         tokio::select! {
             biased;
-            Some((recheck, found)) = running.next() => {
-                let Recheck { tides, is_for_write, .. } = recheck;
+            Some((tides, is_for_write, found)) = running.next() => {
                 match found {
                     Ok(missing) => {
-                        examine(places, shared, &missing, &progress).await;
+                        examine(places, shared, &Missing::Probed(missing), progress).await;
                         if shared.unchecked.lock().is_due() {
                             shared.wanted.notify_one();
                         }
@@ -352,22 +354,18 @@ async fn run_rechecks(places: Places, progress: watch::Receiver<Progress>, relea
         }
         let is_for_write = shared.take_request() && !is_slow;
         let mut unchecked = shared.unchecked.lock();
-        let stalled_at = unchecked.stall_at().filter(|&at| at <= Instant::now());
-        let is_due = unchecked.is_due() || stalled_at > Some(began) || began.elapsed() >= INTERVAL;
+        let is_due = unchecked.is_due() || began.elapsed() >= INTERVAL;
         if is_for_write || is_due && running.is_empty() {
             began = Instant::now();
             let mut tides = unchecked.take();
-            let last = unchecked.last.clone();
-            let stalled_term = unchecked.stalled_term.take().or(stalled_at.map(|_| last.term));
             // The reader itself checks its last tide while no other comes, but too late for a write.
             if is_for_write {
-                tides.push(last.id());
+                tides.push(unchecked.last.id());
                 awaited.push_back(began);
             }
-            let recheck = Recheck { tides, stalled_term, is_for_write };
             running.push_back(async move {
-                let found = recheck.probe(places, &last).await;
-                (recheck, found)
+                let found = find_missing(places, &tides, is_for_write).await;
+                (tides, is_for_write, found)
             });
         }
     }
@@ -382,7 +380,7 @@ async fn examine(
     progress: &watch::Receiver<Progress>,
 ) {
     let Some(newest) = missing.newest() else { return };
-    shared.change_hold(|hold| hold.is_examining = true);
+    shared.change_hold(|hold| hold.examinations += 1);
     while let Err(error) = explain_missing(places, missing, progress).await {
         let own_term = {
             let unchecked = shared.unchecked.lock();
@@ -397,5 +395,5 @@ async fn examine(
         places.home().halt_if_fatal(&error);
         RETRY_BACKOFF.wait(places.env()).await;
     }
-    shared.change_hold(|hold| hold.is_examining = false);
+    shared.change_hold(|hold| hold.examinations -= 1);
 }
