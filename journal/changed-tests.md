@@ -1467,3 +1467,11 @@ None of these has had a second reader yet.
 | `undo_misses_a_silent_promoted_mirror.py` | Its set-up promotes a mirror that has never had a tide, and so adds `--began-empty`. The verdict is unchanged. |
 | The simulator's forced promotions | They say that the database began empty, which is true. |
 | `writes_are_saved_after_a_rollback_while_reads_fail.py`, `all_of_a_large_fleet_stops…`, `…although_its_compactor_dies` | They must pass now, and are otherwise unchanged. |
+| The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
+
+## Stranded segments
+
+| Test | Why | State |
+|---|---|---|
+| The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
+| The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |

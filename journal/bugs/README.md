@@ -19,6 +19,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [async_client_in_threads_raises](async_client_in_threads_raises.md) | An `AsyncClient` that the event loops of several threads shared raised `RuntimeError` |
 | [asynchronous_watch_fails_in_a_child](asynchronous_watch_fails_in_a_child.md) | An asynchronous watch failed in a forked child |
+| [azures_lasting_409s_are_called_a_race](azures_lasting_409s_are_called_a_race.md) | Every 409 was called a race |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
 | [backup_of_one_table_drops_replayed_writes](backup_of_one_table_drops_replayed_writes.md) | A backup of one table confirmed replayed writes to the others |
 | [balancer_hides_a_disconnection](balancer_hides_a_disconnection.md) | The balancer hid that a client had left |
@@ -69,6 +70,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
 | [corrected_clock_gets_expire_refused](corrected_clock_gets_expire_refused.md) | `expire` was refused after a clock had been corrected |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
+| [csv_first_row_is_taken_for_a_header](csv_first_row_is_taken_for_a_header.md) | A CSV file's first row was taken for a header |
+| [csv_plain_numbers_become_text](csv_plain_numbers_become_text.md) | Plain numbers in a CSV file became text |
+| [crash_loop_delays_a_takeover](crash_loop_delays_a_takeover.md) | The logs of a crash loop delayed a takeover |
 | [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
 | [csv_values_of_several_lines_are_refused](csv_values_of_several_lines_are_refused.md) | Valid CSV values of several lines were refused |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
@@ -99,6 +103,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [emptied_place_counts_before_any_compactor_ran](emptied_place_counts_before_any_compactor_ran.md) | An emptied place counted until a compactor had run |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
+| [empty_segment_lifts_the_tidemark](empty_segment_lifts_the_tidemark.md) | An empty segment of `repair` lifted the tidemark past a later write |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
 | [escaped_members_pass_the_limits_of_answers](escaped_members_pass_the_limits_of_answers.md) | Escaped members took answers past their limit |
 | [every_read_of_an_outage_visits_every_region](every_read_of_an_outage_visits_every_region.md) | While the bucket was down, every read waited for each of a client's replicas |
@@ -106,6 +111,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [expire_sets_early_deadline](expire_sets_early_deadline.md) | `expire` set an early deadline although one clock was right |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
 | [export_fails_at_a_damaged_tide_with_a_copy](export_fails_at_a_damaged_tide_with_a_copy.md) | `export` failed at a damaged tide whose copy was intact |
+| [export_gives_up_on_one_request_timeout](export_gives_up_on_one_request_timeout.md) | One `RequestTimeout` ended an export to a bucket |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
 | [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
@@ -173,6 +179,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [idle_quorum_is_stale](idle_quorum_is_stale.md) | An idle quorum marked healthy answers as stale |
 | [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
 | [import_accepts_blank_input](import_accepts_blank_input.md) | `import` accepted input that had only blank lines |
+| [import_cannot_read_googles_gzip_encoding](import_cannot_read_googles_gzip_encoding.md) | `import` could not read Google's gzip encoding |
 | [import_collides_with_itself](import_collides_with_itself.md) | `import` always failed on a store with quick rejections |
 | [import_drops_data_silently](import_drops_data_silently.md) | `import` dropped rows and values without a word |
 | [imported_counter_wraps](imported_counter_wraps.md) | An imported counter could wrap |
@@ -284,9 +291,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [pipelined_write_revives_row](pipelined_write_revives_row.md) | A pipelined write undid what was written while it waited on its connection |
 | [place_is_emptied_during_its_refill](place_is_emptied_during_its_refill.md) | A place that was emptied again during its refill was trusted |
 | [place_that_takes_no_writes_counts_as_spare](place_that_takes_no_writes_counts_as_spare.md) | A place that refused writes counted as spare |
-| [plain_key_counts_twice_after_an_import_of_rows](plain_key_counts_twice_after_an_import_of_rows.md) | A plain key counts again after an import of plain rows (open) |
+| [plain_key_counts_twice_after_an_import_of_rows](plain_key_counts_twice_after_an_import_of_rows.md) | A plain key counted again after an import of plain rows |
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
-| [plain_write_waits_for_the_gatherer](plain_write_waits_for_the_gatherer.md) | A plain write can wait for a takeover (open) |
+| [plain_write_waits_for_the_gatherer](plain_write_waits_for_the_gatherer.md) | A plain write waited for a takeover |
 | [plain_writes_wait_for_a_long_takeover](plain_writes_wait_for_a_long_takeover.md) | Plain writes waited for a long takeover |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
@@ -347,6 +354,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
 | [repair_takes_late_mend_of_retired_log_for_a_repair](repair_takes_late_mend_of_retired_log_for_a_repair.md) | `repair` called segments repaired that were stored again after their log had been retired |
 | [repair_takes_retirement_for_a_mend](repair_takes_retirement_for_a_mend.md) | `repair` said that lost segments were back, because their log had been retired |
+| [replayed_changes_give_another_state](replayed_changes_give_another_state.md) | Replaying `changes` gave other rows than the database had |
 | [replayed_key_counts_again_after_limits_change](replayed_key_counts_again_after_limits_change.md) | A replayed key counted again after its new token's limits changed |
 | [replica_starts_on_a_quorum_that_was_given_up](replica_starts_on_a_quorum_that_was_given_up.md) | A replica started on a quorum that was given up |
 | [replicas_credentials_can_destroy_the_database](replicas_credentials_can_destroy_the_database.md) | A replica's credentials can destroy the database |
@@ -367,6 +375,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
+| [revert_deletes_a_row_written_after_it_began](revert_deletes_a_row_written_after_it_began.md) | `revert --delete-new` erased writes that came after it began |
 | [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` sets a counter that did not exist to 0 (open) |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
@@ -455,6 +464,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [start_misses_a_silent_promoted_mirror](start_misses_a_silent_promoted_mirror.md) | A server started on the old home while the promoted mirror was silent or denied access |
 | [start_misses_a_promoted_mirror_without_a_manifest](start_misses_a_promoted_mirror_without_a_manifest.md) | A start missed a promoted mirror that had lost its manifest |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
+| [status_hangs_in_a_quorum](status_hangs_in_a_quorum.md) | `status` hung in a quorum |
 | [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |
 | [stop_after_short_rollback_waits_for_a_retry](stop_after_short_rollback_waits_for_a_retry.md) | A far replica could take more than 10 s to stop after a short rollback |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
@@ -469,6 +479,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stray_key_stops_backups](stray_key_stops_backups.md) | One foreign object stopped every export and sweep |
 | [stray_quote_and_foreign_sets_are_misread](stray_quote_and_foreign_sets_are_misread.md) | A stray quote still swallowed rows, and `{a,b}` gave wrong members |
 | [stray_quote_swallows_rows_with_unquoted_commas](stray_quote_swallows_rows_with_unquoted_commas.md) | A stray quote swallowed rows that had too many cells |
+| [stray_quotes_pass_for_one_value](stray_quotes_pass_for_one_value.md) | Two stray quotes passed for one value |
 | [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [strong_read_misses_behind_long_hole](strong_read_misses_behind_long_hole.md) | A strong read missed the saved writes behind several lost segments |
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
@@ -478,6 +489,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [suspicions](suspicions.md) | What was seen once, or only suspected |
 | [swap_hides_a_rollback](swap_hides_a_rollback.md) | A swap of the manifest hides a rollback that comes just before it |
 | [sweeper_deletes_forked_tides](sweeper_deletes_forked_tides.md) | The sweeper deleted the evidence that the history had forked |
+| [sweeper_deletes_the_last_copy](sweeper_deletes_the_last_copy.md) | The sweeper deleted the last copy of a saved write |
 | [swept_files_starve_reads](swept_files_starve_reads.md) | A slow scan began again for as long as writes went on |
 | [takeover_has_needless_round_trips](takeover_has_needless_round_trips.md) | Two needless round trips could delay a write during a takeover |
 | [takeover_hides_the_shortcut](takeover_hides_the_shortcut.md) | After a takeover, a replica that was behind never moved to the snapshot |
@@ -516,6 +528,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [token_file_is_misread](token_file_is_misread.md) | A token file was misread |
 | [token_of_short_lived_log_is_doubted](token_of_short_lived_log_is_doubted.md) | A waiting write saw later writes, after the replica of its token had stopped |
 | [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
+| [two_items_share_one_joined_key](two_items_share_one_joined_key.md) | Two items got one joined key |
 | [two_reverts_correct_a_counter_twice](two_reverts_correct_a_counter_twice.md) | Two reverts corrected each counter twice |
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |

@@ -12,3 +12,5 @@
 
 **Left.** A younger backlog, as in `losses/lost_backlog_without_a_mark_is_silent.py`, and any in a quorum. A mark may only follow the segments that it vouches for. To close the gap, every answer would have to wait for
 a second round trip and [a third object](last_segment_is_lost_with_its_carrier.md), under a key that some stores take only once a second. That was not built.
+
+A quorum's older backlog does have a fix: the same mark, in every place, which a sealer would read beside its listing. It would delay no write, but costs three PUTs a second for each replica just while a region fails. It is not built.

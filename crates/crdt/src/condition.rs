@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use crate::key::check_length;
-use crate::{ElementKey, FieldKind, Invalid, Json, Op, RowKey, Text, TideNo, check_name, limits};
+use crate::{
+    Change, ElementKey, FieldKind, Invalid, Json, Op, RowKey, Tested, Text, TideNo, check_name,
+    limits,
+};
 
 /// What a write requires of the database.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -125,6 +128,22 @@ impl Precondition {
         if needs_none { BTreeSet::new() } else { rows }
     }
 
+    /// What a write with `ops` has tested, as far as that matters to a checked delete.
+    pub fn tested(&self, ops: &[Op]) -> Tested {
+        let takes_out = |op: &Op| matches!(op.change, Change::Delete | Change::Unset { .. });
+        let is_taken_out = |row| ops.iter().any(|op| takes_out(op) && &op.row == row);
+        let mut unchanged =
+            self.conditions().iter().filter(|it| matches!(it.test, Test::Unchanged { .. }));
+        if unchanged.any(|it| is_taken_out(&it.row)) {
+            Tested::Unchanged
+        } else if matches!(self, Self::None) || !self.guards(ops).is_empty() {
+            // The gatherer drops a write with guards if a delete comes first.
+            Tested::Nothing
+        } else {
+            Tested::NotDeleted
+        }
+    }
+
     /// The conditions, which only a conditional write has.
     pub fn conditions(&self) -> &[Condition] {
         if let Self::Conditions(conditions) = self { conditions } else { &[] }
@@ -185,4 +204,28 @@ fn check_list<T>(
         .iter()
         .enumerate()
         .try_for_each(|(index, item)| check(item).map_err(|it| it.at(name, index)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_takes_out_of_an_unchanged_row_is_checked() {
+        let row = |key| RowKey::new("t", key).unwrap();
+        let on_a = |test| Precondition::Conditions(vec![Condition { row: row("a"), test }]);
+        let unchanged = || on_a(Test::Unchanged { since: 1 });
+        let unset = || Change::Unset { field: "f".into() };
+        for (precondition, key, change, tested) in [
+            (unchanged(), "a", Change::Delete, Tested::Unchanged),
+            (unchanged(), "a", unset(), Tested::Unchanged),
+            (unchanged(), "b", Change::Delete, Tested::Nothing),
+            (on_a(Test::Row { exists: true }), "a", Change::Delete, Tested::Nothing),
+            (on_a(Test::NotDeleted { since: 1 }), "a", unset(), Tested::NotDeleted),
+            (Precondition::AllExist, "a", unset(), Tested::NotDeleted),
+            (Precondition::None, "a", Change::Delete, Tested::Nothing),
+        ] {
+            assert_eq!(precondition.tested(&[Op { row: row(key), change }]), tested);
+        }
+    }
 }

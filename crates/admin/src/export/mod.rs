@@ -90,6 +90,8 @@ pub struct Exported {
     pub in_doubt: Option<ObjectKey>,
     /// Whether this is a backup that lacks rows which were not selected.
     pub is_part: bool,
+    /// Whether these are plain rows of a database that remembers plain keys. An import forgets those.
+    pub lacks_keys: bool,
 }
 
 /// Writes every row to `out` as JSON Lines, in key order, at one version that includes every write
@@ -154,6 +156,7 @@ async fn write_rows(
         )),
         printed => printed,
     }?;
+    let lacks_keys = rows > 0 && format.lacks_keys_of(&version);
     let Version { tide, vector, lost: skipped, stopped_at, in_doubt, .. } = version;
-    Ok(Exported { rows, tide, vector, skipped, stopped_at, in_doubt, is_part: false })
+    Ok(Exported { rows, tide, vector, skipped, stopped_at, in_doubt, is_part: false, lacks_keys })
 }

@@ -4,6 +4,7 @@
 //! object. Those in `live` run beside real replicas and a real compactor.
 
 mod backup;
+mod changes;
 mod configure;
 mod create_quorum;
 mod export;
@@ -29,6 +30,7 @@ mod restored;
 mod returning;
 mod status;
 mod store;
+mod stranded;
 mod test_db;
 mod three_stores;
 mod ungathered;

@@ -6,7 +6,7 @@ mod oracle;
 mod world;
 
 use proptest::prelude::*;
-use tidemark_crdt::{Change, Json, Row};
+use tidemark_crdt::{Change, Json, Row, Tested};
 use world::{Layer, Step, World, join_all, keys};
 
 /// Each history uses only a few kinds of change, so that they collide often.
@@ -33,9 +33,9 @@ fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
     let row = prop_oneof![4 => Just(0), 1 => Just(1)];
     let token = prop::option::weighted(0.3, 0..3usize);
     prop_oneof![
-        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals), token, any::<bool>()).prop_map(
-            |(replica, row, change, is_proposal, token_from, waits)| {
-                Step::Write { replica, row, change, is_proposal, token_from, waits }
+        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals), token, any::<[bool; 2]>()).prop_map(
+            |(replica, row, change, is_proposal, token_from, [waits, has_test])| {
+                Step::Write { replica, row, change, is_proposal, has_test, token_from, waits }
             }
         ),
         25 => (0..3usize, 0..3usize).prop_map(|(replica, first)| Step::Stamp { replica, first }),
@@ -103,7 +103,8 @@ proptest! {
         let (mut forward, mut backward) = (Vec::new(), Vec::new());
         for tide in &world.tides {
             let mut events = tide.events.clone();
-            events.sort_by_key(|event| std::cmp::Reverse(event.log));
+            // The gatherer accepts a checked delete only as the first write to its row.
+            events.sort_by_key(|it| (it.write.commit_mode.tested != Tested::Unchanged, std::cmp::Reverse(it.log)));
             forward.push(tide.layer.clone());
             backward.push(Layer::of(tide.layer.span.upto, events.iter()));
         }

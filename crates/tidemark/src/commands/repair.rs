@@ -1,12 +1,14 @@
 //! `tidemark repair`
 
 use anyhow::{Result, ensure};
-use tidemark_admin::Store;
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_admin::upgrade::accept_manifest_from_before_upgrade;
+use tidemark_admin::{Store, stranded};
 use tidemark_bucket::Env;
+use tidemark_crdt::LogId;
 use tidemark_places::Objection;
 
+use super::restore_log::restore_log;
 use crate::flags::BucketFlag;
 use crate::output::say;
 use crate::{bar, process};
@@ -25,6 +27,18 @@ pub struct Args {
     // cannot be restored from elsewhere. See journal/repair.md.
     #[arg(long, env = "TIDEMARK_ACCEPT_LOSS")]
     accept_loss: bool,
+
+    /// Send the writes again that this log has ended without, and repair nothing else
+    // This brings back writes that the sweeper has kept. Off because they count as new writes, and
+    // one without a key may have been sent again. See journal/last-copies.md.
+    #[arg(long, value_name = "LOG")]
+    restore_log: Option<LogId>,
+
+    /// Restore a write even if the database can no longer tell whether its key has counted
+    // Off because such a write counts twice if its client has sent it again. Turn it on after
+    // reading its rows. See journal/last-copies.md.
+    #[arg(long, requires = "restore_log")]
+    forget_keys: bool,
 }
 
 impl Args {
@@ -40,6 +54,10 @@ impl Args {
                 accept_manifest_from_before_upgrade(places.home()).await?;
             }
             let store = Store::from(&places);
+            if let Some(log) = self.restore_log {
+                let url = self.bucket.to_string();
+                return restore_log(&store, &url, log, self.forget_keys).await;
+            }
             let findings =
                 bar::with_progress(async |bar| repair(store.clone(), self.accept_loss, bar).await);
             let findings = findings.await?;
@@ -58,19 +76,36 @@ impl Args {
                     say!("It may have what the others lack. If it can come back, wait for it.");
                 }
             }
-            if !self.accept_loss && findings.iter().any(Finding::is_repairable) {
+            // Other damage comes first, since its repair can change where a log ends.
+            let is_whole = !findings.iter().any(Finding::is_open);
+            let kept_writes = if is_whole { stranded::find(&store).await? } else { Vec::new() };
+            let was_shown = !findings.iter().any(|finding| finding.applied);
+            for kept in &kept_writes {
+                if self.accept_loss && was_shown {
+                    bar::with_progress(async |bar| kept.give_up(&store, &*bar).await).await?;
+                } else {
+                    let log = kept.log();
+                    say!("{kept}  Plan: give them up. To restore them, use --restore-log {log}.\n");
+                }
+            }
+            let has_plan = findings.iter().any(Finding::is_repairable) || !kept_writes.is_empty();
+            if !self.accept_loss && has_plan {
                 say!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());
             }
             if findings.iter().any(|it| it.is_open() && it.remedy.loses_anything()) {
                 say!("Some of the plan was not carried out. To accept it, run the repair again.");
             }
-            ensure!(!findings.iter().any(Finding::is_open), "the database is still damaged");
+            ensure!(is_whole, "the database is still damaged");
+            ensure!(
+                was_shown || kept_writes.is_empty(),
+                "to accept that plan, run the repair again"
+            );
             ensure!(
                 !findings.iter().any(|it| matches!(it.remedy, Remedy::Unknown(_))),
                 "some writes may be lost; check their rows, and then run `tidemark verify`"
             );
-            if findings.iter().any(|finding| finding.applied) {
+            if findings.iter().any(|finding| finding.applied) || !kept_writes.is_empty() {
                 say!("The database is repaired.");
             } else {
                 Objection::refuse(&objections)?;
