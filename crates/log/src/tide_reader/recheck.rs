@@ -315,7 +315,9 @@ async fn signalled_tides(places: &Places, last: &TideHeader) -> Result<Vec<TideI
         try_join_all(Vec::from_iter(keys.iter().map(|&key| places.get_signal(key)))).await?;
     let named = |(key, bytes): (ObjectKey, Option<Bytes>)| {
         let Signal(low_bits) = Signal::decode(key, &bytes?).ok()?;
-        let tide = last.tide.checked_sub((last.tide as u32).wrapping_sub(low_bits).into())?;
+        // A reader that has not come so far may be stuck in the hole, so it asks for its last tide.
+        let lead = (last.tide as u32).wrapping_sub(low_bits).cast_signed().max(0);
+        let tide = last.tide.checked_sub(lead.cast_unsigned().into())?;
         Some(TideId { term: last.term_of(tide)?, tide })
     };
     Ok(keys.into_iter().zip(signals).filter_map(named).collect())
