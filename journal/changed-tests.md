@@ -1466,7 +1466,7 @@ None of these has had a second reader yet.
 | `start_misses_a_silent_promoted_mirror.py` | It must pass now, and tries five kinds of non-answer. The hung mirror meets commands there, and a server's start in `forced_promotion.rs`. |
 | `undo_misses_a_silent_promoted_mirror.py` | Its set-up promotes a mirror that has never had a tide, and so adds `--began-empty`. The verdict is unchanged. |
 | The simulator's forced promotions | They say that the database began empty, which is true. |
-| `writes_are_saved_after_a_rollback_while_reads_fail.py`, `all_of_a_large_fleet_stops…`, `…although_its_compactor_dies` | They must pass now, and are otherwise unchanged. |
+| `writes_are_saved_after_a_rollback_while_reads_fail.py`, `…although_its_compactor_dies` | They must pass now, and are otherwise unchanged. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
 
 ## Stranded segments
