@@ -1479,6 +1479,17 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The three scripts about the turn for huge answers, and the test in `api/memory.rs` | Their scans of 30 MB now end at 8 MiB, and would test nothing. | They read the same rows as a batch. The scan is a fourth script. |
 | Three tests of `tide_reader` that make up tides | All their tides had one date, and [send times now count only as far as the dates advance](bugs/returning_replica_takes_old_tides_for_new.md). | The dates follow the send times. No assertion has changed. |
 | `a_page_of_large_rows_ends_early…` | It expected two pages of up to 128 MiB. | It follows every page, and holds each to three rows of 4 MB. |
+
+## Silent mirrors, and one check for rollbacks
+
+None of these has had a second reader yet.
+
+| Test | Change |
+|---|---|
+| `start_misses_a_silent_promoted_mirror.py` | It must pass now, and tries five kinds of non-answer. The hung mirror meets commands there, and a server's start in `forced_promotion.rs`. |
+| `undo_misses_a_silent_promoted_mirror.py` | Its set-up promotes a mirror that has never had a tide, and so adds `--began-empty`. The verdict is unchanged. |
+| The simulator's forced promotions | They say that the database began empty, which is true. |
+| `writes_are_saved_after_a_rollback_while_reads_fail.py`, `…although_its_compactor_dies` | They must pass now, and are otherwise unchanged. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
 
 ## Stranded segments
