@@ -1456,7 +1456,9 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
 | `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
 | `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |
-| The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
+| The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Second reader: as exact, under the new rule. A plain write that they let vanish must now show, and one that an overruled write has seen must still vanish. The simulator's took a write's mark from the stored write, so it now also checks that against the request. No simulated workload has `unchanged_since`, so only the laws check D7. |
+| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. No second reader yet. |
+| `wrong_clock_lets_half_a_write_win.py`, `revert_leaves_a_new_counter_at_zero.py` | Both passed on real processes, and gave way to a scenario and to a line in the test of `revert`. | No second reader yet. |
 
 ## Stranded segments
 

@@ -21,7 +21,9 @@ Both marks use positions that no segment has, so rows keep their layout, and old
 
 An overruled write still replaces the values that it has seen, since the join would otherwise not be associative. That used to be invisible: whatever it had seen was overruled too. It now shows if a write with `if_exists` replaces a plain one, and both had missed the delete. The register is then absent.
 
-`revert --delete-new --field` unsets registers, which lost a concurrent `set` in the same way. So an unset in such a write has the lowest rank (D7). That is outside the order of all writes in one case. Take two concurrent writes that both set two registers, and a checked unset of one register that has seen only the winner. That register then has the loser's value, as if the loser had come after the unset.
+`revert --delete-new --field` unsets registers, which lost a concurrent `set` in the same way. So an unset in such a write only blanks the values that it has seen (D7).
+
+At first it dropped them, and lost to all others. A review showed that half of a write could then win, with right clocks. Two concurrent writes both set two registers, and the unset of one has seen only the winner. That register got the loser's value, while the other kept the winner's. A blanked value now keeps its place in [the order](one-order.md), so the loser stays hidden.
 
 ## What it costs and removes
 
@@ -35,4 +37,4 @@ A write with `if_exists` at another replica can be saved and then overruled (`lo
 ## Tests
 
 The laws of `crdt` draw both kinds of write, and so do the simulator's runs with expiry. `fixed/checked_delete_erases_another_replicas_write.py` uses real processes.
-The planted bugs are `checked_delete_overrules`, `checked_delete_spares_all` and `checked_unset_wins`. The laws catch each.
+The planted bugs are `checked_delete_overrules`, `checked_delete_spares_all`, `checked_unset_wins` and `checked_unset_uncovers`. The laws catch each.

@@ -51,14 +51,16 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
         match event.change() {
             Change::Set { field, value } => {
                 // Even an overruled write replaces what it has seen.
-                let is_rival = |other: &Event| other.register() == Some(field);
-                let is_replaced = |a: &Event| all.iter().any(|b| is_rival(b) && b.saw(a));
                 let is_checked = |a: &Event| a.write.commit_mode.tested == Tested::Unchanged;
-                let concurrent =
-                    surviving.iter().filter(|a| is_rival(a) && !is_replaced(a) && !is_checked(a));
+                let is_write = |other: &Event| other.register() == Some(field);
+                let is_rival = |other: &Event| is_write(other) && !is_checked(other);
+                let is_replaced = |a: &Event| all.iter().any(|b| is_rival(b) && b.saw(a));
+                let concurrent = surviving.iter().filter(|a| is_rival(a) && !is_replaced(a));
                 let winner = concurrent
                     .max_by_key(|event| (event.write.logical_time(), event.log, event.id));
-                if winner.is_some_and(|winner| winner.id == event.id) {
+                // A checked unset hides the winner, and uncovers no loser.
+                let is_hidden = all.iter().any(|b| is_write(b) && is_checked(b) && b.saw(event));
+                if winner.is_some_and(|winner| winner.id == event.id) && !is_hidden {
                     registers.insert(field.clone(), value.clone());
                 }
             }
