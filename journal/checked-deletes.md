@@ -23,7 +23,7 @@ An overruled write still replaces the values that it has seen, since the join wo
 
 `revert --delete-new --field` unsets registers, which lost a concurrent `set` in the same way. So an unset in such a write only blanks the values that it has seen (D7).
 
-At first it dropped them, and lost to all others. A review showed that half of a write could then win, with right clocks. Two concurrent writes both set two registers, and the unset of one has seen only the winner. That register got the loser's value, while the other kept the winner's. A blanked value now keeps its place in [the order](one-order.md), so the loser stays hidden.
+At first it dropped them, and lost to all others. A review showed that half of a write could then win, with right clocks. Two concurrent writes both set two registers, and the unset of one has seen only the winner. That register got the loser's value, while the other kept the winner's. A blanked value now keeps its place in [the order](one-order.md), so the loser stays hidden. The laws then found that the unset still beat a value of format 4 with the timestamp 0, by its log. It now comes before every write.
 
 ## What it costs and removes
 

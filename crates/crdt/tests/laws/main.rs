@@ -64,6 +64,35 @@ fn run_history((clocks, steps): (Clocks, Vec<Step>)) -> World {
     world
 }
 
+/// The first replica's value is gathered last, and has the lowest timestamp that there is.
+#[test]
+fn a_checked_unset_spares_a_concurrent_value_unless_that_has_lost_to_one_which_it_has_seen() {
+    let write = |replica, change, is_checked| Step::Write {
+        replica,
+        row: 0,
+        change,
+        is_proposal: is_checked,
+        has_test: is_checked,
+        token_from: None,
+        waits: false,
+    };
+    let set = |n| Change::Set { field: "f".into(), value: Json::of(&n).unwrap() };
+    let gather = |replica| {
+        let take = [0, 1, 2].map(|it| usize::from(it == replica));
+        [Step::Push { replica, unsaved: 0 }, Step::Gather { take, first: 0 }]
+    };
+    for has_winner in [false, true] {
+        let mut steps = vec![write(0, set(0), false)];
+        steps.extend(has_winner.then(|| write(1, set(1), false)));
+        steps.extend(gather(1));
+        steps.push(Step::Pull { replica: 2, tides: 1 });
+        steps.push(write(2, Change::Unset { field: "f".into() }, true));
+        steps.extend([2, 0].into_iter().flat_map(gather));
+        let state = run_history((([0; 3], false), steps)).quiesce();
+        assert_eq!(state.rows.is_empty(), has_winner);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(6000))]
 
