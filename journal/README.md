@@ -20,6 +20,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [gathering](gathering.md) | One sequencer, measured against every replica reading every log. |
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
+| [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
@@ -122,6 +123,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [files](files.md) | CSV, gzip and DynamoDB's exports, and loading a live database once. |
 | [history](history.md) | Snapshots, restores, and a watch that resumes from the bucket. |
 | [export](export.md) | A consistent backup while compaction goes on. |
+| [cuts](cuts.md) | Storing the gatherer's decisions, so that a lost tide is made again byte for byte. |
 | [repair](repair.md) | What `repair` can restore, and what it refuses to guess. |
 | [upgrade](upgrade.md) | Switching format features on in a rolling upgrade. |
 | [data-folder](data-folder.md) | Marking and locking the folder that `--data` names. |

@@ -52,6 +52,7 @@ pub(crate) enum Kind {
     Vote = b'V',
     RestorePlan = b'P',
     Continuity = b'C',
+    Cuts = b'U',
     Mark = b'N',
 }
 
@@ -61,7 +62,7 @@ impl Kind {
     fn version(self) -> u8 {
         match self {
             Self::Seal | Self::Signal => FORMAT_3,
-            Self::Manifest | Self::Mirror | Self::Vote | Self::RestorePlan => FORMAT_4,
+            Self::Mirror | Self::Vote | Self::RestorePlan => FORMAT_4,
             Self::File | Self::SavedMark | Self::Continuity => FORMAT_4,
             _ => VERSION,
         }

@@ -296,8 +296,8 @@ fn a_proposal_counts_however_many_tides_it_takes_to_reach_the_gatherer() {
     });
 }
 
-/// The next gatherer cannot read the earlier tides in time, and so drops older proposals (rule K10).
-pub fn kill_gatherer_with_slow_tides(world: &World) {
+/// The next gatherer reads the earlier tides slowly, and older proposals wait for that (rule K10).
+fn kill_gatherer_with_slow_tides(world: &World) {
     let last = world.newest_tide().tide - 3;
     let reads_earlier = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Tide(_, tide), .. } if *tide <= last);
     world.compactors.iter().for_each(|node| node.delay_answers(secs(1), reads_earlier));
