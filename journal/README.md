@@ -41,6 +41,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [no-clock](no-clock.md) | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Detecting lost objects, rolled-back buckets and reused prefixes. |
+| [one-rollback-check](one-rollback-check.md) | The gatherer looks for rollbacks exactly, and tells the others. |
 
 ### Several buckets
 
@@ -60,6 +61,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
 | [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
 | [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
+| [replacing-places](replacing-places.md) | Marks, and why a place that has forgotten is replaced by a move and not refilled. |
 | [moves](moves.md) | Replacing a bucket of a quorum, and making mirrors a quorum, with no pause of any log. |
 
 ### Latency and the store's client

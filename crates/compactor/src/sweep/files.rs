@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use tidemark_bucket::format::File;
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix, Result};
 use tidemark_places::{Answers, Kind};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::segments::MAX_BATCH;
 use super::{DELETE_CONCURRENCY, SweepTask};
@@ -20,11 +20,7 @@ use super::{DELETE_CONCURRENCY, SweepTask};
 impl SweepTask {
     pub(super) async fn sweep_files(self) {
         loop {
-            let pause = self.pause_after(self.sweep_files_once().await);
-            match &self.place_healer {
-                Some(healer) => _ = timeout(pause, healer.until_refilled()).await,
-                None => sleep(pause).await,
-            }
+            sleep(self.pause_after(self.sweep_files_once().await)).await;
         }
     }
 
@@ -48,7 +44,7 @@ impl SweepTask {
             self.bucket.named_files(&manifest).into_iter().map(|file| file.name),
         );
         let damaged = named.iter().filter(is_damaged).filter(|it| still_named.contains(&it.name));
-        let missing: Vec<_> = match &self.place_healer {
+        let mut missing: Vec<_> = match &self.place_healer {
             Some(healer) => {
                 if !earlier.files().any(lacks_original) {
                     healer.note_whole(&earlier).await;
@@ -63,6 +59,9 @@ impl SweepTask {
                 damaged.filter(|it| objects_of(it).all(is_unseen)).cloned().collect()
             }
         };
+        // No replaced file can stand in for one of the history.
+        let in_snapshot = BTreeSet::from_iter(manifest.files().map(|file| file.name));
+        missing.retain(|file| in_snapshot.contains(&file.name));
         // A place of a quorum often lacks some files, and need not look for them if it deletes none.
         let is_needless = expired.is_empty() && self.place_healer.is_some();
         let is_whole = !is_needless && self.are_elsewhere(missing).await;
