@@ -1462,7 +1462,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | No second reader yet. |
 | The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | No second reader yet. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Second reader: as exact, under the new rule. A plain write that they let vanish must now show, and one that an overruled write has seen must still vanish. The simulator's took a write's mark from the stored write, so it now also checks that against the request. No simulated workload has `unchanged_since`, so only the laws check D7. |
-| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. No second reader yet. |
+| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. Second reading: stricter, and right. The order is now demanded with wrong clocks too. But both let an overruled write replace what it has seen, which [is a known issue](checked-deletes.md#what-is-left), so neither can show that. |
 | `wrong_clock_lets_half_a_write_win.py`, `revert_leaves_a_new_counter_at_zero.py` | Both passed on real processes, and gave way to a scenario and to a line in the test of `revert`. | No second reader yet. |
 
 ## Lost tides are made again from their cuts
@@ -1477,11 +1477,12 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The four scripts about versions among merged tides | They demand the exact rows where they demanded or allowed a refusal. | Stricter. No script has tides that format 4 has merged any more. |
 | `restore_goes_on_across_a_repair`, `revert_misses_deletes_after_a_repair`, `promotion_after_a_repair…`, `lost_log_and_its_tides_leave_no_trace`, `…if_reads_are_slow` and `the_writes_of_a_first_history_are_moved…` | They lose the cuts too, or they would no longer reach their cases. | As strict |
 | `a_takeover_is_not_reported_as_contention` | Slow reads made the new gatherer drop proposals, which was a bug. It now loses one of the last tides instead. | The same assertions. With that fault, `a_proposal_that_a_new_gatherer_drops…` ran out of its client's time in 3 seeds of 6, which was not traced. That test keeps its slow reads, and no longer provokes a drop. |
-| The judges of `row_deleted`: `check_row_deleted` in the simulator, `row_deleted` in `promises` and in `torture` | They allowed it only after a strong pull. [A delayed write](delayed-writes.md) now gets it too. | They allow it for a dated key, if a delete that the session had not seen came 2 s after `BORN` (in `torture`, 1 s after the sending). The simulator no longer demands a pull for that receipt. The forgery `a_write_that_is_not_strong…` takes a write without a dated key. |
-| `ages` in `promises`, and `highest_age` in `quorum_ages.rs` | They took an `age_ms` of over a second for `stale`. [The age now counts from the last tide](bugs/one_lost_tide_lowers_age.md#a-tide-that-is-lost-with-its-copy). | The judge allows 2 s, and `staleness` still holds `stale` to 1 s. The scenarios demand that no answer is `stale`, which is the same condition as before. |
-| The three scripts about the turn for huge answers, and the test in `api/memory.rs` | Their scans of 30 MB now end at 8 MiB, and would test nothing. | They read the same rows as a batch. The scan is a fourth script. |
-| Three tests of `tide_reader` that make up tides | All their tides had one date, and [send times now count only as far as the dates advance](bugs/returning_replica_takes_old_tides_for_new.md). | The dates follow the send times. No assertion has changed. |
-| `a_page_of_large_rows_ends_early…` | It expected two pages of up to 128 MiB. | It follows every page, and holds each to three rows of 4 MB. |
+| The judges of `row_deleted`: `check_row_deleted` in the simulator, `row_deleted` in `promises` and in `torture` | They allowed it only after a strong pull. [A delayed write](delayed-writes.md) now gets it too. | They allow it for a dated key, if a delete that the session had not seen came 2 s after `BORN` (in `torture`, 1 s after the sending). The simulator no longer demands a pull for that receipt. The forgery `a_write_that_is_not_strong…` takes a write without a dated key. Second reading: looser only by what rule W10 allows, and right. The first two take `BORN` as given, so they miss a key that is dated early. |
+| `ages` in `promises`, and `highest_age` in `quorum_ages.rs` | They took an `age_ms` of over a second for `stale`. [The age now counts from the last tide](bugs/one_lost_tide_lowers_age.md#a-tide-that-is-lost-with-its-copy). | The judge allows 2 s, and `staleness` still holds `stale` to 1 s. The scenarios demand that no answer is `stale`, which is the same condition as before. Second reading: the scenarios are as strict. The judge is looser by the second that the promise now allows, and no more: the highest age without `stale` was 1,984 ms on real processes. |
+| The three scripts about the turn for huge answers, and the test in `api/memory.rs` | Their scans of 30 MB now end at 8 MiB, and would test nothing. | They read the same rows as a batch. The scan is a fourth script. Second reading: as strict. The sizes, timeouts and statuses are the same. |
+| Three tests of `tide_reader` that make up tides | All their tides had one date, and [send times now count only as far as the dates advance](bugs/returning_replica_takes_old_tides_for_new.md). | The dates follow the send times. No assertion has changed. Second reading: as strict. No real gatherer's date stands still while its timer runs. |
+| `a_page_of_large_rows_ends_early…` | It expected two pages of up to 128 MiB. | It follows every page, and holds each to three rows of 4 MB. Second reading: stricter. It still demands every key, once and in order. |
+| `write_waits_through_a_suspend_of_both_clocks.py`, `…a_delete_that_comes_just_after_it` and `delayed_write_revives_a_row.py` | These expected failures showed cases that [have no fix](delayed-writes.md#what-no-rule-fixes), and are limits now. | The first two are gone. The third shows the case that has a fix. No second reader yet. |
 
 ## Silent mirrors, and one check for rollbacks
 

@@ -33,6 +33,7 @@ Rule W9 now holds only for such writes, and no longer gives a write a new past. 
 ## What is left
 
 A write with `if_exists` at another replica can be saved and then overruled (`losses/checked_delete_overrules_a_write_with_if_exists.py`). The fourth option would end that, since such a write reads its row anyway. It was not built.
+That write also erases what it has seen of a plain one, so half of the plain write is lost (`losses/overruled_write_erases_half_of_a_plain_one.py`).
 
 ## Tests
 

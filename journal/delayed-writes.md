@@ -15,7 +15,7 @@ One second is for the rounding of `BORN`, and one for the store's time, from whi
 
 **Cost.** No request and no wait. A write that arrives within 2 s of `BORN` compares two numbers. Each tide in memory takes 8 bytes more for each row that it deletes, which the budget does not count.
 A program can now get `RowDeleted` from an ordinary write of a library. Before, that write would have started a new row.
-A client whose idea of the store's time is over a second behind can be refused for a delete that another session made just before.
+A client whose idea of the store's time is over a second behind can be refused for a delete that another session made just before. [That happened with right clocks](bugs/late_answer_dates_a_key_early.md).
 
 **Tests.** `a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed` and `a_delayed_write_starts_a_new_row_if_the_delete_is_older_or_its_token_covers_it`.
 
@@ -31,3 +31,6 @@ A strong write must see such a delete. To refuse all of them would fail every cl
 **A suspend that stops both clocks.** Until the store answers, the machine is in the same state as if no time had passed. Only a round trip before every write could show it.
 
 **A delete that has left the memory.** To find every one, the database would have to keep each tombstone for `remember`, and a late write would read its rows. That is possible, and was not built.
+
+**Second reading.** The first three arguments hold, and those cases are now limits in [the promises](../docs/promises.md#a-write-that-was-delayed). A finer time in the key would narrow the 2 s, but clocks always leave a window.
+Two cases have a fix, and stay known issues. One is the delete that has left the memory. The other is a delete that a mirror brings just after a suspend: the replica could ask the home first, as it does after one such `Date`.

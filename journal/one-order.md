@@ -68,6 +68,8 @@ A replica with a wrong clock knows the store's time only to within a second and 
 The replica sees the same in both, and the true time differs by 3 s. So of two writes that have not seen each other, and are [1.5 s apart](bugs/s3_rounds_date_up.md#clocks-2060000567), the earlier can win.
 No order helps, since nothing else connects the two. Only a write that first waits for all earlier ones avoids it, and that is a strong write. [The promise](../docs/promises.md#clocks) has always allowed for the round trip.
 
+Second reading: the argument holds, and the case is inside that promise. It is no longer among the known issues.
+
 ## A register with a rank
 
 A `set` with a user's `rank` is planned, and not built. The highest rank is to win, whatever each write had seen. This is what it will store, so that the present format need not change again.

@@ -200,6 +200,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [large_own_writes_stop_queries](large_own_writes_stop_queries.md) | Queries failed after a write that changed much of an index |
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
+| [late_answer_dates_a_key_early](late_answer_dates_a_key_early.md) | A late answer made a library date its next key early |
 | [late_claim_releases_the_winners_load](late_claim_releases_the_winners_load.md) | A late Claim on the board cancelled the winner's claim |
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |

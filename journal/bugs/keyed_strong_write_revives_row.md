@@ -58,5 +58,5 @@ A delete now counts as earlier only if nothing contradicts its timestamp:
 
 The tests are the scenario `no_clock_lets_a_strong_write_undo_a_delete_that_has_seen_a_later_tide`, and the script `wrong_clock_lets_a_strong_write_revive_a_row`. A wrong clock now causes more needless refusals.
 
-**Open.** A delete can still be undone if it has seen no later tide, and the clock's error is too small for the tides' dates to show. These are the two runs above, with the same timestamps too.
-To refuse both would refuse every strong write that follows a delete at another replica, which is what strong writes are for. `no_clock_lets_a_strong_write_undo_a_delete_that_comes_just_after_it` is expected to fail.
+**Left.** A delete can still be undone if it has seen no later tide, and the clock's error is too small for the tides' dates to show. These are the two runs above, with the same timestamps too.
+To refuse both would refuse every strong write that follows a delete at another replica, which is what strong writes are for. So this is [a limit](../../docs/promises.md#a-write-that-waits).

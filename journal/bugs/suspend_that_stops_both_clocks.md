@@ -11,7 +11,7 @@ And after any suspend, it would answer "saved" without looking whether `repair` 
 
 **Cost.** A store whose clock is set forward has writes refused for 0.75 s.
 
-**Left.** For one round trip after such a suspend nothing can show it, unless every read waited for the store. A write that is taken then has the past from before the suspend, so later deletes overrule it. `engine/write_waits_through_a_suspend_of_both_clocks.py` shows that such a write is saved.
+**Left.** For one round trip after such a suspend nothing can show it, unless every read waited for the store. A write that is taken then has the past from before the suspend, so later deletes overrule it. That such a write is saved is [a limit](../../docs/promises.md#a-write-that-was-delayed).
 Nor does an answer show it that the store gave in the suspend's first 2 s.
 
 **Found by** a review of the project's own records.

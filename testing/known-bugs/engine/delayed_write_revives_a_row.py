@@ -1,38 +1,25 @@
-"""A write that the network delays brings back a row that was deleted after it was sent (B8).
+"""A delayed write with a dated key brings back a row, at a replica that started after the delete.
 
-A proxy holds the request until the delete is saved, and a write is new when it arrives. CONTROL=1
-holds the answer instead."""
+Only tides in memory are searched for the delete (rule W10). CONTROL=1 starts the replica before."""
 
-import json
-import threading
+import time
 
-from _faults import CONTROL, settle, start_gatherer, strong_rows
-from losing import in_background, send
-from proxy import Proxy
-from rig import Rig, call, op, premise, verdict
+from _faults import CONTROL, start_gatherer, strong_rows
+from rig import Rig, op, premise, until, verdict
 
 rig = Rig("none", limit=240)
-rig.init()
+rig.init("--snapshot-every=1s")
 start_gatherer(rig)
 a = rig.replica("a").ready(60)
-settle(a)
-is_held, is_deleted = threading.Event(), threading.Event()
-
-
-def hold(_, forward):
-    answer = forward() if CONTROL else None
-    is_held.set()
-    is_deleted.wait(40)
-    return answer or forward()
-
-
-link = Proxy(rig, hold)
-link.store_port = a.port
-body = json.dumps({"ops": [op("incr", "before", "n", by=1)]})
-writing = in_background(lambda: call(link.server_port, "POST", "/v1/write", body, timeout=50))
-premise(is_held.wait(30), "the write is on its way")
-premise(send(a, op("delete", "before"), seconds=20) == "saved", "the row is deleted")
-is_deleted.set()
-status, shown = writing()[0], strong_rows(a)
+early = CONTROL and rig.replica("b").ready(60)
+key = {"Idempotency-Key": f"tidemark:{int(time.time())}.delayed"}
+time.sleep(4)
+premise(a.write(op("delete", "k"))[0] == 200, "the row is deleted")
+tide = a.get("k", "pull=strong")[1]["version"]["tide"]
+premise(until(lambda: rig.status()["snapshot"]["tide"] >= tide, 60), "a snapshot has the delete")
+b = early or rig.replica("b").ready(60)
+status, _ = b.api("POST", "/v1/write", {"ops": [op("incr", "k", "n", by=1)]}, headers=key)
+premise(status in (200, 409), "the write has an answer")
+shown = strong_rows(b)
 premise(shown is not None, "a strong read")
 verdict(shown, f"the write got {status}; the deleted row is back: {bool(shown)}")

@@ -190,12 +190,6 @@ fn no_clock_lets_a_strong_write_undo_a_delete_that_has_seen_a_later_tide() {
 }
 
 #[test]
-#[should_panic(expected = "the row is back")]
-fn no_clock_lets_a_strong_write_undo_a_delete_that_comes_just_after_it() {
-    assert_strong_write_is_refused_after_set_back(400, 50);
-}
-
-#[test]
 fn a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed() {
     // The delete is in the own log, in a tide, and in a snapshot that has dropped its tombstone.
     for (deleted_at, wait_s) in [(0, 0), (2, 2), (2, 40)] {
