@@ -375,6 +375,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resumed_watch_leaves_session_behind](resumed_watch_leaves_session_behind.md) | A read after a resumed watch could be older than the bookmark |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
 | [resumed_watch_on_long_keys_passes_memory](resumed_watch_on_long_keys_passes_memory.md) | Resumed watches of long keys took a replica far past its memory |
+| [resync_raises_a_waiting_write](resync_raises_a_waiting_write.md) | A write that waited through a resync beat later writes |
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
@@ -458,6 +459,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [snapshot_is_taken_for_a_tide_number](snapshot_is_taken_for_a_tide_number.md) | A named snapshot was taken for its tide's number |
 | [snapshot_of_lost_files_succeeds](snapshot_of_lost_files_succeeds.md) | `snapshot create` succeeded although its files were lost |
 | [stale_answer_despite_healthy_replica](stale_answer_despite_healthy_replica.md) | A client gave a stale answer although another of its replicas was healthy |
+| [stale_answer_sends_a_tide_to_a_removed_mirror](stale_answer_sends_a_tide_to_a_removed_mirror.md) | A gatherer that resumed sent a tide to a removed mirror |
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
 | [stand_in_keeps_a_far_compactor_out](stand_in_keeps_a_far_compactor_out.md) | A replica that stood in kept a far compactor out, so nothing was swept |
 | [stand_in_starves_the_claim](stand_in_starves_the_claim.md) | A compactor never got its epoch back from a busy replica |

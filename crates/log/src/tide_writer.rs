@@ -48,6 +48,8 @@ struct Shared {
     spare_puts: Mutex<VecDeque<(usize, Task<()>)>>,
     /// When the last tide was sent, and when the tides began to come without a pause.
     sent: Mutex<Option<(Instant, Instant)>>,
+    /// When this writer asked for the newest list of mirrors that it has been given.
+    listed_at: Arc<Mutex<Option<Instant>>>,
     /// The last tide that was sent to a quorum, and when.
     sent_to_quorum: Mutex<Option<(TideId, Instant)>>,
     /// By the name of each mirror.
@@ -114,11 +116,10 @@ impl TideWriter {
             (mirror.clone(), backlogs.entry(mirror.name().into()).or_default().missed.sending(slot))
         };
         let mut puts = Vec::from_iter(places.mirrors().iter().map(begin));
-        let shared = Arc::downgrade(&self.shared);
+        let (shared, listed_at) = (Arc::downgrade(&self.shared), self.shared.listed_at.clone());
         self.keep_sending(bytes.len(), async move {
             // A mirror may have been removed while this process was paused.
-            let is_known = places.home().known_manifest().is_some_and(|it| it.1 >= resumed_at);
-            if is_known || places.home().manifest().await.is_ok() {
+            if read_mirrors_since(&places, &listed_at, resumed_at).await.is_ok() {
                 puts.retain(|(mirror, _)| {
                     places.mirrors().iter().any(|it| Arc::ptr_eq(it, mirror))
                 });
@@ -162,6 +163,22 @@ impl TideWriter {
         };
         spare.push_back((size, self.places.env().spawn(limited)));
     }
+}
+
+/// Makes sure that the list of mirrors was asked for at `since` or later. The time of an answer would
+/// not do, because that may have waited through a pause.
+async fn read_mirrors_since(
+    places: &Places,
+    listed_at: &Mutex<Option<Instant>>,
+    since: Instant,
+) -> Result<()> {
+    if *listed_at.lock() < Some(since) {
+        let asked_at = Instant::now();
+        places.home().manifest().await?;
+        let mut listed_at = listed_at.lock();
+        *listed_at = listed_at.max(Some(asked_at));
+    }
+    Ok(())
 }
 
 async fn put_early(mirror: Arc<Mirror>, slot: TideId, bytes: Bytes) -> Result<()> {

@@ -31,7 +31,7 @@ pub struct Session {
     tide: TideId,
     /// The tag shows that the owner of the segment's log gave it out together with the tide.
     segment: Option<(Position, Tag)>,
-    /// The latest logical time in that segment's log, up to the segment. It is stored only after a
+    /// The latest logical time of all that the token covers. It is stored only after a
     /// segment, where the clients ignore it, and is missing in a token of format 4.
     own_latest: Option<LogicalTime>,
 }
@@ -39,7 +39,7 @@ pub struct Session {
 type Tag = [u8; 4];
 
 impl Session {
-    /// `own_segment` comes with the nonce of its log, and the latest logical time up to it.
+    /// `own_segment` comes with the nonce of its log, and the latest logical time up to it and `tide`.
     pub(crate) fn new(
         database: Nonce,
         tide: TideId,
@@ -60,7 +60,7 @@ impl Session {
         self.segment.map(|(at, _)| at)
     }
 
-    /// The latest logical time of the writes up to that segment. The tag does not cover it.
+    /// The latest logical time of the writes up to that segment and the tide. The tag does not cover it.
     pub(crate) fn own_latest(&self) -> Option<LogicalTime> {
         self.own_latest
     }

@@ -36,7 +36,7 @@ impl Oracle {
         rows
     }
 
-    pub fn range_page(&self, range: &RangeScan, writes: &WriteSet) -> Page {
+    pub fn range_page(&self, range: &RangeScan, writes: &WriteSet, max_size: usize) -> Page {
         let RangeScan { scan, before, reverse } = range;
         let is_wanted = |key: &&RowKey| {
             key.as_bytes().starts_with(scan.prefix.as_bytes())
@@ -48,7 +48,7 @@ impl Oracle {
         if *reverse {
             found.reverse();
         }
-        let (rows, has_more) = first_page(found, scan.limit);
+        let (rows, has_more) = first_page(found, scan.limit, max_size);
         let next = rows.last().filter(|_| has_more).map(|last| last.key.clone());
         Page { rows, too_large: Vec::new(), next }
     }
@@ -61,11 +61,22 @@ impl Oracle {
     }
 }
 
-/// The first `limit` of `rows`, and whether there are more.
-pub(crate) fn first_page(mut rows: Vec<RowValue>, limit: usize) -> (Vec<RowValue>, bool) {
-    let has_more = rows.len() > limit;
-    rows.truncate(limit);
-    (rows, has_more)
+/// The first `limit` of `rows`, or those up to the one that passes `max_size`, and whether there are
+/// more.
+pub(crate) fn first_page(
+    rows: impl IntoIterator<Item = RowValue>,
+    limit: usize,
+    max_size: usize,
+) -> (Vec<RowValue>, bool) {
+    let (mut page, mut size) = (Vec::new(), 0);
+    for row in rows {
+        if page.len() == limit || size > max_size {
+            return (page, true);
+        }
+        size += row.size() + row.escapes_size();
+        page.push(row);
+    }
+    (page, false)
 }
 
 /// A JSON value whose derived order is the documented one.

@@ -9,7 +9,7 @@ use tidemark_replica::{Digest, Error, Page, Pull, ReadResult, RequestOptions, Sc
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Oracle, Violation, WriteSet, bail, ensure};
+use super::{Oracle, Violation, WriteSet, bail, ensure, first_page};
 
 /// How much staler a read may be than it says. A tide's send time is that of its tick.
 const MAX_AGE_ERROR: Duration = Duration::from_millis(100);
@@ -132,13 +132,13 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn page(&self, scan: &Scan, writes: &WriteSet) -> Page {
+    pub fn page(&self, scan: &Scan, writes: &WriteSet, max_size: usize) -> Page {
         let wanted = |key: &&RowKey| {
             key.as_bytes().starts_with(scan.prefix.as_bytes()) && Some(*key) > scan.after.as_ref()
         };
-        let mut found = self.row_keys().filter(wanted).filter_map(|key| self.row(key, writes));
-        let rows: Vec<_> = found.by_ref().take(scan.limit).collect();
-        let next = found.next().and(rows.last()).map(|last| last.key.clone());
+        let found = self.row_keys().filter(wanted).filter_map(|key| self.row(key, writes));
+        let (rows, has_more) = first_page(found, scan.limit, max_size);
+        let next = rows.last().filter(|_| has_more).map(|last| last.key.clone());
         Page { rows, too_large: Vec::new(), next }
     }
 }

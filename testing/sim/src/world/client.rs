@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_bucket::Task;
-use tidemark_crdt::{Batch, Op, RowKey, RowValue};
+use tidemark_crdt::{Batch, Op, RowKey, RowValue, limits};
 use tidemark_replica::{
     Digest, Error, Outcome, Page, Pull, ReadResult, Replica, RequestOptions, Saved, Scan,
     WriteError,
@@ -35,6 +35,8 @@ pub struct Client {
     pub disconnects: bool,
     /// What the client's writes ask to have seen.
     pub write_pull: Pull,
+    /// A page ends with the row that passes this size.
+    pub(super) max_page_size: usize,
     abandoned: Vec<BoxFuture<'static, ()>>,
 }
 
@@ -48,6 +50,7 @@ impl World {
             timeout: RequestOptions::default().timeout,
             disconnects: true,
             write_pull: Pull::Recent,
+            max_page_size: (self.plan().answer_memory as usize / 8).clamp(1 << 20, limits::ANSWER),
             abandoned: Vec::new(),
         }
     }
@@ -105,8 +108,9 @@ impl Client {
         scan: Scan,
         pull: Pull,
     ) -> Result<ReadResult<Page>, Error> {
-        let wanted = scan.clone();
-        let expect = move |oracle: &Oracle, writes: &WriteSet| oracle.page(&wanted, writes);
+        let (wanted, max_size) = (scan.clone(), self.max_page_size);
+        let expect =
+            move |oracle: &Oracle, writes: &WriteSet| oracle.page(&wanted, writes, max_size);
         let read = move |replica: Replica, call| async move {
             let answer = replica.scan(&scan, &call).await;
             tracing::debug!("a {pull:?} {scan:?} {}", outcome(&answer));

@@ -111,7 +111,10 @@ impl World {
     where
         F: Future<Output = tidemark_admin::Result<T>> + Send + 'static,
     {
-        if self.is_quorum() {
+        // Before `repair` puts a manifest back, it asks whether a mirror has been promoted.
+        let needs_mirrors =
+            self.plan().mirrors && self.needed_losses().contains(&ObjectKey::Manifest);
+        if self.is_quorum() || needs_mirrors {
             return self.run_on_places(command).await;
         }
         let (process, _, bucket) = self.start_operator();

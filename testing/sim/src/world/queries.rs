@@ -38,9 +38,10 @@ impl Client {
         query.after = previous.and_then(|page| page.next.clone());
         let after = previous.and_then(|page| page.rows.last().cloned());
         let (wanted, fields) = (query.clone(), index.fields().to_vec());
+        let max_size = self.max_page_size;
         let expect = move |oracle: &Oracle, writes: &WriteSet| {
             let all = oracle.matches((&wanted, &fields), after.as_ref(), writes);
-            let (rows, has_more) = first_page(all, wanted.page_size());
+            let (rows, has_more) = first_page(all, wanted.page_size(), max_size);
             QueryPage { rows, next: has_more.then(Text::default) }
         };
         let read = move |replica: Replica, call| async move {
@@ -79,7 +80,9 @@ impl Client {
         pull: Pull,
     ) -> Result<ReadResult<Page>, Error> {
         let wanted = range.clone();
-        let expect = move |oracle: &Oracle, writes: &WriteSet| oracle.range_page(&wanted, writes);
+        let max_size = self.max_page_size;
+        let expect =
+            move |oracle: &Oracle, writes: &WriteSet| oracle.range_page(&wanted, writes, max_size);
         let read = move |replica: Replica, call| async move {
             tracing::debug!("a {pull:?} {range:?}");
             replica.scan_range(&range, &call).await

@@ -267,6 +267,8 @@ fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
             assert_times_are_right(world).await;
             let [us_east, london, sydney] = regions(world);
             for (earlier, later) in [(us_east, london), (london, sydney), (sydney, us_east)] {
+                // The last round has kept the tides from `earlier` for about as long as rule W7 allows.
+                all_ready(world).await?;
                 assert_in_order(world, earlier, later).await;
             }
             Ok(())

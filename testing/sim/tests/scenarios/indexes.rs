@@ -159,7 +159,8 @@ fn an_index_survives_a_kill_at_any_moment_without_a_build() {
 #[test]
 fn changes_that_are_spilled_to_the_disk_count_once_across_kills() {
     let indexes = vec!["shipments.by_depot=depot,status,notes".parse().unwrap()];
-    let mut plan = Plan { indexes, ..Plan::default() };
+    // A page ends at an eighth of the memory for answers, and this one must have all rows.
+    let mut plan = Plan { indexes, answer_memory: 16 << 20, ..Plan::default() };
     plan.replicas[2].memory = 32 << 20;
     plan.settings.snapshot_every = secs(1);
     run_scenario(plan, async |world| {

@@ -90,7 +90,11 @@ fn a_write_whose_home_fails_is_saved_once_within_seconds_in_an_idle_fleet_and_a_
                 sleep(secs(9) + world.rng().millis(0..=1_000)).await;
                 let mut replicas = world.replicas.clone();
                 replicas.rotate_left(world.rng().below(3));
-                let (write, began) = (write_with_home(world, Some(&replicas[0])), Instant::now());
+                // No other client deletes this row, which would have a later attempt refused (rule W10).
+                let ops = vec![Op { row: key("T1"), ..incr(500).remove(0) }];
+                let dated = world.new_key(0, replicas[0].home());
+                let write = world.keyed_write(&world.client(), dated, ops, false);
+                let began = Instant::now();
                 let fail = async {
                     sleep(world.rng().millis(0..=100)).await;
                     harm(&replicas[0]);
@@ -102,10 +106,8 @@ fn a_write_whose_home_fails_is_saved_once_within_seconds_in_an_idle_fleet_and_a_
                     let mut client = world.client();
                     client.timeout = secs(1);
                     for node in replicas[..1].iter().chain(replicas[1..].iter().cycle()) {
-                        if client.send(node, &write).await.result.is_ok() {
-                            break;
-                        }
-                        assert!(began.elapsed() < limit, "it is still not saved");
+                        let Err(failed) = client.send(node, &write).await.result else { break };
+                        assert!(began.elapsed() < limit, "it is still not saved: {failed:?}");
                         sleep(millis(50)).await;
                     }
                 };

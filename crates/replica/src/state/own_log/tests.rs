@@ -13,7 +13,8 @@ fn row() -> RowKey {
 }
 
 fn floors(tide: TideNo) -> Floors {
-    Floors { applied: TideId { term: Nonce(1), tide }, oldest_seen: tide, open_from: 100 + tide }
+    let applied = TideId { term: Nonce(1), tide };
+    Floors { applied, latest_write: Default::default(), oldest_seen: tide, open_from: 100 + tide }
 }
 
 /// Adds an ordinary write that has not waited, at the tide `applied`.
