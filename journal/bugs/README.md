@@ -217,6 +217,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [long_list_in_a_body_takes_many_times_its_size](long_list_in_a_body_takes_many_times_its_size.md) | A long list in a request took many times its size |
 | [long_scans_starve_short_ones](long_scans_starve_short_ones.md) | With no compactor, long scans got short ones refused |
 | [long_tide_gap_ends_gathering](long_tide_gap_ends_gathering.md) | After a gatherer with a long `--tide-gap` stopped, nobody took over |
+| [lost_answers_to_swaps_stop_snapshots](lost_answers_to_swaps_stop_snapshots.md) | No snapshot was published while the answers to swaps of the manifest were lost |
 | [lost_backlog_is_silent_despite_mark](lost_backlog_is_silent_despite_mark.md) | A log that had lost all its last segments ended with no alarm, although its mark showed them |
 | [lost_backlog_without_a_mark_is_silent](lost_backlog_without_a_mark_is_silent.md) | A lost backlog without a mark raises no alarm (open) |
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Error, FileName, Nonce, Result, Versioned};
+use tidemark_bucket::{Bucket, Error, FileName, Nonce, ObjectKey, Result, Versioned};
 use tidemark_log::check_reachable;
 use tokio::time::timeout;
 
@@ -30,8 +30,7 @@ pub(super) async fn check_before_swap(
     let names = |it: &Manifest| BTreeSet::from_iter(it.all_files().map(|file| file.name));
     let (bucket, added) = (&process.bucket, &names(new) - &names(&old.value));
     if !added.is_empty() {
-        let marked = bucket.mark(old, Nonce(bucket.env().random())).await?;
-        *old = marked.ok_or_else(|| Error::Unreachable("the manifest has changed".into()))?;
+        *old = mark(bucket, old).await?;
     }
     // The next manifest must not be late.
     let limit = FILES_TIMEOUT.min(new.settings.snapshot_every / 4);
@@ -44,6 +43,20 @@ pub(super) async fn check_before_swap(
         // A compactor that cannot read files must go on folding.
         _ => tides,
     }
+}
+
+/// Gives `old` a new revision. If the store's answer is lost, the manifest's bytes show whether it has.
+async fn mark(bucket: &Bucket, old: &Versioned<Arc<Manifest>>) -> Result<Versioned<Arc<Manifest>>> {
+    let nonce = Nonce(bucket.env().random());
+    match bucket.mark(old, nonce).await {
+        Ok(Some(marked)) => return Ok(marked),
+        Ok(None) | Err(Error::Unreachable(_)) => {}
+        Err(error) => return Err(error),
+    }
+    let held = bucket.get_versioned(ObjectKey::Manifest).await?;
+    held.filter(|it| it.value == old.value.encode_marked(nonce))
+        .map(|it| Versioned { revision: it.revision, value: old.value.clone() })
+        .ok_or_else(|| Error::Unreachable("the manifest has changed".into()))
 }
 
 /// Fails with [`Error::Diverged`] if one of the `added` files is gone with its twin, unless another
