@@ -23,6 +23,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
+| [checks-of-format-5-store](checks-of-format-5-store.md) | An independent test of last copies, cuts, rollbacks, mirrors and the upgrade, and which cases have no fix. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
 | [one-detector](one-detector.md) | A failure detector without I/O, and one count of false takeovers. |
 | [strong-reads](strong-reads.md) | The drain, a read barrier over all logs. **Partly superseded** by [positive-facts](positive-facts.md). |

@@ -1467,7 +1467,10 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 
 ## Lost tides are made again from their cuts
 
-[`repair` no longer merges or deduces tides](cuts.md), so the tests of that had to change. None has had a second reader yet.
+[`repair` no longer merges or deduces tides](cuts.md), so the tests of that had to change.
+
+Second reading, of the first six rows: as strict or stricter, with two remarks. The tests that now need `--end-history` accept less than before for tides without cuts, which is the change itself. No test has tides that format 4 has merged, although code for them remains.
+Of `lost.rs` and `repair.rs`, only the assertions were compared. The rows on `row_deleted`, ages and pages were not read.
 
 | Test | Change | Strictness |
 |---|---|---|
@@ -1485,7 +1488,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 
 ## Silent mirrors, and one check for rollbacks
 
-None of these has had a second reader yet.
+Second reading: the three scripts and the scenario are as strict or stricter, and right. The changes to the simulator's promotions and oracle were not read.
 
 | Test | Change |
 |---|---|
@@ -1499,6 +1502,6 @@ None of these has had a second reader yet.
 
 | Test | Why | State |
 |---|---|---|
-| The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
-| The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
-| `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |
+| The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. Second reading: weaker, as the rule demands, and somewhat more. It allows any segment whose end slot is filled, so it passes [one that a late PUT leaves](checks-of-format-5-store.md#finds). Once a place is destroyed, it allows every segment behind an end. |
+| The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. Second reading: right, since only equal bytes pass. |
+| `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. Second reading: stricter. |

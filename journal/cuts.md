@@ -54,6 +54,7 @@ The log also waits for the term's first drain. Otherwise a proposal could be acc
 
 **A dead gatherer's last tides are lost with their copies, and their cuts are lost or were not stored yet.** If two proposals competed in them, or a proposal and a plain write, the bucket is the same for either verdict.
 Only a further object that is stored before the answer could tell, and that is a wait on every healthy keyed write. The same holds if the cuts are there and LIST fails, because the choice is then between this and no takeover.
+[Second reading](checks-of-format-5-store.md#the-arguments-that-a-case-has-no-fix): right if the cuts are gone. If they are there, a fix exists, so that stays a known issue.
 
 **`repair` ends the history if a cut is gone.** It used to keep the later tides by guessing. That now takes the loss of a tide, its copy, a batch and its twin. If intact tides would be given up, it wants `--end-history`.
 

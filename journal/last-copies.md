@@ -32,6 +32,7 @@ The fourth row is the test's case. It cannot have an alarm: a region that fails 
 with no operator. The price is that such an outage leaves a few segments for each of the region's replicas, until someone runs `repair`.
 
 The last row is wrong if *e* and its second object are lost for good, and all later segments were sent before either was acknowledged. That bucket equals the one that a kill leaves.
+[Second reading](checks-of-format-5-store.md#the-arguments-that-a-case-has-no-fix): both arguments are right. But a late PUT reaches the fourth row too, with no outage.
 
 ## Restoring
 

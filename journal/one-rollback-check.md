@@ -52,8 +52,10 @@ That replaces the check after the swap and its undo. It costs one more PUT for e
 
 **Writes that are reported as saved just after a rollback.** A PUT succeeds in a bucket that was rolled back, so only a read can tell. To be sure, each write would have to wait for a read that began after it, however slow.
 In a large fleet that doubles the requests for each segment, and in any fleet it stops writes whenever reads fail. So it is a limit: the replica stops and names the rows, `verify` complains, and `repair` restores them (`fixed/repair_restores_writes_saved_after_a_rollback.py`).
+[Second reading](checks-of-format-5-store.md#the-arguments-that-a-case-has-no-fix): right, except that `repair` only names the writes that a tide had saved.
 
 **An old manifest that is put back with all that would show it, while LIST fails.** The argument was that every GET then finds what it would in an older, healthy database.
 That is too strong. The newer manifest's copy and the newer tides are still there, but at numbers that nothing names, and a log's mark can show a later write too.
 A search by GET has no bound, since any number of generations may have passed, and the mark can be put back like the rest. So for any finite set of probes there is such a fault that answers them as a healthy database does.
 The only remedy is to start nothing while LIST fails, which [the database must survive](outage-of-list.md). The process stops once LIST works, and `repair` returns to the first history.
+Second reading: right.

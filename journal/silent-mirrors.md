@@ -42,7 +42,7 @@ The cost is one GET at the start of a compactor whose home has moved, and one ev
 - An old process that reaches the old home but not the promoted mirror saves writes there until it reads the frozen manifest, which it does every 6 s. To it, that looks like the failure of a mirror, which must delay no write.
 - A quorum must start while one place is silent. So if its last place was promoted by force, and the other two return while that one is silent, a server starts on them. It exits when the third answers, now also after a 403.
 
-Both follow an operator's `--accept-loss`, and the writes stay in the old buckets.
+Both follow an operator's `--accept-loss`, and the writes stay in the old buckets. Second reading: both are described rightly, and stay a known issue.
 
 ## A home that went back under an earlier release
 
