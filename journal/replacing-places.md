@@ -49,3 +49,9 @@ The move needs no new rule in any reader, writer or sealer: to them an unsound p
 A mark that recorded each segment would be a third object, which could be lost in the same way, and each save would wait for it. Only a fourth region helps.
 
 **Every early PUT of a mark lands again after its place is emptied,** in order, and before the counters have moved on. That replays the place's history, and is a rollback that nothing shows. It takes three late PUTs.
+
+## Random runs
+
+Before the leases and fences, `--kind quorum-losses` missed a deadline in 6 of 260 runs, against 1 of 200 for format 4. None lost anything.
+In five, takeovers collided after the faults. The four that were traced did so before any replacement began. That issue is older, but may be more likely now that an unsound place gives no promise.
+In the sixth, a strong read timed out during the takeover of a replacement.

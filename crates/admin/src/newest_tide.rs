@@ -30,6 +30,15 @@ enum Source {
     Reader(Arc<Manifest>, Box<TideReader>),
 }
 
+/// The manifest. If no two places of a quorum can vouch for it, this is the newest that any has shown.
+pub(crate) async fn recent_manifest(places: &Places) -> Result<Arc<Manifest>> {
+    let bucket = places.home();
+    match (bucket.manifest().await, places.quorum().and(bucket.known_manifest())) {
+        (Err(BucketError::Unreachable(_)), Some((known, _))) => Ok(known),
+        (read, _) => Ok(read?.value),
+    }
+}
+
 impl<'a> NewestTide<'a> {
     pub async fn find(places: &'a Places) -> Result<Self> {
         let mut newest = Self::begin(places).await?;
@@ -42,7 +51,7 @@ impl<'a> NewestTide<'a> {
             let walk = Walk::to_end(&places.into(), &mut ()).await?;
             return Ok(Self { places, source: Source::Walk(walk) });
         }
-        let manifest = places.home().manifest().await?.value;
+        let manifest = recent_manifest(places).await?;
         let reader = TideReader::new(places.clone(), manifest.header.clone()).keeping_fresh();
         Ok(Self { places, source: Source::Reader(manifest, reader.into()) })
     }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{Manifest, TideHeader, may_be_seal};
-use tidemark_bucket::{Listed, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_places::Places;
 
 use super::{
     CompactorStatus, GathererStatus, LogStatus, SettingsStatus, Size, Sizes, SnapshotStatus, Status,
 };
 use crate::history::HistoryStatus;
-use crate::newest_tide::NewestTide;
+use crate::newest_tide::{NewestTide, recent_manifest};
 use crate::walk::Walk;
 use crate::{Result, Store};
 
@@ -22,10 +22,11 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     let places = &places.into();
     let bucket = places.home();
     // Where there is no database, say so before listing anything.
-    bucket.manifest().await?;
+    recent_manifest(places).await?;
     // Listed before the tides are read, or segments that came meanwhile would count as lag.
     let list = async |folder| match places.quorum() {
-        Some(quorum) => quorum.list(folder, usize::MAX).await,
+        // These give only sizes, so an unsound place may stand in for one that is down.
+        Some(quorum) => quorum.map_clients(Bucket::unchecked).list(folder, usize::MAX).await,
         None => bucket.list(folder, usize::MAX).await,
     };
     let (snapshots, tides, logs, joins, copies) = futures::try_join!(

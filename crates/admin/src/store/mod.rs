@@ -98,9 +98,14 @@ impl Store {
         self.unreached.lock().clone()
     }
 
-    /// Finds out which places of a quorum are unsound, so that every step does without them.
+    /// Finds out which places of a quorum are unsound or silent, so that every step does without them.
     pub(crate) async fn check_places(&self) -> Result<()> {
-        OptionFuture::from(self.quorum().map(Quorum::unfit_places)).await.transpose()?;
+        let Some(quorum) = self.quorum() else { return Ok(()) };
+        quorum.unfit_places().await?;
+        let silent = quorum.places().iter().filter(|it| it.is_silent(Kind::Read));
+        if let [silent] = Vec::from_iter(silent)[..] {
+            self.leave_out(silent);
+        }
         Ok(())
     }
 
