@@ -63,9 +63,13 @@ def set_back(h, reads):
 
 
 def during_cut(h, calls):
-    cut = fault(h, "cut")
+    """A replica that can still read is not stale, so only cuts of everything count."""
+    cuts = [f for f in h.all["fault"] if f.kind == "cut" and not f.only]
     return [
-        c for c in calls if c.node == cut.target and cut.since + 7.2 < c.t0 and c.t1 < cut.until
+        c
+        for cut in cuts
+        for c in calls
+        if c.node == cut.target and cut.since + 7.2 < c.t0 and c.t1 < cut.until
     ]
 
 
