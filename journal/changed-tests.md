@@ -1502,3 +1502,12 @@ None of these has had a second reader yet.
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |
+
+## The suites on real processes, after format 5
+
+None of these has had a second reader yet.
+
+| Test | Why | State |
+|---|---|---|
+| `large_own_writes_starve_queries.py` | It asked for 500 rows of 60 kB in one page, and pages now end at 8 MiB. | It follows `next`, under the same cut. It compares the keys, where it only counted them. |
+| `during_cut` in `promises/doctor.py` | It took a record's first cut. If that was of writes only, the replica was rightly not stale, and the forgery of L1 was none. | It takes cuts of everything. The record of `sampler` has only such a cut, so nothing changes there. |

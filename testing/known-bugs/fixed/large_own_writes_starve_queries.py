@@ -40,6 +40,15 @@ def two_pages(**query):
     return first.get("code") or [row["key"] for row in first["rows"] + second.get("rows", [])]
 
 
+def all_pages(**query):
+    page = ask(limit=1000, **query)
+    rows = page.get("rows", [])
+    while page.get("next"):
+        page = ask(limit=1000, after=page["next"], **query)
+        rows += page.get("rows", [])
+    return [row["key"] for row in rows]
+
+
 def keep_moving():
     status = 0
     while not stop.is_set():
@@ -67,6 +76,6 @@ save(move(KEYS[::2], "done"))
 rig.fault("a", cut="drop")
 answers += [count(equals=["open"]), count(equals=["done"], prefix="1")]
 answers += [two_pages(equals=["open"]), two_pages(), two_pages(prefix="99")]
-answers.append(len(ask(equals=["done"], limit=1000).get("rows", [])))
-expected = [1000, KEYS[:3], 500, 50, KEYS[1:12:2], KEYS[:12:2], [*KEYS[990::2], "991"], 500]
+answers.append(all_pages(equals=["done"]) == KEYS[::2])
+expected = [1000, KEYS[:3], 500, 50, KEYS[1:12:2], KEYS[:12:2], [*KEYS[990::2], "991"], True]
 verdict(answers != expected, f"the answers are {answers}")
