@@ -1,4 +1,4 @@
-"""Snapshots go on while the store takes each swap of the manifest, but answers it with an error (P6).
+"""Snapshots go on while each swap of the manifest lands, but is answered with an error (P6).
 
 The compactor never learnt that its mark had landed, and so marked again, without a pause.
 CONTROL=1 lets the answers through."""
