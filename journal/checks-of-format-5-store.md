@@ -4,7 +4,7 @@ A tester who had not written them tried to break [last copies](last-copies.md), 
 
 ## What was tried
 
-Every run had real processes of `30ea0101` on an overloaded machine. Except in the restores, clients sent plain, keyed and conditional increments throughout.
+Every run had real processes of `30ea0101` on an overloaded machine. Except in the restores and the runs of the two flags, clients sent plain, keyed and conditional increments throughout.
 A strong scan then had to show each saved one once, and no refused one. No write counted twice, and no refused one appeared.
 
 | Fault | Runs | Result |
@@ -15,13 +15,15 @@ A strong scan then had to show each saved one once, and no refused one. No write
 | 5 to 291 tides are lost with their copies, also across a takeover, and `repair` runs | 3 | No loss. All but the last two tides had their old bytes. |
 | 97 tides are lost with every cut | 1 | `repair` refused. With `--end-history` it gave up 195 of 401 saved writes, and listed rows. |
 | The last 60 or 292 tides are lost, and the fleet starts without `repair` | 2 | The first lost nothing. The second spanned a takeover, and waited with an alarm. |
+| A stopped quorum loses 90 tides, or its last 101, in every place, and `repair` runs | 2 | The first lost nothing. In the second, `repair` ended the history after the last stored cut. Nine keyed writes were gone until they were sent again. |
 | A rollback under 4 or 10 replicas, and `repair` | 5 | All processes stopped within 1 to 9.2 s. |
 | The compactor is killed five times just after a PUT of the manifest; one write a second to a key; lost answers | 3 | The last stopped all snapshots. |
 | A silent mirror, `places set`, a forced promotion, the old home's return, and its reopening | 1 | No start on the old database, and its five processes saved nothing more. |
+| `--began-empty`, with and without an import that the mirror has missed, and `--allow-silent-mirror` | 2 | Both promotions were refused without the flag. The server exited 1.6 s after the promoted mirror had answered. |
 | `upgrade` of a live and of a paused fleet, killed four times each | 2 | No loss, and every old process stopped. |
 | Just after `upgrade`, the loss of the manifest, of seals and tides, of a tide with its copy, or of the home | 4 | Only the promotion lost writes: the last two. The lost tide needed `--end-history`. |
 
-Not tried: `--began-empty`, `--allow-silent-mirror`, limited tokens, a restore or lost tides in a quorum, and the loss of a snapshot file.
+Not tried: limited tokens, a restore or an upgrade in a quorum, and the loss of a snapshot file.
 
 ## Finds
 
