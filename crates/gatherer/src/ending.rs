@@ -50,6 +50,7 @@ impl LogEnding {
 
     /// Begins to examine `slot`, which has no segment for this `reason`, and to seal the log there.
     pub fn start(&mut self, slot: Position, reason: NoSegment) {
+        self.log.prepare_seal(slot.log);
         let (log, permits) = (self.log.clone(), self.permits.clone());
         let gathering = OptionFuture::from(self.gathering.clone());
         let step = async move {

@@ -4,7 +4,7 @@
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::{Error, Result};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Kind, Place, Quorum};
+use tidemark_places::{Kind, Place, Purpose, Quorum};
 
 use crate::holes::later_slots;
 use crate::tide_source::download_anywhere;
@@ -17,7 +17,7 @@ pub async fn last_acknowledged_after(quorum: &Quorum, slot: TideId) -> Result<Ti
         place.note_progress();
         later.last_acknowledged().await
     };
-    let found = quorum.ask_all(Kind::TideRead, search).await?;
+    let found = quorum.ask_for_absence(Kind::TideRead, Purpose::Observe, search, |_| false).await?;
     Ok(found.into_pairs().map(|(_, tide)| tide).fold(0, TideNo::max))
 }
 

@@ -12,10 +12,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Seal, Segment, Slot, may_be_seal};
+use tidemark_bucket::format::{Seal, Segment, Slot, Writer, may_be_seal};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
-use tidemark_crdt::{Position, Seq};
-use tidemark_places::{Answers, Kind, Place, Quorum, Subset, Verdict};
+use tidemark_crdt::{LogId, Position, Seq};
+use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Subset, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::log_end::MAX_LISTED;
@@ -52,7 +52,7 @@ struct Known {
     ask_all_until: Option<Instant>,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
     late: [Option<(u32, Instant)>; 3],
-    /// Whether this reader has put a seal beside a segment.
+    /// Whether this reader may have put a seal beside a segment, or has fenced the owner.
     has_begun_to_seal: bool,
 }
 
@@ -148,7 +148,10 @@ impl QuorumSegments {
     pub async fn first_absent_after(&self, head: Position) -> Option<Seq> {
         let probe = |seq| async move {
             let head = |place: Place| place.slot_size(ObjectKey::Segment(Position { seq, ..head }));
-            let sizes = self.quorum.ask_to_decide(Kind::SegmentRead, head, has_size).await;
+            let sizes = self
+                .quorum
+                .ask_for_absence(Kind::SegmentRead, Purpose::Decide, head, has_size)
+                .await;
             sizes.is_ok_and(|it| !has_size(&it)).then_some(seq)
         };
         let slots = head.seq + 1..=head.seq + SLOTS_AHEAD;
@@ -218,9 +221,10 @@ impl QuorumSegments {
     /// Whether `repair` has sealed the slot `key`. It has then reported all that lies behind as lost.
     async fn is_ended_by_repair(&self, key: ObjectKey) -> Result<bool> {
         let get = |place: Place| async move { place.bucket().get_if(key, may_be_seal).await };
-        let (held, seal) =
-            (self.quorum.ask_all(Kind::SegmentRead, get).await?, Seal::BY_REPAIR.encode(key));
-        Ok(held.count(|it| it.as_ref() == Some(&seal)) > 0)
+        let seal = Seal::BY_REPAIR.encode(key);
+        let has_seal = |held: &Answers<_>| held.count(|it| *it == Some(seal.clone())) > 0;
+        let held = self.quorum.ask_for_absence(Kind::SegmentRead, Purpose::Observe, get, has_seal);
+        Ok(has_seal(&held.await?))
     }
 
     /// Whether a later segment shows that `slot` was stored (rule X2). A seal shows nothing, since
@@ -230,7 +234,8 @@ impl QuorumSegments {
             let (log, key) = (Prefix::Log(slot.log), ObjectKey::Segment(slot));
             place.bucket().list_after(log, key, MAX_LISTED).await
         };
-        let listed = self.quorum.ask_all(Kind::List, list).await?;
+        let listed =
+            self.quorum.ask_for_absence(Kind::List, Purpose::Observe, list, |_| false).await?;
         let later = listed.into_pairs().flat_map(|(_, objects)| objects);
         let last = later.filter(|it| !may_be_seal(it.size)).map(|it| it.key).max();
         let Some(last) = last else { return Ok(false) };
@@ -238,14 +243,25 @@ impl QuorumSegments {
         Ok(matches!(verdict, Verdict::Entry(_, last, _) if last.acknowledged >= slot.seq))
     }
 
+    /// Lets the wait for the owner's leases begin before the log's turn to be sealed.
+    pub fn prepare_seal(&self, log: LogId) {
+        self.known.lock().has_begun_to_seal |= self.quorum.begin_fence(Writer::Log(log));
+    }
+
     /// Seals the log at `slot` if it may end there. After [`LogEnd::Filled`], it must be sealed later.
     pub async fn seal(&self, slot: Position) -> Result<LogEnd> {
         let found = self.examine(slot, Search::Listing).await?;
-        if !matches!(found, LogEnd::Open) {
+        if !matches!(found, LogEnd::Open | LogEnd::Closed) {
             return Ok(found);
         }
         self.known.lock().has_begun_to_seal = true;
-        match self.quorum.seal_slot::<Segment>(ObjectKey::Segment(slot), Seal::FINAL).await? {
+        let key = ObjectKey::Segment(slot);
+        let verdict = match found {
+            // Whoever has stored these seals may have died before it fenced the owner.
+            LogEnd::Closed => self.quorum.read_end::<Segment>(key).await?,
+            _ => self.quorum.seal_slot(key, Seal::FINAL).await?,
+        };
+        match verdict {
             Verdict::Entry(index, ..) => Ok(self.note_found_in(index)),
             Verdict::Sealed => Ok(LogEnd::Closed),
             Verdict::Free | Verdict::PartlySealed => Ok(LogEnd::Open),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_bucket::format::Segment;
 use tidemark_bucket::{Bucket, Nonce, Result};
-use tidemark_crdt::{Position, Seq};
+use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_places::Places;
 
 use super::quorum_segments::QuorumSegments;
@@ -104,6 +104,11 @@ impl SegmentReader {
             Some(quorum) => quorum.seal(slot).await,
             None => seal_log_at(&self.bucket, slot, self.owner, reason).await,
         }
+    }
+
+    /// Begins whatever [`Self::seal`] would wait for. This may already stop the owner of `log`.
+    pub fn prepare_seal(&self, log: LogId) {
+        self.quorum.iter().for_each(|quorum| quorum.prepare_seal(log));
     }
 
     /// Whether [`Self::seal`] may have stopped the owner at a slot that the tail has read on from.

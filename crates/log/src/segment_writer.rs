@@ -116,7 +116,11 @@ impl SegmentWriter {
             join_all([end, end.next()].map(ObjectKey::Segment).map(put)).await;
             return;
         };
-        while quorum.seal_slot::<Segment>(ObjectKey::Segment(end), Seal::BY_OWNER).await.is_err() {
+        while quorum
+            .seal_own_slot::<Segment>(ObjectKey::Segment(end), Seal::BY_OWNER)
+            .await
+            .is_err()
+        {
             DELETE_BACKOFF.wait(quorum.env()).await;
         }
     }

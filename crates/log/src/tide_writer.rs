@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_bucket::{Result, Task};
-use tidemark_places::{Filled, Mirror, Places, Quorum, Subset};
+use tidemark_places::{Filled, Mirror, Places, Subset};
 use tokio::time::{Instant, sleep};
 
 use self::missed::Missed;
@@ -38,7 +38,6 @@ const SPARE_PUT_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct TideWriter {
     places: Places,
-    began: Instant,
     shared: Arc<Shared>,
 }
 
@@ -48,8 +47,6 @@ struct Shared {
     spare_puts: Mutex<VecDeque<(usize, Task<()>)>>,
     /// When the last tide was sent, and when the tides began to come without a pause.
     sent: Mutex<Option<(Instant, Instant)>>,
-    /// The last tide that was sent to a quorum, and when.
-    sent_to_quorum: Mutex<Option<(TideId, Instant)>>,
     /// By the name of each mirror.
     backlogs: Mutex<BTreeMap<String, Backlog>>,
 }
@@ -75,33 +72,20 @@ impl Shared {
 }
 
 impl TideWriter {
-    /// A writer that has sent nothing yet, for a term whose takeover `began` at that time.
-    pub fn new(places: Places, began: Instant) -> Self {
-        Self { places, began, shared: Arc::default() }
+    /// A writer that has sent nothing yet.
+    pub fn new(places: Places) -> Self {
+        Self { places, shared: Arc::default() }
     }
 
     /// Stores the tide `bytes` in `slot`, and retries until that is decided. Returns `false` if the
     /// term has been sealed. Calls `on_failure` when a failed request has delayed the tide.
     pub async fn store(&self, slot: TideId, bytes: Bytes, on_failure: impl Fn()) -> bool {
         if let Some(quorum) = self.places.quorum() {
-            let free_at = self.note_sent_to_quorum(slot);
-            let filled = quorum.fill_slot(slot.key(), bytes, Subset::ALL, &on_failure).await;
-            // There has been time for a place to take a seal, and to lose it with all else.
-            let has_stalled = free_at.is_none_or(|at| at.elapsed() > Quorum::TRUSTED_FOR);
-            return filled == Filled::Stored
-                && !(has_stalled && Box::pin(quorum.has_seal(slot.key(), on_failure)).await);
+            let filled = quorum.fill_slot(slot.key(), bytes, Subset::ALL, on_failure).await;
+            return filled == Filled::Stored;
         }
         self.send_to_mirrors(slot, &bytes);
         claim_slot(self.places.home(), slot, bytes, on_failure).await
-    }
-
-    /// Notes that `slot` is sent now. Returns a time before which no takeover can have ended the term
-    /// there, if one is known.
-    fn note_sent_to_quorum(&self, slot: TideId) -> Option<Instant> {
-        match self.shared.sent_to_quorum.lock().replace((slot, Instant::now())) {
-            Some((last, sent)) => (last.tide < slot.tide).then_some(sent),
-            None => Some(self.began),
-        }
     }
 
     fn send_to_mirrors(&self, slot: TideId, bytes: &Bytes) {

@@ -46,7 +46,8 @@ pub use self::heal::{Epoch, Healer};
 pub use self::mirror::Mirror;
 pub use self::places::Places;
 pub use self::quorum::{
-    Answers, Filled, Kind, Place, Promise, Quorum, Rest, Subset, Unfit, Verdict, Votes, majority,
+    Answers, Filled, Kind, Moment, Place, Promise, Purpose, Quorum, Rest, Subset, Unfit, Verdict,
+    Votes, majority,
 };
 pub use self::read::{ReadLimits, patience_for, until_late};
 pub use self::root::Root;

@@ -6,13 +6,15 @@ from functools import partial
 from multiprocessing import Pool
 from typing import NamedTuple
 
-from . import register, segments, tides, twins
+from . import ballots, leases, register, segments, tides, twins
 from .faults import Faults
 from .search import Outcome
 from .whole import schedule
 
 SMALL_MODELS = {"segments": segments.check, "tides": tides.check, "register": register.check}
 TWIN_MODELS = {"twin slot": twins.check_slot, "twin votes": twins.check_votes}
+LEASE_MODELS = {"lease": leases.check_seal, "drain": leases.check_drain}
+EXHAUSTIVE_MODELS = SMALL_MODELS | TWIN_MODELS | LEASE_MODELS | {"ballots": ballots.check}
 SURVIVED = ("silent", "forgets 0", "two 0")
 QUICK_SEEDS, ALL_SEEDS, MAX_FAILING_SEEDS = 60, 5_000, 20_000
 
@@ -31,10 +33,17 @@ TABLE = [
         ]
     ),
     *((it, "loses", "design", "saved_without_twin sealed_without_twin") for it in TWIN_MODELS),
-    ("twin slot", "emptied", "design", "no_marks no_copying seal_keeps_twin owner_outlives_loss"),
-    ("twin slot", "emptied", "", "check_outlives_loss"),
     ("twin slot", "loses", "", "three_objects_prove"),
-    ("twin votes", "emptied", "design", "no_marks accept_unpromised"),
+    *((it, faults, "design", "") for it in LEASE_MODELS for faults in ("emptied", "emptied loses")),
+    ("lease", "emptied", "", "no_check refill timed_from_answer no_fence unconfirmed"),
+    ("lease", "emptied", "", "wait_one_lease timer_only no_dates"),
+    ("lease", "later", "design", "fence_only_ends_leases"),
+    ("drain", "emptied", "", "unconfirmed lease_confirms refill"),
+    # The limits, and that each needs a place to be left out.
+    *(("lease", faults, "all_heard", "design") for faults in ("many", "rollback")),
+    ("lease", "emptied", "short_freeze,all_heard", "short_freeze"),
+    ("lease", "emptied emptied", "", "design"),
+    ("ballots", "emptied", "design", "proposes_early promise_unchecked acceptance_unchecked"),
     ("segments", "silent", "drain_by_two", "stored_in_one drain_by_one"),
     ("segments", "forgets 0", "", "drain_by_two"),
     ("tides", "silent", "", "unconfirmed head_takes_seal no_fence no_snapshot_check"),
@@ -87,7 +96,7 @@ def judge(seeds: int, case: Case) -> tuple[Outcome, float]:
         tried = range(first, first + (MAX_FAILING_SEEDS if case.must_fail else seeds))
         outcome = schedule.check(case.switch, faults, tried)
     else:
-        outcome = (SMALL_MODELS | TWIN_MODELS)[case.model](case.switch, faults)
+        outcome = EXHAUSTIVE_MODELS[case.model](case.switch, faults)
     return outcome, time.process_time() - began
 
 

@@ -8,8 +8,9 @@ outage P     Place 2 is down for everyone all the time, and P forgets.
 scattered    Each key may be lost in one place, and other keys in others. None is silent.
 healed P     `silent` until the log has ended and is healed, and then `forgets P`.
 pair P       `silent` and `forgets P` at once, and nothing shows the loss. This is NOT survived.
-loses        `silent`, and any one object or twin is lost. Only `twins` has this fault and the next.
-emptied      `silent`, and place 0 is emptied, which the marks show.
+loses        `silent`, and any one object or twin is lost. Only `twins` has this fault.
+
+`leases` and `ballots` have faults of their own.
 """
 
 from collections.abc import Collection
@@ -17,8 +18,9 @@ from collections.abc import Collection
 
 class Faults:
     def __init__(self, name: str) -> None:
+        self.name = name
         self.kind, _, bad = name.partition(" ")
-        self.bad = int(bad) if bad else None
+        self.bad = int(bad) if bad.isdigit() else None
         self.places = range(2 if self.kind == "two" else 3)
 
     def may_be_silent(self, place: int, is_healed: bool = False) -> bool:

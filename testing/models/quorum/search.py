@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
 from .faults import Faults
@@ -11,6 +12,7 @@ State = TypeVar("State", bound=Hashable)
 Item = TypeVar("Item")
 # What happens, and the state that follows.
 Steps = Iterator[tuple[str, State]]
+Trace = Callable[[], str]
 
 FREE, ENTRY, SEAL, DAMAGED = "", "entry", "seal", "damaged"
 NOBODY: frozenset[int] = frozenset()
@@ -25,24 +27,38 @@ class Outcome:
     trace: str = ""
 
 
-def search(
-    start: State, steps: Callable[[State], Steps[State]], broken: Callable[[State], str | None]
-) -> Outcome:
+def reachable(
+    start: State, steps: Callable[[State], Steps[State]]
+) -> Iterator[tuple[State, Trace]]:
+    """Every state, nearest first, with a function that tells the way to it."""
     came_from: dict[State, tuple[State, str] | None] = {start: None}
+
+    def trace(state: State) -> str:
+        labels: list[str] = []
+        while step := came_from[state]:
+            state, label = step
+            labels.insert(0, label)
+        return "; ".join(labels)
+
     queue = deque([start])
     while queue:
         state = queue.popleft()
-        if why := broken(state):
-            labels: list[str] = []
-            while step := came_from[state]:
-                state, label = step
-                labels.insert(0, label)
-            return Outcome(True, why, "; ".join(labels))
+        yield state, partial(trace, state)
         for label, following in steps(state):
             if following not in came_from:
                 came_from[following] = state, label
                 queue.append(following)
-    return Outcome(False, f"{len(came_from)} states")
+
+
+def search(
+    start: State, steps: Callable[[State], Steps[State]], broken: Callable[[State], str | None]
+) -> Outcome:
+    count = 0
+    for state, trace in reachable(start, steps):
+        if why := broken(state):
+            return Outcome(True, why, trace())
+        count += 1
+    return Outcome(False, f"{count} states")
 
 
 def replaced(items: tuple[Item, ...], index: int, item: Item) -> tuple[Item, ...]:

@@ -1,7 +1,7 @@
-"""Every state of one slot, and of two swaps, with two objects in each place (Q6, Q26 to Q30).
+"""Every state of one slot, and of two swaps, with two objects in each place (Q6 and Q26).
 
-Any place may go unheard at any step, while another loses an object or is emptied. The other models
-take a place's two objects for one, which so never forgets.
+Any place may go unheard at any step, while another loses an object. `leases` and `ballots` have
+places that are emptied. The other models take a place's two objects for one.
 """
 
 from typing import NamedTuple
@@ -11,7 +11,6 @@ from .search import ENTRY, FREE, NOBODY, SEAL, Cells, Outcome, Steps, replaced, 
 
 # Object `n` is in place `n // 2`, and is the twin if `n` is odd.
 OBJECTS = range(6)
-WHOLE, GONE_BACK, CAUGHT_UP = range(3)
 
 
 def name(index: int) -> str:
@@ -34,9 +33,7 @@ class Slot(NamedTuple):
     stored: frozenset[int] = NOBODY
     sealed: frozenset[int] = NOBODY
     has_ended: bool = False
-    fault: int = WHOLE
-    # Whether a check of A's marks is in force (Q30).
-    trusts_a: bool = False
+    has_lost: bool = False
 
 
 def check_slot(switch: str, faults: Faults) -> Outcome:
@@ -48,46 +45,24 @@ def check_slot(switch: str, faults: Faults) -> Outcome:
         return is_proof(slot.stored)
 
     def steps(slot: Slot) -> Steps[Slot]:
-        yield "A is checked", slot._replace(trusts_a=slot.fault != GONE_BACK)
         for n, cell in enumerate(slot.cells):
             at = name(n)
             for new in (ENTRY, SEAL) if not cell else ():
                 yield f"{new} lands in {at}", slot._replace(cells=replaced(slot.cells, n, new))
-            if cell == ENTRY and (n >= 2 or slot.trusts_a or switch == "owner_outlives_loss"):
+            if cell == ENTRY:
                 yield f"the owner hears {at}", slot._replace(stored=slot.stored | {n})
             if cell == SEAL:
                 yield f"the sealer hears {at}", slot._replace(sealed=slot.sealed | {n})
-            if cell and slot.fault == WHOLE and faults.kind == "loses":
+            if cell and not slot.has_lost and faults.kind == "loses":
                 cells = replaced(slot.cells, n, FREE)
-                yield f"{at} is LOST", slot._replace(cells=cells, fault=CAUGHT_UP)
-        heard = places_of(slot.sealed, switch != "sealed_without_twin")
-        is_trusted = slot.fault != GONE_BACK or 0 not in heard or switch == "no_marks"
-        if len(heard) == 3 or (len(heard) == 2 and is_trusted):
+                yield f"{at} is LOST", slot._replace(cells=cells, has_lost=True)
+        if len(places_of(slot.sealed, switch != "sealed_without_twin")) >= 2:
             yield "the log ends", slot._replace(has_ended=True)
-        if faults.kind == "emptied":
-            yield from emptying_steps(slot, is_saved(slot), switch)
 
     def broken(slot: Slot) -> str | None:
         return "a saved entry is cut off" if slot.has_ended and is_saved(slot) else None
 
     return search(Slot(), steps, broken)
-
-
-def emptying_steps(slot: Slot, is_saved: bool, switch: str) -> Steps[Slot]:
-    """No request that is under way outlives the catching up, and no check the emptying."""
-    if slot.fault == WHOLE:
-        cells = (FREE, FREE, *slot.cells[2:])
-        trusts_a = slot.trusts_a and switch == "check_outlives_loss"
-        yield "A is EMPTIED", slot._replace(cells=cells, fault=GONE_BACK, trusts_a=trusts_a)
-    elif slot.fault == GONE_BACK:
-        others = () if switch == "no_copying" else slot.cells[2:]
-        first = slot.cells[0] or (SEAL if SEAL in (slot.cells[1], *others) else FREE)
-        keeps_twin = slot.cells[1] and (first == ENTRY or switch == "seal_keeps_twin")
-        twin = ENTRY if ENTRY in others and not keeps_twin else slot.cells[1]
-        twin = SEAL if first == ENTRY and SEAL in others else twin
-        stored = slot.stored if is_saved else NOBODY
-        cells = (first, twin, *slot.cells[2:])
-        yield "A catches up", Slot(cells, stored, NOBODY, slot.has_ended, CAUGHT_UP)
 
 
 class Swaps(NamedTuple):
@@ -98,35 +73,27 @@ class Swaps(NamedTuple):
     # The objects that have accepted ballot 1, and that have promised ballot 2 with no value.
     accepts: frozenset[int] = NOBODY
     empty_promises: frozenset[int] = NOBODY
-    fault: int = WHOLE
+    has_lost: bool = False
 
 
 def check_votes(switch: str, faults: Faults) -> Outcome:
-    def forget(swaps: Swaps, objects: range, fault: int) -> Swaps:
-        promised = tuple(0 if n in objects else it for n, it in enumerate(swaps.promised))
-        accepted = tuple(it and n not in objects for n, it in enumerate(swaps.has_accepted))
-        return swaps._replace(promised=promised, has_accepted=accepted, fault=fault)
+    def forget(swaps: Swaps, n: int) -> Swaps:
+        promised, accepted = replaced(swaps.promised, n, 0), replaced(swaps.has_accepted, n, False)
+        return swaps._replace(promised=promised, has_accepted=accepted, has_lost=True)
 
     def steps(swaps: Swaps) -> Steps[Swaps]:
         for n in OBJECTS:
-            may_accept = swaps.promised[n] == 1 or (
-                switch == "accept_unpromised" and not swaps.promised[n]
-            )
-            if may_accept:
+            if swaps.promised[n] == 1:
                 accepted = replaced(swaps.has_accepted, n, True)
                 yield (
                     f"{name(n)} accepts 1",
                     swaps._replace(has_accepted=accepted, accepts=swaps.accepts | {n}),
                 )
-            is_old = swaps.fault == GONE_BACK and n < 2 and switch != "no_marks"
-            heard = swaps.empty_promises | (NOBODY if swaps.has_accepted[n] or is_old else {n})
+            heard = swaps.empty_promises | (NOBODY if swaps.has_accepted[n] else {n})
             promised = replaced(swaps.promised, n, 2)
             yield f"{name(n)} promises 2", swaps._replace(promised=promised, empty_promises=heard)
-        if swaps.fault == WHOLE and faults.kind == "loses":
-            for n in OBJECTS:
-                yield f"{name(n)} is LOST", forget(swaps, range(n, n + 1), CAUGHT_UP)
-        if swaps.fault == WHOLE and faults.kind == "emptied":
-            yield "A is EMPTIED", forget(swaps, range(2), GONE_BACK)
+            if not swaps.has_lost and faults.kind == "loses":
+                yield f"{name(n)} is LOST", forget(swaps, n)
 
     def broken(swaps: Swaps) -> str | None:
         is_chosen = len(places_of(swaps.accepts, switch != "saved_without_twin")) >= 2

@@ -149,14 +149,9 @@ impl Store {
             Vec::from_iter(places.iter().filter(|it| !self.is_left_out(it)).map(Place::index));
         let suffice = |answers: &Answers<T>| asked.iter().all(|&it| answers.get(it).is_some());
         let answers = quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice);
-        // This saves a round trip.
-        let left_out = *self.left_out.lock();
-        let early_check = OptionFuture::from(left_out.map(|index| quorum.check_without(index)));
-        let (answers, early_check) = futures::join!(answers, early_check);
-        let mut answers = answers?;
+        let mut answers = answers.await?;
         if let Some(index) = answers.unheard()
-            && !(left_out == Some(index) && matches!(early_check, Some(Ok(()))))
-            && let Err(why) = quorum.check_without(index).await
+            && let Err(why) = quorum.confirm_sound(answers.heard()).await
         {
             answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
         }

@@ -51,6 +51,11 @@ impl DownloadWatch {
         WATCHED.scope(self.clone(), downloads)
     }
 
+    /// Counts `bytes` for the watch that the caller runs under, if any.
+    pub(super) fn count(bytes: u64) {
+        WATCHED.try_with(|watch| watch.0.fetch_add(bytes, Relaxed)).ok();
+    }
+
     /// The bytes that have come since the last call.
     pub fn take_received(&self) -> u64 {
         self.0.swap(0, Relaxed)
@@ -78,6 +83,11 @@ enum LinkSpeed {
 }
 
 impl Downloads {
+    /// The bytes of all bodies so far.
+    pub fn received(&self) -> u64 {
+        self.received.load(Relaxed)
+    }
+
     pub fn is_link_slow(&self) -> bool {
         let LinkSpeed::Slow(at) = *self.speed.lock() else { return false };
         let others = self.others_speed.get().map(|it| *it.lock());
@@ -152,7 +162,7 @@ impl<'a> Progress<'a> {
     fn add(&self, bytes: usize) {
         self.received.fetch_add(bytes as u64, Relaxed);
         self.all.received.fetch_add(bytes as u64, Relaxed);
-        WATCHED.try_with(|watch| watch.0.fetch_add(bytes as u64, Relaxed)).ok();
+        DownloadWatch::count(bytes as u64);
     }
 
     fn received(&self) -> u64 {

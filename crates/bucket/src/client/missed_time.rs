@@ -45,6 +45,8 @@ pub(super) struct MissedTime {
     /// When the store's clock was found to be set back. Earlier requests may still get its old dates.
     set_back_at: Option<Instant>,
     confirmed: Duration,
+    /// How many answers have shown missed time, whether or not it was confirmed.
+    pub suspicions: u64,
 }
 
 impl MissedTime {
@@ -64,6 +66,7 @@ impl MissedTime {
         let before_ms = std::mem::replace(&mut self.suspected_ms, missed_ms).max(decided_ms);
         let by_both_ms = missed_ms.min(before_ms);
         if missed_ms > 0 {
+            self.suspicions += 1;
             self.open = (by_both_ms == 0).then_some(Suspicion { date_ms, missed_ms, came: now });
         }
         let answer = (date_ms, sent);

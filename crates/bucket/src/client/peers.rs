@@ -52,6 +52,11 @@ impl Bucket {
         self.shared.clock.as_ref().is_some_and(|it| it.missed_time().is_suspected())
     }
 
+    /// How many of this place's answers have shown such time.
+    pub fn suspected_suspends(&self) -> u64 {
+        self.shared.clock.as_ref().map_or(0, |it| it.missed_time().suspicions)
+    }
+
     /// Counts the time that is still suspected as missed.
     pub fn believe_suspected_time(&self) {
         self.shared.clock.iter().for_each(|it| it.missed_time().believe());

@@ -28,7 +28,7 @@ impl Bucket {
 
     /// A whole object and its revision.
     pub async fn get_versioned(&self, key: ObjectKey) -> Result<Option<Versioned<Bytes>>> {
-        let shared = self.shared.sender.downloads.shared.wait_for(&self.path(key).await?).await;
+        let shared = self.shared.sender.downloads.wait_for_shared(&self.path(key).await?).await;
         let if_none_match = shared.as_ref().and_then(|body| body.revision.0.e_tag.clone());
         Ok(match self.fetch(key, GetOptions { if_none_match, ..GetOptions::default() }).await? {
             Fetched::Unchanged => shared,
@@ -135,8 +135,9 @@ impl Bucket {
         let is_range = options.range.is_some();
         let class = if is_range { RequestClass::RangeRead } else { RequestClass::read_of(key) };
         let ask = || self.shared.sender.send_hedged(class, 0, attempt);
-        let bodies = &self.shared.sender.downloads.shared;
-        let is_entry = !is_range && matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
+        let bodies = &self.shared.sender.downloads;
+        let is_entry =
+            !is_range && matches!(key.original(), ObjectKey::Segment(_) | ObjectKey::Tide(..));
         let once = || async {
             let began = Instant::now();
             let answer = self.read_patiently(ask).await?;
@@ -149,7 +150,9 @@ impl Bucket {
                 Ok(answer) if !accepts(answer.meta.size) => Ok(Ok(Fetched::Rejected)),
                 Ok(answer) if is_entry => {
                     let object = answer.meta.clone();
-                    Ok(bodies.receive(object, Box::pin(self.download(class, answer, ask))).await)
+                    Ok(bodies
+                        .receive_shared(object, Box::pin(self.download(class, answer, ask)))
+                        .await)
                 }
                 Ok(answer) => Ok(self.download(class, answer, ask).await),
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::download::Fetched;
+use super::download::{DownloadWatch, Downloads, Fetched};
 use crate::timing::SLOW_READ;
 use crate::{Error, Result, Versioned};
 
@@ -31,15 +31,15 @@ type Outcome = watch::Sender<Option<Body>>;
 #[derive(Default)]
 pub(super) struct SharedBodies(Mutex<Vec<(ObjectMeta, Weak<Outcome>)>>);
 
-impl SharedBodies {
+impl Downloads {
     /// Waits for the body at `path`, if that is being downloaded. It may be out of date.
-    pub async fn wait_for(&self, path: &Path) -> Option<Body> {
-        wait(self.find(|it| it.location == *path)?).await
+    pub async fn wait_for_shared(&self, path: &Path) -> Option<Body> {
+        self.wait(self.find(|it| it.location == *path)?).await
     }
 
     /// Runs the `download` of a whole `object`. If an earlier one is running and this one is slow, it
     /// waits for the earlier instead, and fails if that fails or stops.
-    pub async fn receive(
+    pub async fn receive_shared(
         &self,
         object: ObjectMeta,
         mut download: impl Future<Output = Result<Fetched>> + Unpin,
@@ -52,10 +52,10 @@ impl SharedBodies {
                 return result;
             }
             let failure = || Error::Unreachable("a shared download has ended early".into());
-            return wait(earlier).await.map(Fetched::Found).ok_or_else(failure);
+            return self.wait(earlier).await.map(Fetched::Found).ok_or_else(failure);
         }
         let outcome = Arc::new(Outcome::new(None));
-        self.0.lock().push((object, Arc::downgrade(&outcome)));
+        self.shared.0.lock().push((object, Arc::downgrade(&outcome)));
         loop {
             let Ok(result) = timeout(SIGN_INTERVAL, &mut download).await else {
                 outcome.send_replace(None);
@@ -69,15 +69,18 @@ impl SharedBodies {
     }
 
     fn find(&self, matches: impl Fn(&ObjectMeta) -> bool) -> Option<watch::Receiver<Option<Body>>> {
-        let mut running = self.0.lock();
+        let mut running = self.shared.0.lock();
         running.retain(|(_, outcome)| outcome.strong_count() > 0);
         Some(running.iter().find(|(object, _)| matches(object))?.1.upgrade()?.subscribe())
     }
-}
 
-async fn wait(mut outcome: watch::Receiver<Option<Body>>) -> Option<Body> {
-    while outcome.borrow_and_update().is_none() {
-        timeout(3 * SIGN_INTERVAL, outcome.changed()).await.ok()?.ok()?;
+    /// Whoever watches the caller's downloads sees the link's progress meanwhile, and no stall.
+    async fn wait(&self, mut outcome: watch::Receiver<Option<Body>>) -> Option<Body> {
+        while outcome.borrow_and_update().is_none() {
+            let before = self.received();
+            timeout(3 * SIGN_INTERVAL, outcome.changed()).await.ok()?.ok()?;
+            DownloadWatch::count(self.received() - before);
+        }
+        outcome.borrow().clone()
     }
-    outcome.borrow().clone()
 }

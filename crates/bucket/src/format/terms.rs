@@ -50,6 +50,12 @@ impl Terms {
         self.list.last()
     }
 
+    /// How many takeovers there had been once the listed term `id` began.
+    pub fn number_of(&self, id: Nonce) -> Option<u64> {
+        let later = self.list.iter().rev().position(|term| term.id == id)?;
+        Some(self.takeovers.saturating_sub(later as u64))
+    }
+
     /// The term in whose log `tide` lies, as far as these terms show.
     pub fn holding(&self, tide: TideNo) -> Option<&Term> {
         self.list.iter().rfind(|term| term.first <= tide)

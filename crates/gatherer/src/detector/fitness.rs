@@ -112,13 +112,16 @@ pub(crate) struct Ending {
     pub has_given_up: bool,
     /// Whether it should begin the next term itself, at once.
     pub goes_on: bool,
+    /// Whether it has waited for every tide in flight.
+    pub is_idle: bool,
 }
 
 impl Ending {
-    /// The gatherer stops, and begins the next term itself.
+    /// The gatherer stops with no tide in flight, and begins the next term itself.
     pub fn going_on(why: &'static str) -> Verdict {
         let (is_false_takeover, has_failed, has_given_up) = Default::default();
-        Verdict::Stop(Self { why, is_false_takeover, has_failed, has_given_up, goes_on: true })
+        let (goes_on, is_idle) = (true, true);
+        Verdict::Stop(Self { why, is_false_takeover, has_failed, has_given_up, goes_on, is_idle })
     }
 
     /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
@@ -129,6 +132,7 @@ impl Ending {
             has_failed,
             has_given_up: false,
             goes_on: false,
+            is_idle: false,
         })
     }
 }
@@ -265,6 +269,7 @@ impl Fitness {
             has_failed,
             has_given_up: has_given_up && has_failed,
             goes_on: false,
+            is_idle: false,
         }
     }
 

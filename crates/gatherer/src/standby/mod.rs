@@ -150,7 +150,7 @@ impl Standby {
             let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
-                let prepared = quorum::Prepared::after_own_term(promise);
+                let prepared = quorum::Prepared::after_own_term(promise, ending.is_idle);
                 let end = End { after: Progress { term, verdicts, ..last }, prepared };
                 next = Some(Takeover::without_waiting(end));
             }

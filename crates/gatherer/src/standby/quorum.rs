@@ -58,12 +58,14 @@ pub(super) struct Prepared {
     pub heartbeats: Option<Task<()>>,
     has_found_end: bool,
     is_gatherer_alive: bool,
+    /// Whether this process was the gatherer, and has seen every tide stored that it has sent.
+    is_own_and_idle: bool,
 }
 
 impl Prepared {
-    /// For a term that this process has ended with no tide in flight.
-    pub fn after_own_term(promise: Option<Promise>) -> Self {
-        Self { promise, has_found_end: true, ..Self::default() }
+    /// For a term that this process has ended. It `was_idle` if no tide was in flight.
+    pub fn after_own_term(promise: Option<Promise>, was_idle: bool) -> Self {
+        Self { promise, has_found_end: true, is_own_and_idle: was_idle, ..Self::default() }
     }
 
     /// The bytes that each place must get.
@@ -223,7 +225,13 @@ async fn seal(quorum: &Quorum, End { after, prepared }: &mut End) -> Result<()> 
     let copy = |id, bytes| quorum.env().spawn(adopt(quorum.clone(), id, bytes));
     let mut copies = Vec::from_iter(prepared.unproven.drain(..).map(|(id, bytes)| copy(id, bytes)));
     let width = if prepared.has_found_end { 1 } else { MAX_SLOTS_AT_ONCE };
-    let seal = |key| quorum.seal_slot(key, Seal::FINAL);
+    let is_own_and_idle = prepared.is_own_and_idle;
+    let seal = |key| async move {
+        match is_own_and_idle {
+            true => quorum.seal_own_slot(key, Seal::FINAL).await,
+            false => quorum.seal_slot(key, Seal::FINAL).await,
+        }
+    };
     walk(after, width, seal, |id, bytes| copies.push(copy(id, bytes))).await?;
     try_join_all(copies).await.map(drop)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::{Manifest, Tide, TideId};
 use tidemark_bucket::{Error, Result};
-use tidemark_places::{Kind, Place, Quorum, Verdict};
+use tidemark_places::{Kind, Place, Purpose, Quorum, Verdict};
 use tokio::time::Instant;
 
 use super::checks::Finding;
@@ -59,7 +59,7 @@ async fn is_left(quorum: &Quorum, manifest: &Manifest, id: TideId) -> Result<boo
 
 async fn ask(quorum: &Quorum, slot: TideId) -> Result<Vec<Held>> {
     let head = |place: Place| place.slot_size(slot.key());
-    let sizes = quorum.ask_all(Kind::TideRead, head).await?;
+    let sizes = quorum.ask_for_absence(Kind::TideRead, Purpose::Observe, head, |_| false).await?;
     Ok(sizes.into_pairs().map(|(_, size)| Held::of_size(size)).collect())
 }
 

@@ -42,7 +42,7 @@ impl Absences {
     pub fn await_rest(&self, probed: Probed, answers: &Answers<Answer>, rest: Rest<Answer>) {
         let Probed { slot, sent, extent } = probed;
         let mut held = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.both()));
-        let (this, unheard) = (self.clone(), answers.unheard());
+        let (this, heard, unheard) = (self.clone(), answers.heard(), answers.unheard());
         rest.finish(move |further| {
             held.extend(further.iter().flat_map(Answer::both));
             let absence = Absence { slot, at: sent, is_extra: extent == Extent::Extra };
@@ -58,8 +58,8 @@ impl Absences {
             }
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(this.sender.try_send(absence)),
-                Some(index) if extent != Extent::Pair => env.spawn_detached(async move {
-                    if this.quorum.check_without(index).await.is_ok() {
+                Some(_) if extent != Extent::Pair => env.spawn_detached(async move {
+                    if this.quorum.confirm_sound(heard).await.is_ok() {
                         this.sender.try_send(absence).ok();
                     }
                 }),
@@ -71,7 +71,6 @@ impl Absences {
     /// Finds out whether every place lacks `slot`.
     async fn probe(self, slot: TideId) {
         let probed = Probed { slot, sent: Instant::now(), extent: Extent::Extra };
-        self.quorum.check_early(Kind::TideRead);
         let head = |place| Request::Head.send(place, slot);
         let asked =
             self.quorum.ask_with_rest(Kind::TideRead, Subset::ALL, head, Answers::are_majority);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{Entry, Slot, Tide, TideId};
 use tidemark_bucket::{DownloadWatch, Error, Result, twice_if_corrupt};
-use tidemark_places::{Answers, Kind, Place, Quorum, Verdict, until_late};
+use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Verdict, until_late};
 use tokio::time::sleep;
 
 use super::Held;
@@ -91,7 +91,7 @@ async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Tid
     };
     let has_one = |copies: &Answers<Result<_>>| copies.count(|it| matches!(it, Ok(Some(_)))) > 0;
     let copies = match decides {
-        true => quorum.ask_to_decide(Kind::TideRead, read, has_one).await,
+        true => quorum.ask_for_absence(Kind::TideRead, Purpose::Decide, read, has_one).await,
         false => quorum.ask_until(Kind::TideRead, read, has_one).await,
     };
     for (_, copy) in copies?.into_pairs() {

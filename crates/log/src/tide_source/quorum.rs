@@ -17,10 +17,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Slot, Tide, TideId, may_be_seal};
+use tidemark_bucket::format::{Slot, Tide, TideId, Writer, may_be_seal};
 use tidemark_bucket::timing::{SLOW_READ, VERIFY_404_AFTER};
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::TideNo;
@@ -31,8 +32,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
 use super::download::{download_settled, probe_beyond, unless_late};
-use super::requests::{Answer, Expected, Request};
-use super::sightings::{Held, Sightings, settled_term, successor_at};
+use super::requests::{Answer, Expected, Lease, Request};
+use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
 use crate::source::SlotSource;
 
@@ -75,7 +76,6 @@ impl QuorumTides {
         detours: Arc<[Detour]>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
-        quorum.renew_trust();
         // A term's first tide has all that was written since the last term stopped.
         let (sightings, expected) = (Mutex::default(), Expected::Large.into());
         let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
@@ -124,6 +124,7 @@ impl QuorumTides {
         tide: TideNo,
         first: Subset,
         request: impl Fn(usize) -> Request,
+        lease: impl Fn(usize) -> Lease,
         suffice: impl Fn(&Answers<Answer>) -> bool,
     ) -> Result<Answers<Answer>> {
         let (sent, slot) = (Instant::now(), self.id(tide));
@@ -132,28 +133,51 @@ impl QuorumTides {
             Expected::Rare => Extent::AllRarely,
             _ => Extent::All,
         };
-        if extent != Extent::Pair {
-            self.quorum.check_early(Kind::TideRead);
-        }
-        let request = |place: Place| request(place.index()).send(place, slot);
+        let request = |place: Place| {
+            let lease = lease(place.index());
+            lease.around(place.clone(), request(place.index()).send(place, slot))
+        };
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
         self.is_slow.store(sent.elapsed() > SLOW_READ, Relaxed);
         let held = Vec::from_iter(answers.iter().map(|(place, answer)| (place, answer.both())));
         self.record(tide, &held, sent);
-        // A reader that gets no answers may miss a seal, so its trust must end.
-        self.quorum.renew_trust();
         self.absences.await_rest(Probed { slot, sent, extent }, &answers, rest);
         Ok(answers)
     }
 
     fn record(&self, tide: TideNo, answers: &[(usize, [Held; 2])], sent: Instant) {
-        self.sightings.lock().record(tide, answers, self.trusted_since(sent), sent, Instant::now());
+        let mut sightings = self.sightings.lock();
+        sightings.record(tide, answers, sent, Instant::now());
+        sightings.date(tide, |index| self.quorum.places()[index].now());
     }
 
-    fn trusted_since(&self, sent: Instant) -> Subset {
-        let trusted = self.quorum.places().iter().filter(|it| it.is_trusted_since(sent));
-        trusted.map(Place::index).collect()
+    fn writer(&self) -> Writer {
+        self.quorum.writer_of(self.id(0).key())
+    }
+
+    /// The places whose objects in `sighting` can be part of a proof (rule Q30).
+    fn vouching(&self, sighting: Sighting) -> Subset {
+        let (places, writer) = (self.quorum.places(), self.writer());
+        let vouching =
+            sighting.holders().filter(|&(index, at)| places[index].vouches_for(writer, at));
+        vouching.map(|(index, _)| index).collect()
+    }
+
+    /// Whether `tide` is proven, after a short wait if only the checks of its holders are missing.
+    async fn is_proven_once_checked(&self, tide: TideNo) -> bool {
+        let sighting = self.sightings.lock().of(tide);
+        let holders = sighting.holders().filter(|_| sighting.is_proof(Subset::ALL));
+        let mut checks = FuturesUnordered::from_iter(holders.map(|(index, at)| {
+            let place = &self.quorum.places()[index];
+            timeout(MAX_LAG + place.distance(), place.until_covered(at))
+        }));
+        while !self.is_proven(tide) {
+            if checks.next().await.is_none() {
+                return false;
+            }
+        }
+        true
     }
 
     /// Reads the manifest of `witness` in the background, if that is due. A far place gets the next
@@ -213,7 +237,12 @@ impl QuorumTides {
                 || all >= answers.majority() && (tides > 0 || !counts && !is_overdue)
         };
         let first = if is_overdue || confirms { Subset::ALL } else { Subset::from_iter(indexes) };
-        let asked = self.ask(tide, first, request, suffice);
+        let lease = |index| match expected {
+            _ if counts || !indexes.contains(&index) => Lease::Unused,
+            Expected::Rare if index == near.index() && !near.bucket().is_far() => Lease::AfterHit,
+            _ => Lease::Kept,
+        };
+        let asked = self.ask(tide, first, request, lease, suffice);
         let (answers, ()) = futures::join!(asked, async {
             if before.first_sealed.is_some() {
                 // A place that is leaving gets no more manifests.
@@ -298,23 +327,28 @@ impl QuorumTides {
     }
 
     async fn search_for_proof(&self, tide: TideNo) {
-        let mut interval = PROOF_INTERVAL;
-        loop {
+        let (mut interval, writer) = (PROOF_INTERVAL, self.writer());
+        while !self.is_proven_once_checked(tide).await {
             // Often only the twin in the nearest place was too late for the probe.
             let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
             let is_stored = |answers: &Answers<Answer>| {
-                let (mut seen, trusted) = (before, self.trusted_since(sent));
-                answers.iter().for_each(|(place, it)| seen.add(place, it.both(), trusted, sent));
-                seen.is_proof()
+                let leased =
+                    self.quorum.places().iter().filter(|it| it.vouches_for(writer, it.now()));
+                let mut seen = before;
+                answers.iter().for_each(|(place, it)| seen.add(place, it.both(), sent));
+                seen.is_proof(leased.map(Place::index).collect())
             };
-            if let Ok(answers) = self.ask(tide, Subset::ALL, |_| Request::Head, is_stored).await {
+            let asked = self.ask(tide, Subset::ALL, |_| Request::Head, |_| Lease::Kept, is_stored);
+            if let Ok(answers) = asked.await {
                 let lacking = answers.iter().filter(|(_, it)| it.both() == Held::FREE);
                 lacking.for_each(|(place, _)| self.detours[place].record(false));
             }
-            if !self.is_proven(tide) && self.sightings.lock().of(tide).first_sealed.is_some() {
+            let is_ending = self.sightings.lock().of(tide).first_sealed.is_some()
+                || self.quorum.places().iter().any(|it| it.has_fenced(writer));
+            if is_ending && !self.is_proven(tide) {
                 self.quorum.nearby_manifest().await.ok();
             }
-            if self.is_proven(tide) || self.successor_at(tide).is_some() {
+            if self.successor_at(tide).is_some() || self.is_proven_once_checked(tide).await {
                 return;
             }
             sleep(interval).await;
@@ -373,8 +407,9 @@ impl SlotSource<Tide> for QuorumTides {
                 return Err(Error::Unreachable("the far places are slow".into()));
             }
             let id = self.id(number_of(key));
+            let (request, lease) = (|_| Request::Head, |_| Lease::Unused);
             let answers =
-                self.ask(id.tide, Subset::ALL, |_| Request::Head, Answers::are_majority).await?;
+                self.ask(id.tide, Subset::ALL, request, lease, Answers::are_majority).await?;
             let objects = answers.iter().flat_map(|(_, it)| it.both());
             let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
             let size = answers.iter().find_map(|(_, answer)| answer.size);
@@ -396,7 +431,8 @@ impl TermSource for QuorumTides {
     }
 
     fn is_proven(&self, tide: TideNo) -> bool {
-        self.sightings.lock().is_stored(tide) || self.is_settled(tide)
+        let sightings = self.sightings.lock();
+        sightings.is_stored(tide, self.vouching(sightings.of(tide))) || self.is_settled(tide)
     }
 
     fn find_proof(self: Arc<Self>, tide: TideNo) -> BoxFuture<'static, ()> {

@@ -72,6 +72,38 @@ pub(super) enum Request {
     GetTwice(Duration),
 }
 
+/// How a probe gets the check that makes its answer part of a proof.
+#[derive(Clone, Copy)]
+pub(super) enum Lease {
+    /// The answer is not expected to be needed for one.
+    Unused,
+    /// A check is sent only if the probe hits. This costs an idle reader less, and a near place answers
+    /// both before the witness has answered once.
+    AfterHit,
+    Kept,
+}
+
+impl Lease {
+    pub async fn around(
+        self,
+        place: Place,
+        probe: impl Future<Output = Result<Answer>>,
+    ) -> Result<Answer> {
+        let probe = Box::pin(probe);
+        match self {
+            Self::Unused => probe.await,
+            Self::AfterHit => {
+                let answer = probe.await?;
+                if answer.is_tide() {
+                    place.renew_lease();
+                }
+                Ok(answer)
+            }
+            Self::Kept => place.with_lease(probe).await,
+        }
+    }
+}
+
 /// A place's answer, with the tide or the size that it has given.
 #[derive(Clone)]
 pub(super) struct Answer {

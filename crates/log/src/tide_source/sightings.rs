@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Manifest, TideId};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Subset, majority};
+use tidemark_places::{Moment, Subset, majority};
 use tokio::time::Instant;
 
 /// The times at which a probe is planned and sent may differ by this much through rounding.
@@ -59,8 +59,10 @@ pub(super) struct Sightings {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sighting {
-    /// The last object that each trusted place has shown in the slot, and in its twin. A seal stays.
+    /// The last object that each place has shown in the slot, and in its twin. A seal stays.
     objects: [[Option<Held>; 2]; 3],
+    /// When each place last showed a new one. A check of the place must cover that (rule Q30).
+    shown_at: [Option<Moment>; 3],
     /// When a place first seemed to have the tide.
     pub first_held: Option<Instant>,
     /// When a place first showed a seal.
@@ -70,8 +72,8 @@ pub(super) struct Sighting {
 }
 
 impl Sighting {
-    /// Adds what `place` holds in the slot and its twin. A tide counts only in a `trusted` place.
-    pub fn add(&mut self, place: usize, both: [Held; 2], trusted: Subset, now: Instant) {
+    /// Adds what `place` holds in the slot and its twin.
+    pub fn add(&mut self, place: usize, both: [Held; 2], now: Instant) {
         for (object, held) in self.objects[place].iter_mut().zip(both) {
             if held == Held::Seal {
                 self.first_sealed.get_or_insert(now);
@@ -79,15 +81,23 @@ impl Sighting {
             }
             if let Held::Tide(_) = held {
                 self.first_held.get_or_insert(now);
-                if trusted.contains(place) && *object != Some(Held::Seal) {
-                    *object = Some(held);
+                if *object != Some(Held::Seal) && object.replace(held) != Some(held) {
+                    self.shown_at[place] = None;
                 }
             }
         }
     }
 
-    pub fn is_proof(&self) -> bool {
-        is_proof(&self.objects)
+    /// Whether the objects of the `vouching` places prove the tide.
+    pub fn is_proof(&self, vouching: Subset) -> bool {
+        let counted =
+            |place| if vouching.contains(place) { self.objects[place] } else { [None; 2] };
+        is_proof(&std::array::from_fn::<_, 3, _>(counted))
+    }
+
+    /// Each place that has shown an object, and when it last showed a new one.
+    pub fn holders(self) -> impl Iterator<Item = (usize, Moment)> {
+        self.shown_at.into_iter().enumerate().filter_map(|(place, at)| Some((place, at?)))
     }
 }
 
@@ -97,23 +107,30 @@ impl Sightings {
     }
 
     /// Records the `answers` of some places to a probe of `slot` and its twin that was sent at `sent`.
-    /// Only those of the `trusted` places can become a proof.
+    /// They can become a proof once they have been [dated](Self::date).
     pub fn record(
         &mut self,
         slot: TideNo,
         answers: &[(usize, [Held; 2])],
-        trusted: Subset,
         sent: Instant,
         now: Instant,
     ) {
         let sighting = self.slots.entry(slot).or_default();
         for &(place, both) in answers {
-            sighting.add(place, both, trusted, now);
+            sighting.add(place, both, now);
         }
         // A takeover may have followed a seal, and so may the next term's tides.
         let are_majority = answers.len() >= majority(sighting.objects.len());
         if are_majority && answers.iter().all(|it| it.1 == Held::FREE) {
             sighting.absent_at = sighting.absent_at.max(Some(sent));
+        }
+    }
+
+    /// Dates the objects that have just been recorded for `slot`, by what is `now` for each place.
+    pub fn date(&mut self, slot: TideNo, now: impl Fn(usize) -> Moment) {
+        let Sighting { objects, shown_at, .. } = self.slots.entry(slot).or_default();
+        for place in (0..objects.len()).filter(|&place| objects[place] != [None; 2]) {
+            shown_at[place].get_or_insert_with(|| now(place));
         }
     }
 
@@ -123,8 +140,8 @@ impl Sightings {
     }
 
     /// Whether the tide of `slot` is known to be stored, or to have been.
-    pub fn is_stored(&self, slot: TideNo) -> bool {
-        slot <= self.acknowledged || self.of(slot).is_proof()
+    pub fn is_stored(&self, slot: TideNo, vouching: Subset) -> bool {
+        slot <= self.acknowledged || self.of(slot).is_proof(vouching)
     }
 
     /// Whether a probe of `slot` that was sent at `sent`, or later, showed its tide to be absent.
@@ -162,16 +179,15 @@ mod tests {
     #[test]
     fn only_a_second_place_or_an_acknowledgement_shows_that_a_tide_is_stored() {
         let (mut seen, now, all) = (Sightings::default(), Instant::now(), Subset::ALL);
-        seen.record(5, &[(0, [Tide(90); 2]), (1, [Seal; 2]), (2, [Damage; 2])], all, now, now);
-        seen.record(5, &[(0, [Tide(90); 2]), (2, [Tide(4096); 2])], all, now, now);
+        seen.record(5, &[(0, [Tide(90); 2]), (1, [Seal; 2]), (2, [Damage; 2])], now, now);
+        seen.record(5, &[(0, [Tide(90); 2]), (2, [Tide(4096); 2])], now, now);
         seen.acknowledge(4);
-        assert!(seen.is_stored(4) && !seen.is_stored(5));
-        seen.record(5, &[(1, [Tide(90); 2])], all, now, now);
-        assert!(!seen.is_stored(5), "that place has lost its seal");
-        seen.record(5, &[(2, [Tide(90); 2])], Subset::from_iter([0, 1]), now, now);
-        assert!(!seen.is_stored(5), "that place may have gone back");
-        seen.record(5, &[(2, [Tide(90); 2])], all, now, now);
-        assert!(seen.is_stored(5));
+        assert!(seen.is_stored(4, all) && !seen.is_stored(5, all));
+        seen.record(5, &[(1, [Tide(90); 2])], now, now);
+        assert!(!seen.is_stored(5, all), "that place has lost its seal");
+        seen.record(5, &[(2, [Tide(90); 2])], now, now);
+        assert!(!seen.is_stored(5, Subset::from_iter([0, 1])), "that place may have gone back");
+        assert!(seen.is_stored(5, all));
     }
 
     #[test]
@@ -187,15 +203,15 @@ mod tests {
     #[test]
     fn only_the_404s_of_two_places_show_that_a_tide_is_absent() {
         let (mut seen, now, free) = (Sightings::default(), Instant::now(), Held::FREE);
-        seen.record(5, &[(0, free)], Subset::ALL, now, now);
+        seen.record(5, &[(0, free)], now, now);
         for held in [Seal, Damage, Tide(90)] {
             for other in [[held, Nothing], [Nothing, held]] {
-                seen.record(5, &[(0, free), (1, other)], Subset::ALL, now, now);
-                seen.record(5, &[(0, free), (1, free), (2, other)], Subset::ALL, now, now);
+                seen.record(5, &[(0, free), (1, other)], now, now);
+                seen.record(5, &[(0, free), (1, free), (2, other)], now, now);
                 assert!(!seen.was_absent(5, now), "{other:?}");
             }
         }
-        seen.record(5, &[(0, free), (1, free)], Subset::ALL, now, now);
+        seen.record(5, &[(0, free), (1, free)], now, now);
         assert!(seen.was_absent(5, now) && !seen.was_absent(5, now + 2 * ROUNDING));
     }
 

@@ -57,6 +57,11 @@ impl<T> Answers<T> {
         self.iter().filter(|(_, answer)| matches(answer)).count()
     }
 
+    /// The places that have answered.
+    pub fn heard(&self) -> Subset {
+        self.iter().map(|(index, _)| index).collect()
+    }
+
     /// The index of the first place that has not answered.
     pub fn unheard(&self) -> Option<usize> {
         self.0.iter().position(Option::is_none)
@@ -80,7 +85,7 @@ impl<T> Answers<T> {
 
 impl Quorum {
     /// Sends `request` to every place. Returns the answers of all, or of all but one that is silent.
-    /// Fails if two places do.
+    /// Fails if two places do. These answers show no absence: see [`Self::ask_for_absence`].
     ///
     /// An error makes its place silent. So `request` must return damage as an answer.
     pub async fn ask_all<T, F>(
@@ -211,24 +216,22 @@ impl Quorum {
 pub struct Rest<T>(Round<T>);
 
 impl<T: Send + 'static> Rest<T> {
-    /// The answer of `last`, the one place that was left out, however late that is. Sends it the
-    /// `request` unless that is still in flight. Safe to cancel.
-    pub(super) async fn answer_of<F>(
-        &mut self,
-        last: &Place,
-        request: impl Fn(Place) -> F,
-    ) -> Result<T>
+    /// Sends `request` to `last`, the one place that was left out, unless that is still in flight.
+    pub(super) fn ask<F>(&mut self, last: &Place, request: impl Fn(Place) -> F)
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let Self(round) = self;
-        if round.requests.is_empty() {
-            round.send(last, request);
+        if self.0.requests.is_empty() {
+            self.0.send(last, request);
         }
+    }
+
+    /// That place's answer, however late it is, or `None` if nothing is in flight. Safe to cancel.
+    pub(super) async fn answer(&mut self) -> Option<Result<T>> {
         loop {
-            match round.next().await.expect("a request is in flight") {
-                Event::Answer(_, answer) => return Ok(answer),
-                Event::Failure(_, error) => return Err(error),
+            match self.0.next().await? {
+                Event::Answer(_, answer) => return Some(Ok(answer)),
+                Event::Failure(_, error) => return Some(Err(error)),
                 Event::Late => {}
             }
         }

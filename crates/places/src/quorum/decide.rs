@@ -1,24 +1,36 @@
-//! When the answers of two places may show that something is absent (rules Q2 and Q27 in
-//! `docs/protocol.md`).
+//! When something is *absent* (rules Q2 and Q32 in `docs/protocol.md`). Every such conclusion is drawn
+//! from answers that have passed through [`Quorum::ask_for_absence`] or [`Quorum::confirm_sound`].
 //!
-//! The third place may be the only one that still has it. So it is left out only if it is *down*, and
-//! not just slow, and if neither of the two can be seen to have gone back.
+//! If all places say so, one of them may have forgotten. If only a majority does, the place that is left
+//! out may be the last that has it. So each of the majority must pass a check that follows its answer.
 
-use std::time::Duration;
-
-use futures::future::OptionFuture;
-use tidemark_bucket::Result;
+use futures::future::{OptionFuture, pending};
+use tidemark_bucket::format::Writer;
+use tidemark_bucket::{Error, Result};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use super::last_check::CHECK_TTL;
 use super::place::DOWN_AFTER;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
+/// What a caller will do with an absence. That decides when a place may be left out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// It cannot wait for a slow place, and a later request will hear that. Any silent one is left out.
+    Observe,
+    /// It acts on the absence. Only a place that is *down* is left out, since a slow one may have what
+    /// another has forgotten without a trace.
+    Decide,
+    /// It also ends the log or term of this writer, which is first fenced in the other places.
+    End(Writer),
+}
+
 impl Quorum {
-    /// As [`Self::ask_until`], for a caller that acts on an absence if the answers do not `suffice`.
-    pub async fn ask_to_decide<T, F>(
+    /// As [`Self::ask_until`]. If the answers do not `suffice`, what they lack is absent.
+    pub async fn ask_for_absence<T, F>(
         &self,
         kind: Kind,
+        purpose: Purpose,
         request: impl Fn(Place) -> F,
         suffice: impl Fn(&Answers<T>) -> bool,
     ) -> Result<Answers<T>>
@@ -27,35 +39,66 @@ impl Quorum {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let began = Instant::now();
-        self.check_early(kind);
         let (mut answers, mut rest) =
             self.ask_with_rest(kind, Subset::ALL, &request, &suffice).await?;
-        if let Some(index) = answers.unheard().filter(|_| !suffice(&answers)) {
-            let last = &self.places()[index];
-            // Rivals would outbid a promise that waited. The votes were read with that patience.
-            let waits = kind != Kind::Promise;
-            let slow_answer = async {
-                tokio::select! {
-                    biased;
-                    () = until_down(last, kind, began) => None,
-                    answer = rest.answer_of(last, &request) => answer.ok(),
-                }
-            };
-            let slow_answer = OptionFuture::from(waits.then_some(slow_answer));
-            // A strong read relies on the end of a log at once, so that check must follow the answers.
-            let max_age = if kind == Kind::SegmentRead { Duration::ZERO } else { CHECK_TTL };
-            let (answer, checked) = futures::join!(slow_answer, self.check_within(index, max_age));
-            match (answer.flatten(), checked) {
-                (Some(answer), _) => answers.replace(index, answer),
-                (None, Ok(())) => {}
-                (None, Err(why)) => {
-                    answers.replace(index, rest.answer_of(last, &request).await.or(Err(why))?);
-                }
+        let Some(index) = answers.unheard().filter(|_| !suffice(&answers)) else {
+            rest.finish(drop);
+            return Ok(answers);
+        };
+        let (last, heard) = (&self.places()[index], answers.heard());
+        let is_awaited = purpose != Purpose::Observe && !last.is_down(kind);
+        if is_awaited {
+            rest.ask(last, &request);
+        }
+        let failure = Notify::new();
+        let last_answer = async {
+            if let Some(Ok(answer)) = rest.answer().await {
+                return answer;
+            }
+            failure.notify_one();
+            pending().await
+        };
+        let is_down = async {
+            tokio::select! {
+                biased;
+                () = failure.notified() => {}
+                () = until_down(last, kind, began) => {}
+            }
+        };
+        let is_confirmed = async {
+            if let Purpose::End(writer) = purpose {
+                self.fence(heard, writer).await?;
+            }
+            self.confirm_sound(heard).await
+        };
+        let is_left_out = async {
+            futures::join!(is_confirmed, OptionFuture::from(is_awaited.then_some(is_down))).0
+        };
+        let outcome = tokio::select! {
+            biased;
+            answer = last_answer => Ok(Some(answer)),
+            confirmed = Box::pin(is_left_out) => confirmed.map(|()| None),
+        };
+        match outcome {
+            Ok(Some(answer)) => answers.replace(index, answer),
+            Ok(None) => {}
+            Err(why) => {
+                rest.ask(last, &request);
+                let answer = rest.answer().await.and_then(Result::ok);
+                answers.replace(index, answer.ok_or_else(|| cannot_do_without(last, why))?);
             }
         }
         rest.finish(drop);
         Ok(answers)
     }
+}
+
+fn cannot_do_without(place: &Place, why: Error) -> Error {
+    let (Error::Unreachable(why), name) = (&why, place.name()) else { return why };
+    Error::Unreachable(format!(
+        "{why}, and {name} does not answer; if {name} is lost for good, run \
+         `tidemark repair --accept-loss`"
+    ))
 }
 
 /// Returns once `place` counts as down, for a request of this `kind` that `began` at that time.

@@ -14,6 +14,8 @@ use tidemark_bucket::format::{Mark, PlaceInfo};
 use tidemark_bucket::{Bucket, Error, ListId, Nonce, ObjectKey, Result, Versioned};
 
 use super::Place;
+use super::checks::Checks;
+use super::fence::Fencing;
 
 /// A change is given up after this many lost races.
 const MAX_ATTEMPTS: usize = 8;
@@ -32,11 +34,14 @@ pub(super) struct View {
     records: Arc<Records>,
     /// This saves the read before a change.
     last_seen: Mutex<BTreeMap<ObjectKey, Object>>,
+    pub checks: Checks,
+    pub fencing: Fencing,
 }
 
 impl View {
     pub fn new(list: ListId, index: usize, place: PlaceInfo, records: Arc<Records>) -> Self {
-        Self { list, index, place, records, last_seen: Mutex::default() }
+        let (last_seen, checks, fencing) = Default::default();
+        Self { list, index, place, records, last_seen, checks, fencing }
     }
 
     /// The keys of the mark and of its twin.

@@ -13,7 +13,8 @@
 //! - `decide` says when the answers of two places may show an absence.
 //! - `marks` says whether a place is sound, and `continuity` keeps the counters that show it.
 //! - `catch_up` refills a place that is not, and `upgrade` gives those of format 4 their marks.
-//! - `trust` says whose answers may prove a tide.
+//! - `checks` reads the marks, `lease` says for how long that vouches for a place, and `fence` ends
+//!   the leases of a writer that is replaced.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
@@ -22,13 +23,15 @@
 
 mod ask;
 mod catch_up;
+mod checks;
 mod clients;
 mod continuity;
 mod decide;
+mod fence;
 mod files;
 mod gauges;
-mod last_check;
 mod lateness;
+mod lease;
 mod marks;
 mod place;
 mod register;
@@ -37,7 +40,6 @@ mod slots;
 mod spare;
 #[cfg(test)]
 mod tests;
-mod trust;
 mod upgrade;
 
 use std::sync::Arc;
@@ -48,6 +50,8 @@ use tidemark_bucket::{Bucket, Env, ObjectKey, Result};
 pub use self::ask::{Answers, Rest};
 pub(crate) use self::clients::Clients;
 pub use self::continuity::Unfit;
+pub use self::decide::Purpose;
+pub use self::lease::Moment;
 pub use self::place::{Kind, Place};
 pub use self::register::{Promise, Votes};
 pub use self::slots::{Filled, Verdict};
@@ -160,6 +164,10 @@ impl Quorum {
     /// How many places must have an object for it to be stored.
     pub fn majority(&self) -> usize {
         majority(self.places.len())
+    }
+
+    fn places_in(&self, subset: Subset) -> impl Iterator<Item = &Place> {
+        self.places.iter().filter(move |it| subset.contains(it.index()))
     }
 
     /// The place in this process's region, or else the one at which it found the database.

@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
 
-use super::last_check::LastCheck;
+use super::checks::Checks;
+use super::fence::Fencing;
 use super::lateness::Transfer;
 use super::marks::View;
-use super::trust::Trust;
 use crate::silence::Silence;
 use crate::spill::{Spill, SpillRate};
 
@@ -104,8 +104,6 @@ struct Shared {
     name: String,
     kinds: Mutex<[KindState; Kind::COUNT]>,
     spill: Mutex<Spill>,
-    last_check: LastCheck,
-    trust: Mutex<Trust>,
 }
 
 #[derive(Default)]
@@ -151,8 +149,8 @@ struct Failure {
 impl Place {
     pub(super) fn new(index: usize, name: &str, bucket: Bucket, view: Arc<View>) -> Self {
         bucket.widen_for_quorum();
-        let (kinds, spill, last_check, trust) = Default::default();
-        let shared = Shared { name: name.into(), kinds, spill, last_check, trust };
+        let (kinds, spill) = Default::default();
+        let shared = Shared { name: name.into(), kinds, spill };
         Self { index, bucket, shared: Arc::new(shared), view, transfer: None }
     }
 
@@ -211,6 +209,11 @@ impl Place {
         failing.filter_map(|it| it.unanswered_since).min().map(|since| since + DOWN_AFTER)
     }
 
+    /// Whether that time has come.
+    pub(super) fn is_down(&self, kind: Kind) -> bool {
+        self.down_at(kind).is_some_and(|at| at <= Instant::now())
+    }
+
     /// Notes an answer that came late, and within [`DOWN_AFTER`].
     pub(super) fn note_slow_answer(&self, kind: Kind) {
         let state = &mut self.shared.kinds.lock()[kind as usize];
@@ -224,12 +227,12 @@ impl Place {
         kinds.iter().filter_map(|it| it.slow_answer).any(|at| at.elapsed() < DOWN_AFTER)
     }
 
-    pub(super) fn last_check(&self) -> &LastCheck {
-        &self.shared.last_check
+    pub(super) fn checks(&self) -> &Checks {
+        &self.view.checks
     }
 
-    pub(super) fn trust(&self) -> &Mutex<Trust> {
-        &self.shared.trust
+    pub(super) fn fencing(&self) -> &Fencing {
+        &self.view.fencing
     }
 
     /// Whether the place is short of capacity for tides or segments. Those go around it if they can.

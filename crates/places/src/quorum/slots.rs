@@ -13,10 +13,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
 use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
-use tokio::time::Instant;
 
-use super::catch_up::REFILL_DELAY;
-use super::{Answers, Kind, Place, Quorum, Subset};
+use super::{Answers, Kind, Moment, Place, Purpose, Quorum, Subset};
 
 const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
 
@@ -25,7 +23,7 @@ const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
 pub enum Filled {
     /// Two places hold it.
     Stored,
-    /// A place holds this seal. The entry may count all the same.
+    /// A place holds this seal, or has fenced the owner. The entry may count all the same.
     Sealed(Seal),
     /// Damaged bytes keep it out of a second place.
     Damaged,
@@ -72,34 +70,44 @@ impl Quorum {
         first: Subset,
         on_failure: impl Fn(),
     ) -> Filled {
+        let writer = self.writer_of(key);
         let put = |place: Place| {
             place.note_upload(2 * bytes.len());
             let bytes = bytes.clone();
             async move {
                 let puts = key.with_twin().map(|at| place.bucket().create_or_get(at, &bytes));
-                let held = try_join_all(puts).await?;
-                let seal = held.iter().find_map(|held| Seal::decode(key, held).ok());
-                let other = seal.map_or(Filled::Damaged, Filled::Sealed);
-                Ok(if held.iter().all(|held| *held == bytes) { Filled::Stored } else { other })
+                let held = place.with_lease(try_join_all(puts)).await?;
+                let answered = place.now();
+                if let Some(seal) = held.iter().find_map(|held| Seal::decode(key, held).ok()) {
+                    return Ok((Filled::Sealed(seal), answered));
+                }
+                if held.iter().any(|held| *held != bytes) {
+                    return Ok((Filled::Damaged, answered));
+                }
+                place.until_covered(answered).await?;
+                let is_fenced = place.has_fenced(writer);
+                Ok((if is_fenced { Filled::Sealed(Seal::FINAL) } else { Filled::Stored }, answered))
             }
         };
-        let outcome = |answers: &Answers<Filled>| {
-            let is_stored = answers.count(|&it| it == Filled::Stored) >= answers.majority();
-            let seal = answers.iter().map(|(_, &it)| it).find(|it| matches!(it, Filled::Sealed(_)));
+        let outcome = |answers: &Answers<(Filled, Moment)>| {
+            let holders = answers.iter().filter(|&(index, &(filled, answered))| {
+                filled == Filled::Stored && self.places()[index].vouches_for(writer, answered)
+            });
+            let is_stored = holders.count() >= answers.majority();
+            let seal =
+                answers.iter().map(|(_, it)| it.0).find(|it| matches!(it, Filled::Sealed(_)));
             seal.or(is_stored.then_some(Filled::Stored))
         };
         let mut has_met_damage = false;
         loop {
-            let sent = Instant::now();
             let answers =
                 self.ask_first(Kind::write_of(key), first, put, |it| outcome(it).is_some());
-            match answers.await.map(|it| (outcome(&it), it)) {
-                Ok((Some(Filled::Stored), answers)) if sent.elapsed() >= REFILL_DELAY => {
-                    if self.is_still_held(key, bytes.len() as u64, &answers).await {
-                        return Filled::Stored;
-                    }
-                }
+            match answers.await.map(|it| (outcome(&it), it.count(|it| it.0 == Filled::Damaged))) {
                 Ok((Some(filled), _)) => return filled,
+                Ok((None, 0)) => {
+                    tracing::debug!(%key, "a place that has taken a slot is not sound");
+                    on_failure();
+                }
                 Ok((None, _)) if has_met_damage => return Filled::Damaged,
                 // The bytes may have been damaged in transit.
                 Ok((None, _)) => has_met_damage = true,
@@ -112,53 +120,18 @@ impl Quorum {
         }
     }
 
-    /// Whether both places that have `taken` an entry of this `size` still have both its objects.
-    async fn is_still_held(&self, key: ObjectKey, size: u64, taken: &Answers<Filled>) -> bool {
-        let holders = taken.iter().filter(|it| *it.1 == Filled::Stored);
-        let holders = Subset::from_iter(holders.map(|(index, _)| index));
-        let look = |place: Place| async move {
-            let sizes = try_join_all(key.with_twin().map(|at| place.bucket().head(at))).await?;
-            Ok(sizes == [Some(size); 2])
-        };
-        let is_held = |answers: &Answers<bool>| {
-            answers.iter().filter(|it| holders.contains(it.0) && *it.1).count()
-                >= answers.majority()
-        };
-        let answers = self.ask_first(Kind::read_of(key), holders, look, is_held);
-        answers.await.is_ok_and(|it| is_held(&it))
-    }
-
-    /// Whether any place has a seal in the slot `key` or its twin. Retries until that is decided, and
-    /// calls `on_failure` before each retry.
-    ///
-    /// As with a reader's proof, two places that have not gone back are enough (rule Q30). A wait for a
-    /// slow place would make the tide so late that its gatherer is replaced.
-    pub async fn has_seal(&self, key: ObjectKey, on_failure: impl Fn()) -> bool {
-        let look = |place: Place| async move {
-            let sizes = try_join_all(key.with_twin().map(|at| place.bucket().head(at))).await?;
-            Ok(sizes.into_iter().flatten().any(may_be_seal))
-        };
-        let is_found = |answers: &Answers<bool>| answers.count(|&it| it) > 0;
-        let attempt = || async {
-            let answers = self.ask_until(Kind::read_of(key), look, is_found).await?;
-            if let Some(index) = answers.unheard().filter(|_| !is_found(&answers)) {
-                self.check_without(index).await?;
-            }
-            Result::<_>::Ok(is_found(&answers))
-        };
-        loop {
-            if let Ok(has_seal) = attempt().await {
-                return has_seal;
-            }
-            on_failure();
-            PUT_BACKOFF.wait(self.env()).await;
-        }
-    }
-
-    /// Reads the slot `key` in every place.
+    /// Reads the slot `key` in every place. No log may end at the seals that this finds.
     pub async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Verdict<T>> {
         let read = |place| Held::read(place, key);
-        self.ask_to_decide(Kind::read_of(key), read, has_entry).await.map(verdict)
+        self.ask_for_absence(Kind::read_of(key), Purpose::Decide, read, has_entry)
+            .await
+            .map(verdict)
+    }
+
+    /// As [`Self::read_slot`], for a caller that has found seals there, and would end the log at them.
+    pub async fn read_end<T: Entry>(&self, key: ObjectKey) -> Result<Verdict<T>> {
+        let (read, purpose) = (|place| Held::read(place, key), Purpose::End(self.writer_of(key)));
+        self.ask_for_absence(Kind::read_of(key), purpose, read, has_entry).await.map(verdict)
     }
 
     /// As [`Self::read_slot`], but waits for no slow place. So it shows no absence.
@@ -170,11 +143,25 @@ impl Quorum {
     /// Puts `seal` in the slot `key` of every place in which that is free. The caller must have read
     /// the log up to this slot.
     pub async fn seal_slot<T: Entry>(&self, key: ObjectKey, seal: Seal) -> Result<Verdict<T>> {
-        let put = |place: Place| async move {
-            let [slot, twin] = key.with_twin().map(|at| Held::seal_object(&place, at, seal));
-            futures::try_join!(slot, twin).map(Held::of_both)
-        };
-        self.ask_to_decide(Kind::Seal, put, has_entry).await.map(verdict)
+        let writer = self.writer_of(key);
+        self.begin_fence(writer);
+        self.put_seal(key, seal, Purpose::End(writer)).await
+    }
+
+    /// As [`Self::seal_slot`], for the log's own writer, which has sent no entry for this slot and will
+    /// send none. It needs no fence.
+    pub async fn seal_own_slot<T: Entry>(&self, key: ObjectKey, seal: Seal) -> Result<Verdict<T>> {
+        self.put_seal(key, seal, Purpose::Decide).await
+    }
+
+    async fn put_seal<T: Entry>(
+        &self,
+        key: ObjectKey,
+        seal: Seal,
+        purpose: Purpose,
+    ) -> Result<Verdict<T>> {
+        let put = |place| Held::seal(place, key, seal);
+        self.ask_for_absence(Kind::Seal, purpose, put, has_entry).await.map(verdict)
     }
 }
 
@@ -187,9 +174,19 @@ impl Place {
 }
 
 impl<T: Entry> Held<T> {
+    /// The twin is downloaded only if it can tell more than the slot has.
     async fn read(place: Place, key: ObjectKey) -> Result<Self> {
-        let [slot, twin] = key.with_twin().map(|at| Self::read_object(&place, at));
-        futures::try_join!(slot, twin).map(Self::of_both)
+        let [_, twin] = key.with_twin();
+        let both = futures::try_join!(Self::read_object(&place, key), place.bucket().head(twin))?;
+        Ok(match both {
+            (entry @ Self::Entry(..), _) => entry,
+            (slot, None) => Self::of_both((slot, Self::Free)),
+            (Self::Seal, Some(size)) if may_be_seal(size) => Self::Seal,
+            (slot, Some(_)) => {
+                place.note_progress();
+                Self::of_both((slot, Self::read_object(&place, twin).await?))
+            }
+        })
     }
 
     /// What a place holds, given what its slot and the slot's twin do.
@@ -206,13 +203,16 @@ impl<T: Entry> Held<T> {
         }
     }
 
-    async fn seal_object(place: &Place, key: ObjectKey, seal: Seal) -> Result<Self> {
-        if place.bucket().create(key, seal.encode(key.original())).await? {
+    async fn seal(place: Place, key: ObjectKey, seal: Seal) -> Result<Self> {
+        let puts = key.with_twin().map(|at| place.bucket().create(at, seal.encode(key)));
+        if !try_join_all(puts).await?.contains(&false) {
             return Ok(Self::Seal);
         }
         place.note_progress();
-        match Self::read_object(place, key).await? {
-            Self::Free => Err(Error::Unreachable(format!("a conflict at {key} stored nothing"))),
+        match Self::read(place, key).await? {
+            Self::Free | Self::HalfSealed => {
+                Err(Error::Unreachable(format!("a conflict at {key} stored nothing")))
+            }
             held => Ok(held),
         }
     }
@@ -220,13 +220,10 @@ impl<T: Entry> Held<T> {
     /// Reads a slot or a twin in `place`. Bytes that fail their checksum are fetched again.
     async fn read_object(place: &Place, key: ObjectKey) -> Result<Self> {
         let (bucket, size) = (place.bucket(), AtomicU64::new(0));
-        let on_found = |found| {
-            place.note_progress();
-            size.store(found, Relaxed);
-            true
-        };
         let attempt = || async {
-            let Some(bytes) = bucket.get_if(key, on_found).await? else { return Ok(Self::Free) };
+            let Some(bytes) = bucket.get(key).await? else { return Ok(Self::Free) };
+            place.note_progress();
+            size.store(bytes.len() as u64, Relaxed);
             Ok(match Slot::decode(key.original(), bytes.clone())? {
                 Slot::Filled(entry) => Self::Entry(entry, bytes),
                 Slot::Sealed(_) => Self::Seal,

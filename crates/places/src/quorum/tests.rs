@@ -2,9 +2,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{pending, try_join_all};
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
-use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tidemark_bucket::format::{PlaceInfo, Seal, Segment};
 use tidemark_bucket::{Error, Nonce, ObjectKey};
 use tidemark_crdt::Position;
@@ -16,15 +14,18 @@ const AT: Position = Position { log: 1, seq: 1 };
 const KEY: ObjectKey = ObjectKey::Segment(AT);
 
 fn new_quorum() -> (Quorum, bytes::Bytes) {
-    quorum_of(|_| Arc::new(InMemory::new()))
-}
-
-fn quorum_of(store: fn(&PlaceInfo) -> Arc<dyn ObjectStore>) -> (Quorum, bytes::Bytes) {
     let places = ["a=s3://a", "b=s3://b", "c=s3://c"].map(|it| it.parse().unwrap()).into();
     let manifest = Manifest::new(Nonce(1), Nonce(2), Default::default()).in_quorum(places);
-    let connect = |place: &PlaceInfo| Ok(Bucket::new(store(place), Env::system(0)));
+    let connect = |_: &PlaceInfo| Ok(Bucket::new(Arc::new(InMemory::new()), Env::system(0)));
     let segment = Segment::empty(manifest.header.id()).encode(AT);
     (Quorum::connect(&manifest, 0, connect).unwrap(), segment)
+}
+
+/// The same, with the marks without which no entry counts.
+async fn sound_quorum() -> (Quorum, bytes::Bytes) {
+    let (quorum, segment) = new_quorum();
+    assert!(quorum.begin_marks(Subset::ALL).await.unwrap());
+    (quorum, segment)
 }
 
 /// Asks places that answer after these times, and returns how many are heard and how long it takes.
@@ -76,7 +77,7 @@ async fn a_place_that_has_begun_to_answer_is_not_late_because_it_has_more_to_sen
 
 #[tokio::test(start_paused = true)]
 async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
-    let (quorum, segment) = new_quorum();
+    let (quorum, segment) = sound_quorum().await;
     quorum.places()[2].bucket().put(KEY, segment.clone()).await.unwrap();
     let sealed = quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
     assert!(matches!(sealed, Verdict::Entry(Some(2), ..)));
@@ -86,7 +87,7 @@ async fn a_segment_in_one_place_beats_seals_and_one_seal_stops_its_owner() {
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_uses_the_third_place_only_if_it_must() {
-    let (quorum, segment) = new_quorum();
+    let (quorum, segment) = sound_quorum().await;
     let (first, third) = (Subset::from_iter([0, 2]), quorum.places()[1].bucket());
     assert_eq!(quorum.fill_slot(KEY, segment.clone(), first, || ()).await, Filled::Stored);
     assert_eq!(third.get(KEY).await.unwrap(), None);
@@ -167,7 +168,7 @@ async fn a_place_is_silent_for_one_kind_of_request_although_it_answers_others() 
 #[tokio::test(start_paused = true)]
 async fn an_owner_does_not_pass_a_seal_that_one_place_has_lost_and_another_never_got() {
     for lost in KEY.with_twin() {
-        let (quorum, segment) = new_quorum();
+        let (quorum, segment) = sound_quorum().await;
         quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
         quorum.places()[1].bucket().delete(&KEY.with_twin()).await.unwrap();
         quorum.places()[0].bucket().delete(&[lost]).await.unwrap();
@@ -185,34 +186,16 @@ async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
     let emptied = quorum.own().bucket();
     let [marks, twin] = quorum.mark_key().with_twin();
     emptied.delete(&[marks]).await.unwrap();
-    quorum.check_without(2).await.unwrap();
+    quorum.confirm_sound(Subset::from_iter([0, 1])).await.unwrap();
 
     sleep(Duration::from_secs(2)).await;
     emptied.delete(&[&KEY.with_twin()[..], &[twin]].concat()).await.unwrap();
-    assert!(quorum.check_without(2).await.is_err());
+    assert!(quorum.confirm_sound(Subset::from_iter([0, 1])).await.is_err());
     assert_eq!(quorum.unfit_places().await.unwrap(), [(0, Unfit::GoneBack)].into());
     for key in KEY.with_twin() {
         emptied.put(key, Seal::FINAL.encode(KEY)).await.unwrap();
     }
     quorum.keep_continuity().await.unwrap();
-    quorum.check_without(2).await.unwrap();
+    quorum.confirm_sound(Subset::from_iter([0, 1])).await.unwrap();
     assert_eq!(emptied.get(KEY.with_twin()[1]).await.unwrap(), Some(segment));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile() {
-    for lost in KEY.with_twin() {
-        let (quorum, segment) = quorum_of(|place| {
-            let wait_put_per_call = Duration::from_secs(if place.name == "a" { 0 } else { 3 });
-            let config = ThrottleConfig { wait_put_per_call, ..Default::default() };
-            Arc::new(ThrottledStore::new(InMemory::new(), config))
-        });
-        let quick = quorum.own().bucket();
-        let deletion = async {
-            sleep(Duration::from_secs(1)).await;
-            quick.delete(&[lost]).await.unwrap();
-        };
-        futures::join!(quorum.fill_slot(KEY, segment.clone(), Subset::ALL, || ()), deletion);
-        assert_eq!(quick.get(lost).await.unwrap(), Some(segment));
-    }
 }

@@ -43,6 +43,7 @@ mod queueing;
 mod quorum_ages;
 mod quorum_deadlines;
 mod quorum_drains;
+mod quorum_fences;
 mod quorum_idle;
 mod quorum_losses;
 mod quorum_move_safety;

@@ -57,20 +57,13 @@ fn two_seals_wait_for_the_slow_download_of_the_segment_that_the_third_has_met() 
     run_scenario(quorum(), async |world| seal_during_a_download(world, 520_000, Node::pause).await);
 }
 
-/// Still open. A request that waits for another's download shows no progress, so its place seems down.
 #[test]
-#[should_panic(expected = "before its end")]
 fn two_seals_wait_for_a_download_that_they_share_with_the_reader() {
-    let scenario = async |world: &World| {
-        // Only the oracle's verdict counts here. The next test shows a log that is not retired.
-        seal_during_a_download(world, 200_000, Node::pause).await.or(Ok(()))
-    };
+    let scenario = async |world: &World| seal_during_a_download(world, 200_000, Node::pause).await;
     crate::check_each(0..24, |seed| simulate(seed, quorum(), Level::INFO, scenario));
 }
 
-/// Still open. Each gatherer offers its place to the next.
 #[test]
-#[should_panic(expected = "the log is retired")]
 fn a_log_is_retired_although_every_gatherer_downloads_its_last_write_slowly() {
     let slow = |it: &Node| it.link_to(Sydney).set_download_bandwidth(600_000);
     run_scenario(quorum(), async |world| seal_during_a_download(world, 600_000, slow).await);

@@ -34,7 +34,7 @@ use tokio::time::{Instant, timeout};
 
 use self::rules::Request;
 use self::votes::Held;
-use super::{Answers, Clients, Kind, Place, Quorum};
+use super::{Answers, Clients, Kind, Place, Purpose, Quorum, Subset};
 
 /// The longest wait for a rival's swap. It is time for a few round trips to the other side of the
 /// world, on new connections.
@@ -74,13 +74,6 @@ impl Votes {
         self.held.iter().filter_map(|(_, held)| held.vote.as_ref())
     }
 
-    fn chosen(&self) -> Option<&Arc<Manifest>> {
-        rules::chosen(
-            self.held.iter().filter_map(|(_, held)| held.firm_vote()),
-            self.held.majority(),
-        )
-    }
-
     /// The manifest with the highest ballot. Halts the process if that does not follow the one that
     /// it knew (rule Q18).
     fn newest(&self, bucket: &Bucket) -> Result<Arc<Manifest>> {
@@ -115,7 +108,8 @@ impl Quorum {
         let read = |place: Place| async move { place.bucket().published_manifest().await };
         loop {
             let asked = self.newest();
-            let answers = asked.ask_all(Kind::Read, read).await;
+            let answers =
+                asked.ask_for_absence(Kind::Read, Purpose::Observe, read, |_| false).await;
             let known = self.known_manifest()?;
             if known.places.version == asked.version {
                 return answers.map(|_| known);
@@ -138,7 +132,7 @@ impl Quorum {
         Ok(Votes {
             key,
             known,
-            held: self.ask_to_decide(Kind::Read, read, |_| false).await?,
+            held: self.ask_for_absence(Kind::Read, Purpose::Decide, read, |_| false).await?,
             earlier: None,
         })
     }
@@ -156,7 +150,7 @@ impl Quorum {
         if let Some(rival) = rules::unfinished(votes.intact()) {
             self.first_seen(rival);
         }
-        match votes.chosen().filter(|it| it.rank() > votes.known.rank()) {
+        match self.chosen_if(&votes, |it| it.rank() > votes.known.rank()).await {
             Some(chosen) => self.learn_and_publish(chosen).await,
             None => Ok(()),
         }
@@ -177,6 +171,26 @@ impl Quorum {
             .chain(self.places())
             .find(|it| promised(it) == Some(rival))
             .unwrap_or(usual)
+    }
+
+    /// The manifest that `votes` show to be chosen, if it `matters`.
+    async fn chosen_if<'a>(
+        &self,
+        votes: &'a Votes,
+        matters: impl Fn(&Manifest) -> bool,
+    ) -> Option<&'a Arc<Manifest>> {
+        let firm = votes.held.iter().filter_map(|(index, held)| Some((index, held.firm_vote()?)));
+        let (chosen, acceptors) =
+            rules::chosen(firm, self.majority()).filter(|it| matters(it.0))?;
+        let is_certain = *chosen == votes.known || self.is_majority_sound(acceptors).await;
+        is_certain.then_some(chosen)
+    }
+
+    /// Whether the `acceptors` of a ballot have chosen it. One that was rolled back may have forgotten
+    /// that it had promised a higher ballot (rule Q34).
+    async fn is_majority_sound(&self, acceptors: Subset) -> bool {
+        let are_all = self.places().iter().all(|it| acceptors.contains(it.index()));
+        are_all || self.confirm_sound(acceptors).await.is_ok()
     }
 
     async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
@@ -219,7 +233,7 @@ impl Quorum {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
         let can_follow = |it: &Manifest| it.places.version == self.version && can_follow(it);
-        if let Some(chosen) = votes.chosen().filter(|it| !can_follow(it)) {
+        if let Some(chosen) = self.chosen_if(&votes, |it| !can_follow(it)).await {
             return self.learn_and_publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
@@ -255,10 +269,13 @@ impl Quorum {
         let changed = (found.places.version == self.version).then(|| change(&found));
         let new = changed.flatten().map_or(found, Arc::new);
         let request = Request::Accept(ballot, new.clone());
-        let is_chosen =
+        let is_accepted =
             |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= answers.majority();
-        let answers = self.send(&votes, request.clone(), is_chosen).await?;
-        if !is_chosen(&answers) {
+        let answers = self.send(&votes, request.clone(), is_accepted).await?;
+        let acceptors =
+            answers.iter().filter(|(_, it)| it.grants(&request)).map(|(index, _)| index);
+        let acceptors = Subset::from_iter(acceptors);
+        if !is_accepted(&answers) || !self.is_majority_sound(acceptors).await {
             return Ok(self.give_way().await);
         }
         self.own().bucket().learn_manifest(&new)?;
@@ -295,7 +312,10 @@ impl Quorum {
             async move { Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await }
         };
         match request {
-            Request::Promise(_) => self.ask_to_decide(Kind::Promise, send, suffice).await,
+            // Rivals would outbid a promise that waited. The votes were read with that patience.
+            Request::Promise(_) => {
+                self.ask_for_absence(Kind::Promise, Purpose::Observe, send, suffice).await
+            }
             Request::Accept(..) => self.ask_until(Kind::Write, send, suffice).await,
         }
     }

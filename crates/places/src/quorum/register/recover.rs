@@ -17,7 +17,7 @@ impl Quorum {
     /// be chosen itself. The process learns of a manifest that the votes show to be chosen.
     pub async fn last_accepted(&self) -> Result<Arc<Manifest>> {
         let (votes, bucket) = (self.read_votes().await?, self.own().bucket());
-        votes.chosen().map_or(Ok(()), |it| bucket.learn_manifest(it))?;
+        self.chosen_if(&votes, |_| true).await.map_or(Ok(()), |it| bucket.learn_manifest(it))?;
         votes.newest(bucket)
     }
 

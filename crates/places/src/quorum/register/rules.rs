@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tidemark_bucket::format::{Ballot, Manifest, Term, Vote};
 use tidemark_bucket::{Error, Result};
 
+use crate::Subset;
+
 /// What a proposer wants of each place.
 #[derive(Clone)]
 pub(super) enum Request {
@@ -57,14 +59,17 @@ pub(super) fn unfinished<'a>(votes: impl Iterator<Item = &'a Vote>) -> Option<Ba
     (last.promised != last.accepted_ballot().unwrap_or_default()).then_some(last.promised)
 }
 
-/// A manifest that a `majority` of `votes` has accepted under one ballot.
+/// A manifest that a `majority` of `votes` has accepted under one ballot, and the places of those.
 pub(super) fn chosen<'a>(
-    votes: impl Iterator<Item = &'a Vote>,
+    votes: impl Iterator<Item = (usize, &'a Vote)>,
     majority: usize,
-) -> Option<&'a Arc<Manifest>> {
-    let accepted = Vec::from_iter(votes.filter_map(|vote| vote.accepted.as_ref()));
-    let holders = |ballot: &Ballot| accepted.iter().filter(|it| it.0 == *ballot).count();
-    accepted.iter().find(|it| holders(&it.0) >= majority).map(|(_, manifest)| manifest)
+) -> Option<(&'a Arc<Manifest>, Subset)> {
+    let accepted =
+        Vec::from_iter(votes.filter_map(|(at, vote)| Some((at, vote.accepted.as_ref()?))));
+    accepted.iter().find_map(|(_, (ballot, manifest))| {
+        let holders = accepted.iter().filter(|(_, it)| it.0 == *ballot).map(|&(index, _)| index);
+        (holders.clone().count() >= majority).then(|| (manifest, holders.collect()))
+    })
 }
 
 /// The manifest that a swap must go on from. `known` was chosen before the `votes` were read. If they

@@ -1,0 +1,135 @@
+//! The reads of one place's mark, on which its other answers depend (rules Q30 and Q32 in
+//! `docs/protocol.md`).
+//!
+//! A place that has been emptied answers as promptly as ever: it denies what it had, and takes what its
+//! seals kept out. Only its mark shows that. So an answer counts only together with a *check*, a read
+//! that finds the mark sound. All who need a check at about the same time share one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_bucket::format::Mark;
+use tidemark_bucket::{Error, Result};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use super::lease::Moment;
+use super::{Place, Quorum, Subset};
+
+/// The least time between two checks of one place. A drain asks for one for each of hundreds of logs.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A check that has found the mark sound.
+#[derive(Clone)]
+pub(super) struct Check {
+    pub sent: Moment,
+    pub mark: Arc<Mark>,
+}
+
+/// One process's checks of one place. They are numbered from 1 in the order of their sending.
+pub(super) type Checks = watch::Sender<CheckState>;
+
+#[derive(Default)]
+pub(super) struct CheckState {
+    /// The number of the last that was sent.
+    pub sent: u64,
+    /// When that was, also by the timer of timeouts.
+    pub last_sent: Option<(Moment, Instant)>,
+    /// Whether the next is about to be sent.
+    is_due: bool,
+    pub unanswered: usize,
+    /// Of those that have passed, the one that was sent last.
+    pub passed: Option<Check>,
+    /// Likewise of those that have failed, with its number.
+    failed: Option<(u64, Error)>,
+}
+
+impl CheckState {
+    /// The outcome of the check `number` or of a later one, once there is one.
+    pub fn outcome_from(&self, number: u64) -> Option<Result<Check>> {
+        let passed = self.passed.as_ref().filter(|it| it.sent.checks_sent >= number);
+        let failed = self.failed.as_ref().filter(|(failed, _)| *failed >= number);
+        passed.map(|it| Ok(it.clone())).or_else(|| failed.map(|(_, error)| Err(error.clone())))
+    }
+
+    fn record(&mut self, sent: Moment, outcome: Result<Arc<Mark>>) {
+        self.unanswered -= 1;
+        let number = sent.checks_sent;
+        match outcome {
+            Ok(mark) if self.passed.as_ref().is_none_or(|it| it.sent.checks_sent < number) => {
+                self.passed = Some(Check { sent, mark });
+            }
+            Err(error) if self.failed.as_ref().is_none_or(|(failed, _)| *failed < number) => {
+                self.failed = Some((number, error));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Place {
+    /// Has a check sent after this call, and returns its number.
+    pub(super) fn request_check(&self) -> u64 {
+        let (mut number, mut was_due, mut last_sent_at) = (0, false, None);
+        self.checks().send_if_modified(|state| {
+            (number, last_sent_at) = (state.sent + 1, state.last_sent.map(|(_, at)| at));
+            was_due = std::mem::replace(&mut state.is_due, true);
+            false
+        });
+        if !was_due {
+            let turn = last_sent_at.map(|at| at + MIN_CHECK_INTERVAL);
+            self.bucket().env().spawn_detached(self.clone().send_check(turn));
+        }
+        number
+    }
+
+    async fn send_check(self, turn: Option<Instant>) {
+        if let Some(turn) = turn.filter(|&at| at > Instant::now()) {
+            sleep_until(turn).await;
+        }
+        let mut sent = self.now();
+        self.checks().send_if_modified(|state| {
+            (state.sent, state.unanswered) = (state.sent + 1, state.unanswered + 1);
+            sent.checks_sent = state.sent;
+            (state.is_due, state.last_sent) = (false, Some((sent, Instant::now())));
+            false
+        });
+        let outcome = self.check_mark().await;
+        self.checks().send_modify(|state| state.record(sent, outcome));
+    }
+
+    /// Waits until `outcome` makes something of the checks.
+    pub(super) async fn until_checked<T>(&self, outcome: impl Fn(&CheckState) -> Option<T>) -> T {
+        let (mut checks, mut found) = (self.checks().subscribe(), None);
+        let is_found = |state: &CheckState| {
+            found = outcome(state);
+            found.is_some()
+        };
+        drop(checks.wait_for(is_found).await);
+        found.expect("the place keeps the sender")
+    }
+
+    /// A check that is sent after this call.
+    pub(super) async fn check(&self) -> Result<Check> {
+        let number = self.request_check();
+        self.until_checked(|state| state.outcome_from(number)).await
+    }
+}
+
+impl Quorum {
+    /// Fails unless a check of each of the `heard` places, which is sent after this call, finds it sound.
+    /// They had then forgotten nothing when they gave their earlier answers.
+    pub async fn confirm_sound(&self, heard: Subset) -> Result<()> {
+        let heard = Vec::from_iter(self.places_in(heard));
+        let checks = try_join_all(Vec::from_iter(heard.iter().map(|it| it.check()))).await?;
+        // Only the other place's mark may show a rollback.
+        match heard.iter().zip(checks).find(|(place, check)| !place.is_sound(&check.mark)) {
+            Some((place, _)) => Err(Error::Unreachable(format!(
+                "the place {} has been emptied or rolled back",
+                place.name()
+            ))),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Ending a writer's leases, before its log or term is ended without some place (rule Q33 in
+//! `docs/protocol.md`).
+//!
+//! The place that has missed the seals still takes the writer's entries. If another then forgets its
+//! seals, the two would be a majority. So the sealer *fences* the writer in the marks of the places that
+//! it relies on, and waits until every earlier [lease](super::lease) has ended. From then on, a check finds
+//! the fence, or no sound mark.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Fences, Writer};
+use tidemark_bucket::{ObjectKey, Result};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::lease::LEASE;
+use super::{Kind, Place, Quorum, Subset};
+
+/// The wait for the leases has steps of this length. A jump of the timer ends only one of them.
+const WAIT_STEP: Duration = Duration::from_millis(100);
+/// This process's timer may run twice as fast as that of a lease's holder.
+const WAIT_STEPS: u128 = 2 * LEASE.as_millis() / WAIT_STEP.as_millis() + 1;
+
+/// How far this process's fences in one place have got.
+#[derive(Default)]
+pub(super) struct Fencing {
+    wanted: Mutex<Fences>,
+    /// Those that the marks have shown. It is locked during a write, so the next write has all that are
+    /// wanted by then.
+    written: tokio::sync::Mutex<Fences>,
+    /// Those that no lease is older than.
+    in_force: watch::Sender<Fences>,
+}
+
+impl Place {
+    /// Makes this place's marks show that `writer` is fenced, and begins the wait for its leases.
+    async fn write_fence(&self, writer: Writer) -> Result<()> {
+        self.fencing().wanted.lock().insert(writer);
+        let mut written = self.fencing().written.lock().await;
+        if written.contains(writer) {
+            return Ok(());
+        }
+        let mut fences = self.fencing().wanted.lock().clone();
+        if let Some((manifest, _)) = self.bucket().known_manifest() {
+            fences.insert_retired(&manifest.header.vector);
+        }
+        self.update_mark(|mark| mark.fences.join(&fences)).await?;
+        written.join(&fences);
+        let place = self.clone();
+        self.bucket().env().spawn_detached(async move {
+            for _ in 0..WAIT_STEPS {
+                sleep(WAIT_STEP).await;
+            }
+            place.fencing().in_force.send_modify(|it| it.join(&fences));
+        });
+        Ok(())
+    }
+
+    async fn fence(&self, writer: Writer) -> Result<()> {
+        let mut in_force = self.fencing().in_force.subscribe();
+        if !in_force.borrow().contains(writer) {
+            self.write_fence(writer).await?;
+            drop(in_force.wait_for(|it| it.contains(writer)).await);
+        }
+        Ok(())
+    }
+}
+
+impl Quorum {
+    /// Who fills the slot `key`.
+    pub fn writer_of(&self, key: ObjectKey) -> Writer {
+        match key {
+            ObjectKey::Segment(position) => Writer::Log(position.log),
+            ObjectKey::Tide(term, _) => {
+                let known = self.own().bucket().known_manifest();
+                // A term that is no longer listed is older than all that are.
+                Writer::Term(known.and_then(|(it, _)| it.terms.number_of(term)).unwrap_or(0))
+            }
+            _ => panic!("{key} is not a slot"),
+        }
+    }
+
+    /// Returns once none of `places` vouches for the entries of `writer` to anybody.
+    pub(super) async fn fence(&self, places: Subset, writer: Writer) -> Result<()> {
+        let fences = Vec::from_iter(self.places_in(places).map(|it| it.fence(writer)));
+        try_join_all(fences).await.map(drop)
+    }
+
+    /// If a place is silent, begins to fence `writer` in the others, so that its seals will wait less.
+    /// Returns whether it does. The writer then stops as at a seal.
+    pub fn begin_fence(&self, writer: Writer) -> bool {
+        let answering = Vec::from_iter(self.places().iter().filter(|it| !it.is_silent(Kind::Seal)));
+        let is_needed = (self.majority()..self.places().len()).contains(&answering.len());
+        for place in answering.into_iter().filter(|_| is_needed).cloned() {
+            self.env().spawn_detached(async move { drop(place.write_fence(writer).await) });
+        }
+        is_needed
+    }
+}
+
+#[cfg(test)]
+mod tests;
