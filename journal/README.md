@@ -56,6 +56,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
 | [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
 | [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
+| [quorum-fences](quorum-fences.md) | Leases and fences, so that a replaced writer cannot save through an emptied place. |
 | [moves](moves.md) | Replacing a bucket of a quorum, and making mirrors a quorum, with no pause of any log. |
 
 ### Latency and the store's client

@@ -371,6 +371,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
 | [revert_skips_a_row_deleted_before_the_snapshot](revert_skips_a_row_deleted_before_the_snapshot.md) | `revert` skipped a row that was deleted before its snapshot |
+| [returning_replica_saves_into_an_emptied_place](returning_replica_saves_into_an_emptied_place.md) | A replica whose log had ended saved writes into an emptied place, and they were lost |
 | [revert_takes_an_emptied_row_for_a_deleted_one](revert_takes_an_emptied_row_for_a_deleted_one.md) | A revert took an emptied row for a deleted one |
 | [revert_without_history_brings_back_erased_fields](revert_without_history_brings_back_erased_fields.md) | Without the tides, a revert brought back erased fields |
 | [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |

@@ -1,7 +1,7 @@
 //! The timers and limits that depend on each other, often across crates.
 //!
 //! Safety uses no timer: a timeout decides when a process acts, and never whether the action is
-//! safe. But progress does, and so do the deadlines in `docs/promises.md`. Each test below states
+//! safe. The one exception is a quorum's lease (rule Q30). But progress does, and so do the deadlines in `docs/promises.md`. Each test below states
 //! one relation between these constants. A constant that nothing else depends on stays beside its
 //! use.
 

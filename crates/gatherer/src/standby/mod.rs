@@ -10,7 +10,7 @@
 //!   `moves` joins the two when the places have changed.
 //! - The new [`Term`] gathers, starting from the last tide's header.
 //!
-//! Safety does not depend on time. A needless takeover only delays the tides.
+//! Safety does not depend on the timeouts. A needless takeover only delays the tides.
 
 mod moves;
 mod one_bucket;

@@ -13,7 +13,8 @@
 //! # Why this is safe
 //!
 //! - **No tide that counted is cut off.** It was in two places, and the standby has heard from every
-//!   place but one. The seals keep any later tide from getting into two.
+//!   place but one. The seals keep any later tide from getting into two. If a place has missed them,
+//!   [`Quorum::seal_slot`] also fences the term, in case another forgets them.
 //! - **There is one history.** Standbys that reach different places may find different ends. Only
 //!   the swap decides, and it succeeds only while the old term is still the last.
 //! - **A paused standby cannot rewrite the past.** Its seals may land in slots that were filled and
@@ -22,7 +23,7 @@
 //! # Round trips
 //!
 //! The votes and the old term's last tides are read while the standby waits. After that, one round
-//! trip has the seal, the copies and the promise, and a second one chooses the manifest. The first
+//! trip has the seal, the copies and the promise, and two more choose the manifest. The first
 //! tide does not wait for its publication. A replica [wins the promise first](super::turn).
 
 use std::sync::Arc;
