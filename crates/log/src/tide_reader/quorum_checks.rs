@@ -3,8 +3,6 @@
 //! A 404 is verified by the manifests of every place that is not silent, read after it. A place is
 //! swept only under a manifest that two places have, so one of those shows it.
 
-use std::sync::Arc;
-
 use tidemark_bucket::format::{Manifest, Tide, TideId};
 use tidemark_bucket::{Error, Result};
 use tidemark_places::{Kind, Place, Purpose, Quorum, Verdict};
@@ -16,7 +14,9 @@ use crate::tide_source::{Held, probe_anywhere};
 
 /// Finds out why a reader whose next slot is `head` has had a `miss`.
 pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Result<Finding> {
-    let (held, manifest) = futures::try_join!(ask(&quorum, miss.slot), newest_manifest(&quorum))?;
+    let asking = quorum.env().spawn(ask(quorum.clone(), miss.slot));
+    let explains = |it: &Manifest| it.header.tide >= head.tide || !is_last_term(it, head);
+    let manifest = quorum.read_manifests(explains).await?;
     if manifest.header.tide >= head.tide {
         // Reading the tide is better than a resync, which discards the caches.
         let is_there =
@@ -28,6 +28,7 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
         return Ok(Finding::Inconclusive);
     }
     // The miss may have left out the one place that has the tide, and another may have forgotten it.
+    let held = asking.await?;
     let holders = held.iter().filter(|it| matches!(it, Held::Tide(_))).count();
     let is_in_doubt = held.len() == quorum.places().len() && holders == 1;
     let is_absent = miss.is_absent && !is_in_doubt && manifest.header.tide < miss.slot.tide;
@@ -37,10 +38,10 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
 /// Probes `slot`, which is ahead of the reader, and verifies its absence.
 pub(super) async fn probe_ahead(quorum: Quorum, slot: TideId) -> Result<Finding> {
     let sent_at = Instant::now();
-    if ask(&quorum, slot).await?.iter().any(|&held| held != Held::Nothing) {
+    if ask(quorum.clone(), slot).await?.iter().any(|&held| held != Held::Nothing) {
         return Ok(Finding::Inconclusive);
     }
-    let manifest = newest_manifest(&quorum).await?;
+    let manifest = quorum.read_manifests(|_| false).await?;
     let is_absent = manifest.header.tide < slot.tide && is_last_term(&manifest, slot);
     Ok(if is_absent { Finding::Absent(slot, sent_at) } else { Finding::Inconclusive })
 }
@@ -57,14 +58,10 @@ async fn is_left(quorum: &Quorum, manifest: &Manifest, id: TideId) -> Result<boo
     }
 }
 
-async fn ask(quorum: &Quorum, slot: TideId) -> Result<Vec<Held>> {
+async fn ask(quorum: Quorum, slot: TideId) -> Result<Vec<Held>> {
     let head = |place: Place| place.slot_size(slot.key());
     let sizes = quorum.ask_for_absence(Kind::TideRead, Purpose::Observe, head, |_| false).await?;
     Ok(sizes.into_pairs().map(|(_, size)| Held::of_size(size)).collect())
-}
-
-async fn newest_manifest(quorum: &Quorum) -> Result<Arc<Manifest>> {
-    Ok(quorum.own().bucket().manifest().await?.value)
 }
 
 fn is_last_term(manifest: &Manifest, slot: TideId) -> bool {

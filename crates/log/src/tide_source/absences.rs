@@ -58,7 +58,11 @@ impl Absences {
             }
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(this.sender.try_send(absence)),
-                Some(_) if extent != Extent::Pair => env.spawn_detached(async move {
+                Some(_) if extent != Extent::Pair => env.clone().spawn_detached(async move {
+                    // The checks take a round trip. A probe that is sent with them makes up for that.
+                    if extent == Extent::AllRarely {
+                        env.spawn_detached(this.clone().probe(slot));
+                    }
                     if this.quorum.confirm_sound(heard).await.is_ok() {
                         this.sender.try_send(absence).ok();
                     }

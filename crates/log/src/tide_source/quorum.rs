@@ -332,11 +332,14 @@ impl QuorumTides {
             // Often only the twin in the nearest place was too late for the probe.
             let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
             let is_stored = |answers: &Answers<Answer>| {
-                let leased =
-                    self.quorum.places().iter().filter(|it| it.vouches_for(writer, it.now()));
+                let usable = self
+                    .quorum
+                    .places()
+                    .iter()
+                    .filter(|it| it.seems_sound() && !it.has_fenced(writer));
                 let mut seen = before;
                 answers.iter().for_each(|(place, it)| seen.add(place, it.both(), sent));
-                seen.is_proof(leased.map(Place::index).collect())
+                seen.is_proof(usable.map(Place::index).collect())
             };
             let asked = self.ask(tide, Subset::ALL, |_| Request::Head, |_| Lease::Kept, is_stored);
             if let Ok(answers) = asked.await {

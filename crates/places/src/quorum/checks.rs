@@ -110,6 +110,14 @@ impl Place {
         found.expect("the place keeps the sender")
     }
 
+    /// Whether the latest check that has been answered has passed.
+    pub fn seems_sound(&self) -> bool {
+        let state = self.checks().borrow();
+        let failed = state.failed.as_ref().map_or(0, |(number, _)| *number);
+        let last = state.passed.as_ref().filter(|it| it.sent.checks_sent > failed);
+        last.is_some_and(|it| self.is_sound(&it.mark))
+    }
+
     /// A check that is sent after this call.
     pub(super) async fn check(&self) -> Result<Check> {
         let number = self.request_check();

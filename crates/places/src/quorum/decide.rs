@@ -16,6 +16,9 @@ use super::{Answers, Kind, Place, Quorum, Subset};
 /// What a caller will do with an absence. That decides when a place may be left out.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
+    /// Nothing yet: it prepares a later request, which decides. It waits as for [`Self::Decide`], and
+    /// sends no check.
+    Prepare,
     /// It cannot wait for a slow place, and a later request will hear that. Any silent one is left out.
     Observe,
     /// It acts on the absence. Only a place that is *down* is left out, since a slow one may have what
@@ -66,8 +69,10 @@ impl Quorum {
             }
         };
         let is_confirmed = async {
-            if let Purpose::End(writer) = purpose {
-                self.fence(heard, writer).await?;
+            match purpose {
+                Purpose::Prepare => return Ok(()),
+                Purpose::Observe | Purpose::Decide => {}
+                Purpose::End(writer) => self.fence(heard, writer).await?,
             }
             self.confirm_sound(heard).await
         };

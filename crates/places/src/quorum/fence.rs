@@ -20,8 +20,8 @@ use super::{Kind, Place, Quorum, Subset};
 
 /// The wait for the leases has steps of this length. A jump of the timer ends only one of them.
 const WAIT_STEP: Duration = Duration::from_millis(100);
-/// This process's timer may run twice as fast as that of a lease's holder.
-const WAIT_STEPS: u128 = 2 * LEASE.as_millis() / WAIT_STEP.as_millis() + 1;
+/// That whole wait. This process's timer may run twice as fast as that of a lease's holder.
+pub(super) const FENCE_DELAY: Duration = LEASE.saturating_mul(2).saturating_add(WAIT_STEP);
 
 /// How far this process's fences in one place have got.
 #[derive(Default)]
@@ -48,9 +48,10 @@ impl Place {
         }
         self.update_mark(|mark| mark.fences.join(&fences)).await?;
         written.join(&fences);
+        tracing::debug!(place = self.name(), ?writer, "a writer is fenced");
         let place = self.clone();
         self.bucket().env().spawn_detached(async move {
-            for _ in 0..WAIT_STEPS {
+            for _ in 0..FENCE_DELAY.as_millis() / WAIT_STEP.as_millis() {
                 sleep(WAIT_STEP).await;
             }
             place.fencing().in_force.send_modify(|it| it.join(&fences));

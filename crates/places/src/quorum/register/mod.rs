@@ -34,7 +34,8 @@ use tokio::time::{Instant, timeout};
 
 use self::rules::Request;
 use self::votes::Held;
-use super::{Answers, Clients, Kind, Place, Purpose, Quorum, Subset};
+use super::fence::FENCE_DELAY;
+use super::{Answers, Clients, Kind, Place, Purpose, Quorum};
 
 /// The longest wait for a rival's swap. It is time for a few round trips to the other side of the
 /// world, on new connections.
@@ -99,17 +100,23 @@ impl Quorum {
         let read = nearest.bucket().published_manifest();
         match timeout(NEARBY_PATIENCE + nearest.distance(), read).await {
             Ok(Ok(Some(_))) => self.known_manifest(),
-            _ => self.read_manifests().await,
+            _ => self.read_manifests(|_| false).await,
         }
     }
 
-    /// The newest manifest that any place of rule Q2 has published, in the list that it names.
-    async fn read_manifests(&self) -> Result<Arc<Manifest>> {
+    /// The newest manifest that any place of rule Q2 has published, in the list that it names. For
+    /// one that `suffices`, the first two answers are enough.
+    pub async fn read_manifests(
+        &self,
+        suffices: impl Fn(&Manifest) -> bool,
+    ) -> Result<Arc<Manifest>> {
+        let suffice = |answers: &Answers<_>| {
+            answers.are_majority() && self.known_manifest().is_ok_and(|it| suffices(&it))
+        };
         let read = |place: Place| async move { place.bucket().published_manifest().await };
         loop {
             let asked = self.newest();
-            let answers =
-                asked.ask_for_absence(Kind::Read, Purpose::Observe, read, |_| false).await;
+            let answers = asked.ask_for_absence(Kind::Read, Purpose::Observe, read, suffice).await;
             let known = self.known_manifest()?;
             if known.places.version == asked.version {
                 return answers.map(|_| known);
@@ -123,6 +130,10 @@ impl Quorum {
 
     /// Step 1 of a swap. It disturbs nobody, and may be done early.
     pub async fn read_votes(&self) -> Result<Votes> {
+        self.read_votes_to(Purpose::Prepare).await
+    }
+
+    async fn read_votes_to(&self, purpose: Purpose) -> Result<Votes> {
         let known = self.known_manifest()?;
         if known.places.version != self.version {
             return Err(Error::Unreachable("the database has moved to other places".into()));
@@ -132,7 +143,7 @@ impl Quorum {
         Ok(Votes {
             key,
             known,
-            held: self.ask_for_absence(Kind::Read, Purpose::Decide, read, |_| false).await?,
+            held: self.ask_for_absence(Kind::Read, purpose, read, |_| false).await?,
             earlier: None,
         })
     }
@@ -159,7 +170,13 @@ impl Quorum {
     /// When to give up on the swap of at least this `priority` that `votes` show between its steps.
     pub fn rival_deadline(&self, votes: &Votes, priority: u8) -> Option<Instant> {
         let rival = rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)?;
-        Some(self.first_seen(rival) + RIVAL_TIMEOUT)
+        Some(self.first_seen(rival) + self.rival_timeout())
+    }
+
+    /// A takeover that does without a place also waits for its fence.
+    fn rival_timeout(&self) -> Duration {
+        let has_silent_place = self.places().iter().any(Place::is_silent_for_any);
+        RIVAL_TIMEOUT + FENCE_DELAY * u32::from(has_silent_place)
     }
 
     /// The `usual` place, unless `votes` show that an unfinished swap has reached only others.
@@ -173,7 +190,7 @@ impl Quorum {
             .unwrap_or(usual)
     }
 
-    /// The manifest that `votes` show to be chosen, if it `matters`.
+    /// The manifest that `votes` show to be chosen (rule Q34), if it `matters`.
     async fn chosen_if<'a>(
         &self,
         votes: &'a Votes,
@@ -182,15 +199,10 @@ impl Quorum {
         let firm = votes.held.iter().filter_map(|(index, held)| Some((index, held.firm_vote()?)));
         let (chosen, acceptors) =
             rules::chosen(firm, self.majority()).filter(|it| matters(it.0))?;
-        let is_certain = *chosen == votes.known || self.is_majority_sound(acceptors).await;
-        is_certain.then_some(chosen)
-    }
-
-    /// Whether the `acceptors` of a ballot have chosen it. One that was rolled back may have forgotten
-    /// that it had promised a higher ballot (rule Q34).
-    async fn is_majority_sound(&self, acceptors: Subset) -> bool {
         let are_all = self.places().iter().all(|it| acceptors.contains(it.index()));
-        are_all || self.confirm_sound(acceptors).await.is_ok()
+        let is_certain =
+            are_all || *chosen == votes.known || self.confirm_sound(acceptors).await.is_ok();
+        is_certain.then_some(chosen)
     }
 
     async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
@@ -269,13 +281,13 @@ impl Quorum {
         let changed = (found.places.version == self.version).then(|| change(&found));
         let new = changed.flatten().map_or(found, Arc::new);
         let request = Request::Accept(ballot, new.clone());
-        let is_accepted =
-            |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= answers.majority();
-        let answers = self.send(&votes, request.clone(), is_accepted).await?;
-        let acceptors =
-            answers.iter().filter(|(_, it)| it.grants(&request)).map(|(index, _)| index);
-        let acceptors = Subset::from_iter(acceptors);
-        if !is_accepted(&answers) || !self.is_majority_sound(acceptors).await {
+        let is_chosen = |answers: &Answers<Held>| {
+            let acceptors = answers.iter().filter(|(_, held)| held.grants(&request));
+            let sound = acceptors.filter(|&(index, _)| self.places()[index].seems_sound());
+            sound.count() >= answers.majority()
+        };
+        let answers = self.send(&votes, request.clone(), is_chosen).await?;
+        if !is_chosen(&answers) {
             return Ok(self.give_way().await);
         }
         self.own().bucket().learn_manifest(&new)?;
@@ -309,7 +321,15 @@ impl Quorum {
             let (last_seen, request) = (votes.held.get(place.index()).cloned(), request.clone());
             let (key, waiting) = (votes.key, Arc::downgrade(&waiting));
             let is_wanted = move || waiting.strong_count() > 0;
-            async move { Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await }
+            async move {
+                let held = Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await?;
+                // A vote that was rolled back may have forgotten a higher promise (rule Q34).
+                if matches!(request, Request::Accept(..)) && held.grants(&request) {
+                    place.note_progress();
+                    place.check().await?;
+                }
+                Ok(held)
+            }
         };
         match request {
             // Rivals would outbid a promise that waited. The votes were read with that patience.
@@ -355,7 +375,7 @@ impl Quorum {
         {
             awaited.take_if(|(ballot, _)| *ballot != rival);
             let yields = priority == USUAL_PRIORITY && rival.priority > priority;
-            let limit = RIVAL_TIMEOUT + TAKEOVER_HEAD_START * u32::from(yields);
+            let limit = self.rival_timeout() + TAKEOVER_HEAD_START * u32::from(yields);
             let deadline =
                 || (rival, self.first_seen(rival) + limit + self.env().jittered(limit / 4));
             if Instant::now() >= awaited.get_or_insert_with(deadline).1 {
@@ -401,7 +421,7 @@ impl QuorumRegister {
 
 impl Register for QuorumRegister {
     fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>> {
-        async move { self.of(caller).read_manifests().await.map(drop) }.boxed()
+        async move { self.of(caller).read_manifests(|_| false).await.map(drop) }.boxed()
     }
 
     fn swap<'a>(

@@ -7,7 +7,7 @@ use tidemark_bucket::Result;
 use tidemark_bucket::format::{Manifest, Vote};
 
 use super::rules::{self, Request};
-use super::{Answers, Held, Kind, Place, Quorum};
+use super::{Answers, Held, Kind, Place, Purpose, Quorum};
 
 /// A forgotten vote may have promised more rounds than any that is left.
 const ROUND_MARGIN: u64 = 1000;
@@ -16,7 +16,7 @@ impl Quorum {
     /// The manifest with the highest ballot. It follows every one that has been chosen, but may never
     /// be chosen itself. The process learns of a manifest that the votes show to be chosen.
     pub async fn last_accepted(&self) -> Result<Arc<Manifest>> {
-        let (votes, bucket) = (self.read_votes().await?, self.own().bucket());
+        let (votes, bucket) = (self.read_votes_to(Purpose::Decide).await?, self.own().bucket());
         self.chosen_if(&votes, |_| true).await.map_or(Ok(()), |it| bucket.learn_manifest(it))?;
         votes.newest(bucket)
     }
