@@ -223,9 +223,8 @@ impl Standby {
         };
         self.set_active(false);
         tracing::info!(%term, why = ended.0.why, "no longer gathering");
-        // This process will probably seal the term, and its wait for the fence can begin already.
-        if let Some(quorum) = self.places.quorum().filter(|_| self.next_term.is_expected()) {
-            quorum.begin_fence(quorum.writer_of(TideId { term, tide: 0 }.key()));
+        if self.next_term.is_expected() {
+            self.begin_fence(term, &ended.1);
         }
         // A standby may have accepted an earlier offer. It would wait for a promise that is left unused.
         let goes_on = tokio::select! {

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::Terms;
-use tidemark_bucket::{Backoff, Nonce};
+use tidemark_bucket::{Backoff, Nonce, ObjectKey};
 use tidemark_places::{Places, Promise};
 use tokio::sync::watch;
 
@@ -69,9 +69,14 @@ impl Standby {
             }
             let places = self.in_region.for_new_term();
             let quorum = places.quorum().expect("the manifest has named one");
-            let bid = self.bid(quorum, term);
+            let (bid, writer) =
+                (self.bid(quorum, term), quorum.writer_of(ObjectKey::Tide(term, 0)));
+            // A standby is ending the term too, and this process may outbid it.
+            if quorum.places().iter().any(|it| it.has_fenced(writer)) {
+                quorum.begin_fence(writer);
+            }
             // Reading the manifests saves the publication a round trip.
-            let promised = futures::join!(bid.promise(None), places.home().manifest()).0;
+            let promised = futures::join!(bid.promise(None), quorum.read_manifests(|_| true)).0;
             *self.next_term.promise.lock() = promised.ok().flatten();
             self.next_term.has_tried.send_replace(true);
             if !self.next_term.is_promised() {

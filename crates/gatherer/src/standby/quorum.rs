@@ -31,12 +31,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesOrdered;
-use tidemark_bucket::format::{Manifest, Role, Seal, Term, Tide, TideId, invariants};
+use tidemark_bucket::format::{Manifest, Role, Seal, Term, Tide, TideHeader, TideId, invariants};
 use tidemark_bucket::{Backoff, Error, Nonce, ObjectKey, Priority, Result, Task};
 use tidemark_log::{Progress, confirm_loss, last_acknowledged_after};
-use tidemark_places::{Kind, Place, Promise, Quorum, Verdict, Votes};
+use tidemark_places::{Kind, Place, Places, Promise, Quorum, Verdict, Votes};
 
 use super::{End, Standby, Takeover};
 use crate::reader::Readers;
@@ -53,7 +53,8 @@ const PUBLISH_BACKOFF: Backoff = Backoff::from_millis(200);
 pub(super) struct Prepared {
     /// The tides that some place has, and that this process has no proof of.
     unproven: Vec<(TideId, Bytes)>,
-    votes: Option<Votes>,
+    /// They may wait for a silent place, and the seals and the fence must not wait for them.
+    votes: Option<Task<Option<Votes>>>,
     pub promise: Option<Promise>,
     /// Those of a replica that [has its turn](super::turn).
     pub heartbeats: Option<Task<()>>,
@@ -88,8 +89,8 @@ impl Standby {
             // Otherwise this process's reader is only late.
             (end.after.header.acknowledged <= silent_after).then_some((end, is_sealed))
         };
-        let (found, stored, votes) =
-            futures::join!(find, last_acknowledged_after(quorum, free), self.read_votes_early());
+        let votes = self.read_votes_early();
+        let (found, stored) = futures::join!(find, last_acknowledged_after(quorum, free));
         let (mut end, is_sealed) = found?;
         let next = TideId { tide: end.after.header.tide + 1, ..free };
         if stored.ok()? >= next.tide {
@@ -99,6 +100,14 @@ impl Standby {
         // Another standby has come first, and these votes may not show its promise yet.
         end.prepared.votes = votes.filter(|_| !is_sealed);
         Some(end)
+    }
+
+    /// Begins the wait for the leases of `term`, which goes on after the tide `before`, if a place is
+    /// silent. That stops its gatherer, so this is only for a term that is about to be sealed.
+    pub(super) fn begin_fence(&self, term: Nonce, before: &TideHeader) {
+        if let Some(quorum) = self.places.of_term(term, before).as_ref().and_then(Places::quorum) {
+            quorum.begin_fence(quorum.writer_of(ObjectKey::Tide(term, before.tide + 1)));
+        }
     }
 
     /// The end of a term whose gatherer is alive is found only by sealing.
@@ -120,11 +129,13 @@ impl Standby {
         }
     }
 
-    async fn read_votes_early(&self) -> Option<Votes> {
+    fn read_votes_early(&self) -> Option<Task<Option<Votes>>> {
         // Many replicas may be preparing. Each must see the promise of one that came first.
-        let quorum = self.places.quorum().filter(|_| self.rank() == Role::Compactor)?;
-        // Reading the manifests saves the publication a round trip.
-        futures::join!(quorum.read_votes(), self.bucket.manifest()).0.ok()
+        let quorum = self.places.quorum().filter(|_| self.rank() == Role::Compactor)?.clone();
+        Some(self.bucket.env().spawn(async move {
+            // Reading the manifests saves the publication a round trip.
+            futures::join!(quorum.read_votes(), quorum.read_manifests(|_| true)).0.ok()
+        }))
     }
 
     pub(super) fn bid<'a>(&self, quorum: &'a Quorum, old: Nonce) -> Bid<'a> {
@@ -153,8 +164,12 @@ impl Standby {
         let attempts = if had_turn { 1 } else { MAX_SWAP_ATTEMPTS };
         let (heartbeats, upload) = (end.prepared.heartbeats.take(), end.prepared.upload());
         let _heartbeats = heartbeats.unwrap_or_else(|| self.start_heartbeats(old, upload));
-        let promising =
-            async { if promise.is_some() { Ok(promise) } else { bid.promise(votes).await } };
+        let promising = async {
+            match promise {
+                None => bid.promise(OptionFuture::from(votes).await.flatten()).await,
+                promise => Ok(promise),
+            }
+        };
         // A promise holds only while no other swap is chosen, so it need not follow the seals. But
         // they stop a live gatherer, which only the winner of the promise may do.
         let (sealed, promised) = if end.prepared.is_gatherer_alive {
@@ -163,7 +178,8 @@ impl Standby {
             if now.term == old {
                 end.after = now;
             }
-            (futures::join!(seal(old_quorum, end), self.bucket.manifest()).0, Ok(Some(promise)))
+            let manifests = quorum.read_manifests(|_| true);
+            (futures::join!(seal(old_quorum, end), manifests).0, Ok(Some(promise)))
         } else {
             futures::join!(seal(old_quorum, end), promising)
         };

@@ -94,7 +94,10 @@ impl Standby {
             };
             // The wait for the last place's promise can alone outlast the rivals' patience.
             let mut heartbeats = None;
-            let on_turn = || heartbeats = Some(self.start_heartbeats(silent.term, upload));
+            let on_turn = || {
+                self.begin_fence(silent.term, &silent.header);
+                heartbeats = Some(self.start_heartbeats(silent.term, upload));
+            };
             let promised = bid.promise_now(votes, delay, on_turn).await;
             let promise = promised.inspect_err(super::report_failure).ok()?;
             if promise.is_some() || !bid.is_still_open() {

@@ -85,7 +85,10 @@ impl Standby {
                     let is_able = can_accept_offer(&self.bucket, &at.header, &logs).await;
                     watch.offers.on_check(is_able, Instant::now());
                 }
-                Response::Accept => return self.find_end(at).await.map(Takeover::without_waiting),
+                Response::Accept => {
+                    self.begin_fence(at.term, &at.header);
+                    return self.find_end(at).await.map(Takeover::without_waiting);
+                }
             }
             self.finish_abandoned_seal(&at).await;
             if self.stay_out.may_end() && Instant::now() >= next_request {

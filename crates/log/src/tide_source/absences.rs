@@ -1,10 +1,13 @@
 //! Turns the probes of a quorum that every place has missed into [`Absence`]s, on which a reader's age
 //! rests (rule Q25 in `docs/protocol.md`).
 
+use std::time::Duration;
+
 use tidemark_bucket::format::TideId;
-use tidemark_places::{Answers, Kind, Quorum, Rest, Subset};
+use tidemark_bucket::timing::IDLE_PROBE_INTERVAL;
+use tidemark_places::{Answers, Kind, Place, Quorum, Rest, Subset};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Absence;
 use super::requests::{Answer, Request};
@@ -58,11 +61,7 @@ impl Absences {
             }
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(this.sender.try_send(absence)),
-                Some(_) if extent != Extent::Pair => env.clone().spawn_detached(async move {
-                    // The checks take a round trip. A probe that is sent with them makes up for that.
-                    if extent == Extent::AllRarely {
-                        env.spawn_detached(this.clone().probe(slot));
-                    }
+                Some(_) if extent != Extent::Pair => env.spawn_detached(async move {
                     if this.quorum.confirm_sound(heard).await.is_ok() {
                         this.sender.try_send(absence).ok();
                     }
@@ -70,6 +69,26 @@ impl Absences {
                 Some(_) => {}
             }
         });
+    }
+
+    /// While a place is silent, an absence also waits for its checks. An idle reader's age would then pass
+    /// a second, so its probe of `slot` is followed by another before the next is due. If `near` has that
+    /// tide by then, or has it now, the next slot is probed without waiting for the proof.
+    pub fn make_up_for_checks(&self, near: &Place, slot: TideId) {
+        if !self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead)) {
+            return;
+        }
+        for delay in [Duration::ZERO, IDLE_PROBE_INTERVAL / 2] {
+            let (this, near) = (self.clone(), near.clone());
+            self.quorum.env().spawn_detached(async move {
+                sleep(delay).await;
+                match near.bucket().head_expected(slot.key()).await {
+                    Ok(Some(_)) => this.probe(TideId { tide: slot.tide + 1, ..slot }).await,
+                    Ok(None) if !delay.is_zero() => this.probe(slot).await,
+                    Ok(None) | Err(_) => {}
+                }
+            });
+        }
     }
 
     /// Finds out whether every place lacks `slot`.

@@ -232,16 +232,24 @@ impl QuorumTides {
             _ => to_third,
         };
         let suffice = move |answers: &Answers<Answer>| {
-            let (all, tides) = (answers.iter().count(), answers.count(Answer::is_tide));
-            counts && answers.count(|it| it.tide.is_some()) > 0
-                || all >= answers.majority() && (tides > 0 || !counts && !is_overdue)
+            let tides = answers.count(Answer::is_tide);
+            if counts && answers.count(|it| it.tide.is_some()) > 0 {
+                return true;
+            }
+            // A third place that is asked only for the age has no lease, so it is no part of a proof.
+            let lacks_witness = confirms && indexes.iter().any(|&it| answers.get(it).is_none());
+            let may_miss = !counts && !is_overdue;
+            answers.are_majority() && if tides > 0 { !lacks_witness } else { may_miss }
         };
         let first = if is_overdue || confirms { Subset::ALL } else { Subset::from_iter(indexes) };
         let lease = |index| match expected {
-            _ if counts || !indexes.contains(&index) => Lease::Unused,
+            _ if counts || confirms && !indexes.contains(&index) => Lease::Unused,
             Expected::Rare if index == near.index() && !near.bucket().is_far() => Lease::AfterHit,
             _ => Lease::Kept,
         };
+        if confirms && matches!(expected, Expected::Rare) {
+            self.absences.make_up_for_checks(near, self.id(tide));
+        }
         let asked = self.ask(tide, first, request, lease, suffice);
         let (answers, ()) = futures::join!(asked, async {
             if before.first_sealed.is_some() {

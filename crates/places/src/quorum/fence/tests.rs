@@ -127,7 +127,7 @@ async fn a_check_from_before_a_place_was_emptied_shows_no_absence() {
     database.empty_b().await;
     assert!(reader.read_slot::<Segment>(SEGMENT).await.is_err());
     assert!(reader.seal_slot::<Segment>(SEGMENT, Seal::FINAL).await.is_err());
-    assert!(reader.read_votes().await.is_err());
+    assert!(reader.last_accepted().await.is_err());
     assert!(reader.own().bucket().manifest().await.is_err());
 }
 
