@@ -1464,3 +1464,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 |---|---|---|
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
+| `a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile` | It is gone with its rule, which guarded the refill of an emptied place. The tests of [the fences](quorum-fences.md) empty a place under a writer. | No second reader. |
+| `two_seals_wait_for_a_download_that_they_share_with_the_reader`, `…its_last_write_slowly` | They must pass, and the first also demands that the log is retired. | Stricter. |
+| The model `twins.py` | Its cases with an emptied place are replaced by `leases.py` and `ballots.py`, which have timers and no refill. | No second reader. |
+| `stop_after_tides` in `quorum_repairs.rs` | It took any new generation for a snapshot. In one seed that was a compactor's claim, and the first snapshot then covered the tide that the test loses. It now waits until the snapshot covers more tides. | Every assertion is unchanged. No second reader. |

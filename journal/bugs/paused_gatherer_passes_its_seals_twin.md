@@ -19,6 +19,6 @@ Probes were first timed by the first of a tide's objects, and so often came too 
 
 **Cost.** Twice a reader's requests for tides, and six GETs every 1.5 s. A tide whose twin is later than the probe needs a second look. After a pause, or in a new place, the first proof waits for a check.
 
-**What is left.** A place that takes the seal, is emptied and takes the tide within those 3 s (`check_outlives_loss` in the model).
+**What was left,** until [the fences](../quorum-fences.md): a place that takes the seal, is emptied and takes the tide within those 3 s.
 
 **Found by** an independent test of the quorum.

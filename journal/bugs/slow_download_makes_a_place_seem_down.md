@@ -1,34 +1,24 @@
-# A quorum ends a log without a saved write, while its last holder is sending it slowly
+# A quorum ended a log without a saved write, while its last holder was sending it slowly
 
-**Open.** It was seen only in the simulator.
+**How it showed,** in the simulator only. A write of 1 MB was saved in two places just before its log was sealed, and its replica died. One place then lost the segment and its twin, and nothing showed that.
+The gatherer's link to the other was slow. At 200 kB/s the log was retired without the write on 26 of 48 seeds, and was not retired within 90 s on 12 more.
+If the standbys' links were slow too, each gatherer offered its place to the next.
 
-**How it shows.** A write of 1 MB is saved in two places just before its log is sealed, and its replica dies. One place then loses the segment and its twin, and nothing shows that.
-The gatherer's link to the other is slow. At 200 kB/s the log is retired without the write on 26 of 48 seeds, and is not retired within 90 s on 12 more. At 450 kB/s 1 of 36 seeds fails, and at 520 kB/s none of 120.
-By rule Q2b, a place that is sending the object must not count as lacking it.
+**Cause.** Every probe of the slot downloaded both the segment and its twin, and shared a running download only after a second. The reader and the seal so sent over 30 GETs in 3 s.
+They filled the link, small answers waited behind them, and the place seemed down. A request that did share showed no progress of its own.
 
-If the standbys' links are slow too, at 600 kB/s, each gatherer offers its place to the next. The log is not retired within 90 s, on 12 of 12 seeds.
+**Fix.** Three parts, of which earlier attempts had at most two:
 
-**Cause.** The seal takes that place for down, and two seals then end the log. Why is not fully traced. These are the suspects:
+- A read of a slot asks only for its twin's size, and downloads the twin if the slot is of no use.
+- It joins a running download before it sends anything.
+- While it waits for that, it reports the link's progress as its own.
 
-- A GET that waits for another's download (`shared_body.rs`) adds no bytes to its own `DownloadWatch`, so `until_late` sees no progress.
-- Such a GET fails if the other download is dropped, and that counts as a failure of the place.
-- The reader and the seal sent over 30 GETs for the two objects in 3 s. Each downloads for a while before it shares, and small answers wait behind those.
+| Earlier attempt, at 200 kB/s | Lost, of 48 | Not retired |
+|---|--:|--:|
+| A waiting request counts 16 kB for each sign of the shared download. | 26 | |
+| A place is not down while any body comes from it. | 26 | 14 |
+| Also, a read shares a running download at once. | 0 | 48 |
 
-**Tried.** Counting 16 kB for each sign that the shared download is running. At 200 kB/s, 26 of 48 seeds still failed, so the first suspect alone is not the cause.
-
-**A second attempt** also failed, and is not in the product. Of the 37 seeds that fail at 200 kB/s, 26 lose the write. On 11 the log is not retired within 90 s.
-
-| Change, each added to the last | kB/s | Lost, of 48 | Not retired |
-|---|--:|--:|--:|
-| A place is not down while any body comes from it. If it has begun to answer and then fails, the decision fails. | 200 | 26 | 14 |
-| A quorum's read of a slot shares a running download at once, and shares that of the twin too. | 450 | 0 | 0 |
-| | 200 and 300 | 0 | 48 |
-| | 100 | 20 | 28 |
-| | 30 and 60 | 26 | 22 |
-
-So the repeated GETs are a main cause. Each probe leaves two downloads running, and a twin's is never shared. In the simulator each takes 64 kB of the link even if it is dropped,
-so 30 of them can keep every byte back for seconds. The log probably stays open after the second change because a probe that only shares shows no progress, and so never returns the segment.
-
-**Tests.** `two_seals_wait_for_a_download_that_they_share_with_the_reader` and `a_log_is_retired_although_every_gatherer_downloads_its_last_write_slowly` are expected to fail.
+**Tests.** `two_seals_wait_for_a_download_that_they_share_with_the_reader`, which now also demands that the log is retired, and `a_log_is_retired_although_every_gatherer_downloads_its_last_write_slowly`.
 
 **Found by** a new scenario for the planted bug `slow_download_is_silence`.

@@ -1,8 +1,7 @@
 //! Turns the probes of a quorum that every place has missed into [`Absence`]s, on which a reader's age
 //! rests (rule Q25 in `docs/protocol.md`).
 
-use std::time::Duration;
-
+use futures::FutureExt;
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::timing::IDLE_PROBE_INTERVAL;
 use tidemark_places::{Answers, Kind, Place, Quorum, Rest, Subset};
@@ -78,17 +77,20 @@ impl Absences {
         if !self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead)) {
             return;
         }
-        for delay in [Duration::ZERO, IDLE_PROBE_INTERVAL / 2] {
-            let (this, near) = (self.clone(), near.clone());
-            self.quorum.env().spawn_detached(async move {
-                sleep(delay).await;
-                match near.bucket().head_expected(slot.key()).await {
-                    Ok(Some(_)) => this.probe(TideId { tide: slot.tide + 1, ..slot }).await,
-                    Ok(None) if !delay.is_zero() => this.probe(slot).await,
-                    Ok(None) | Err(_) => {}
-                }
-            });
-        }
+        let (this, near, began) = (self.clone(), near.clone(), Instant::now());
+        let (env, next) = (self.quorum.env().clone(), TideId { tide: slot.tide + 1, ..slot });
+        self.quorum.env().spawn_detached(async move {
+            let has_landed =
+                || near.bucket().head_expected(slot.key()).map(|it| matches!(it, Ok(Some(_))));
+            if has_landed().await {
+                env.spawn_detached(this.clone().probe(next));
+            }
+            // The next round's first probe may also wait for a HEAD, so this one is halfway to that.
+            let head_takes = began.elapsed();
+            sleep(((IDLE_PROBE_INTERVAL + head_takes) / 2).saturating_sub(2 * head_takes)).await;
+            let free = if has_landed().await { next } else { slot };
+            this.probe(free).await;
+        });
     }
 
     /// Finds out whether every place lacks `slot`.

@@ -101,9 +101,15 @@ impl QuorumTides {
     /// The nearest place and the witness.
     fn pair(&self) -> [&Place; 2] {
         let mut places = self.quorum.nearest(Kind::TideRead);
-        let unfitness =
-            |it: &&Place| (it.is_silent(Kind::TideRead), self.is_avoided(it), it.is_throttling());
-        places.sort_by_key(unfitness);
+        // A place that gives no lease gets no probes, and only a check shows when it does again.
+        let lacks_lease = |it: &Place| it.gives_no_lease() && !it.is_throttling();
+        places.iter().filter(|it| lacks_lease(it)).for_each(|it| it.renew_lease());
+        places.sort_by_key(|it| {
+            // The nearest place is still worth its bytes while its checks are only slow.
+            let is_own_and_sound = it.index() == self.quorum.own().index() && it.seems_sound();
+            let is_avoided = self.is_avoided(it) || lacks_lease(it) && !is_own_and_sound;
+            (it.is_silent(Kind::TideRead), is_avoided, it.is_throttling())
+        });
         [places[0], places[1]]
     }
 
@@ -233,19 +239,20 @@ impl QuorumTides {
         };
         let suffice = move |answers: &Answers<Answer>| {
             let tides = answers.count(Answer::is_tide);
-            if counts && answers.count(|it| it.tide.is_some()) > 0 {
-                return true;
-            }
-            // A third place that is asked only for the age has no lease, so it is no part of a proof.
-            let lacks_witness = confirms && indexes.iter().any(|&it| answers.get(it).is_none());
-            let may_miss = !counts && !is_overdue;
-            answers.are_majority() && if tides > 0 { !lacks_witness } else { may_miss }
+            counts && answers.count(|it| it.tide.is_some()) > 0
+                || answers.are_majority() && (tides > 0 || !counts && !is_overdue)
         };
         let first = if is_overdue || confirms { Subset::ALL } else { Subset::from_iter(indexes) };
-        let lease = |index| match expected {
-            _ if counts || confirms && !indexes.contains(&index) => Lease::Unused,
-            Expected::Rare if index == near.index() && !near.bucket().is_far() => Lease::AfterHit,
-            _ => Lease::Kept,
+        let is_idle = matches!(expected, Expected::Rare) && !near.bucket().is_far();
+        // The third place may answer before the witness, if it is about as near.
+        let may_be_second = |it: &Place| !confirms || it.distance() < 2 * witness.distance();
+        let lease = |index| match index {
+            _ if counts => Lease::Unused,
+            _ if is_idle && index == near.index() => Lease::AfterHit,
+            _ if indexes.contains(&index) || may_be_second(&self.quorum.places()[index]) => {
+                Lease::Kept
+            }
+            _ => Lease::Unused,
         };
         if confirms && matches!(expected, Expected::Rare) {
             self.absences.make_up_for_checks(near, self.id(tide));
@@ -329,7 +336,7 @@ impl QuorumTides {
     /// The tide `id`, if `place` has it in its slot and is not late.
     async fn download_from(&self, place: &Place, id: TideId) -> Option<Tide> {
         let (sent, get) = (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id));
-        let answer = unless_late(place, Box::pin(get).map(Result::ok)).await?;
+        let answer = unless_late(place, place.with_lease(Box::pin(get)).map(Result::ok)).await?;
         let held = answer.both();
         answer.tide.inspect(|_| self.record(id.tide, &[(place.index(), held)], sent))
     }

@@ -14,7 +14,7 @@ use tidemark_bucket::{Error, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::lease::Moment;
+use super::lease::{LEASE, Moment};
 use super::{Place, Quorum, Subset};
 
 /// The least time between two checks of one place. A drain asks for one for each of hundreds of logs.
@@ -43,6 +43,8 @@ pub(super) struct CheckState {
     pub passed: Option<Check>,
     /// Likewise of those that have failed, with its number.
     failed: Option<(u64, Error)>,
+    /// Whether the last to end has failed, or has taken too long to give a lease.
+    pub was_useless: bool,
 }
 
 impl CheckState {
@@ -95,8 +97,11 @@ impl Place {
             (state.is_due, state.last_sent) = (false, Some((sent, Instant::now())));
             false
         });
-        let outcome = self.check_mark().await;
-        self.checks().send_modify(|state| state.record(sent, outcome));
+        let (began, outcome) = (Instant::now(), self.check_mark().await);
+        self.checks().send_modify(|state| {
+            state.was_useless = outcome.is_err() || began.elapsed() > LEASE;
+            state.record(sent, outcome);
+        });
     }
 
     /// Waits until `outcome` makes something of the checks.

@@ -68,6 +68,11 @@ impl Place {
         self.checks().borrow().passed.as_ref().is_some_and(|it| it.mark.fences.contains(writer))
     }
 
+    /// Whether the last check has given no lease, so that each answer would have to wait for another.
+    pub fn gives_no_lease(&self) -> bool {
+        self.checks().borrow().was_useless
+    }
+
     /// Sends a check, if the answer to a request that is sent now might otherwise have to wait for one.
     pub fn renew_lease(&self) {
         let is_due = {
@@ -115,6 +120,25 @@ impl Place {
             }
             self.request_check();
             patience = LEASE;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_clock_ends_a_lease_and_a_later_check_needs_none() {
+        let sent = Moment { timer: Instant::now(), wall_ms: 9_000, suspends: 0, checks_sent: 1 };
+        assert!(sent.covers(Moment { timer: sent.timer + LEASE, wall_ms: 9_500, ..sent }));
+        for late in [
+            Moment { timer: sent.timer + 2 * LEASE, wall_ms: 0, ..sent },
+            Moment { wall_ms: 9_501, ..sent },
+            Moment { suspends: 1, ..sent },
+        ] {
+            assert!(!sent.covers(late), "{late:?}");
+            assert!(sent.covers(Moment { checks_sent: 0, ..late }), "{late:?}");
         }
     }
 }

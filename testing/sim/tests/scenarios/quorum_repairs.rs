@@ -17,9 +17,8 @@ fn plan() -> Plan {
 /// Saves a write, and ends every process while the snapshot lacks the returned tide and some later ones.
 async fn stop_after_tides(world: &World) -> Result<ObjectKey, Violation> {
     all_ready(world).await?;
-    let generation = world.manifest().generation;
-    crate::expect(world, secs(20), "a snapshot", || world.manifest().generation > generation)
-        .await?;
+    let covered = world.manifest().header.tide;
+    crate::expect(world, secs(20), "a snapshot", || world.manifest().header.tide > covered).await?;
     world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
     sleep(secs(1)).await;
     let tide = world.newest_tide().id().key();
