@@ -20,6 +20,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [gathering](gathering.md) | One sequencer, measured against every replica reading every log. |
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
+| [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
@@ -36,6 +37,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [plain-keys](plain-keys.md) | Any string as an idempotency key. |
 | [expiry](expiry.md) | Deleting expired rows without losing an extension. **Partly superseded** by [no-clock](no-clock.md). |
 | [positive-facts](positive-facts.md) | After several lost objects: what a strong read, a retirement and `repair` may conclude. |
+| [one-order](one-order.md) | One order for all writes, by a logical time with eras. Also what a register with a user's rank will store. |
 | [no-clock](no-clock.md) | No clock of the database's own: a `set` replaces what it has seen, and expiry waits for every clock. |
 | [outage-of-list](outage-of-list.md) | Working on while LIST or DELETE fails. |
 | [lost-objects](lost-objects.md) | Detecting lost objects, rolled-back buckets and reused prefixes. |
@@ -59,6 +61,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
 | [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
 | [quorum-fences](quorum-fences.md) | Leases and fences, so that a replaced writer cannot save through an emptied place. |
+| [replacing-places](replacing-places.md) | Marks, and why a place that has forgotten is replaced by a move and not refilled. |
 | [moves](moves.md) | Replacing a bucket of a quorum, and making mirrors a quorum, with no pause of any log. |
 
 ### Latency and the store's client
@@ -122,6 +125,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [files](files.md) | CSV, gzip and DynamoDB's exports, and loading a live database once. |
 | [history](history.md) | Snapshots, restores, and a watch that resumes from the bucket. |
 | [export](export.md) | A consistent backup while compaction goes on. |
+| [cuts](cuts.md) | Storing the gatherer's decisions, so that a lost tide is made again byte for byte. |
 | [repair](repair.md) | What `repair` can restore, and what it refuses to guess. |
 | [upgrade](upgrade.md) | Switching format features on in a rolling upgrade. |
 | [data-folder](data-folder.md) | Marking and locking the folder that `--data` names. |

@@ -133,7 +133,13 @@ fn writes(
         let name = format!("{:012x}{:x}@{log}", owner.nonce.0 >> 16, 70_000 + number);
         let key = WriteKey::new(NOW_MS / 1000, &name).expect("the key is well formed");
         let decision = Decision::SavedAtHome(header.vector.logs[&log]);
-        let receipt = Receipt { decision, checksum: random.random(), proposal: None, until: None };
+        let receipt = Receipt {
+            decision,
+            checksum: random.random(),
+            hash: tidemark_crdt::RequestHash::Xxh3,
+            proposal: None,
+            until: None,
+        };
         let receipt = Some((key.receipt_row().clone(), receipt));
         let seen = owner.floor + random.random_range(0..2);
         let write = Write::new(seen, timestamp, workload(random, &mut shipments));
@@ -159,7 +165,7 @@ fn stamp(writes: &mut [(LogId, Write)], header: &TideHeader, earlier: &[Op]) {
     let (half, mut arrivals) = (writes.len() / 2, BTreeMap::new());
     for (index, (log, write)) in writes.iter_mut().enumerate() {
         write.seq = header.vector.logs[log];
-        write.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 1).or_insert(0);
+        write.order.tie = *arrivals.entry(write.timestamp).and_modify(|tie| *tie += 1).or_insert(0);
         let saved = Position { log: *log, seq: write.seq - 2 - u64::from(index < half) };
         write.past = write.past.clone().with(saved);
         let is_affected = |op: &Op| {

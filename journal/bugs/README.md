@@ -36,7 +36,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
 | [changelog_lacks_changes_of_values](changelog_lacks_changes_of_values.md) | The changelog lacked three changes to the libraries' values |
 | [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
-| [changes_refuses_a_snapshot_among_replaced_tides](changes_refuses_a_snapshot_among_replaced_tides.md) | `changes --from` refuses a snapshot whose tides `repair` has replaced (open) |
+| [changes_refuses_a_snapshot_among_replaced_tides](changes_refuses_a_snapshot_among_replaced_tides.md) | `changes --from` refuses a snapshot whose tides `repair` has replaced |
 | [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
 | [checked_delete_erases_a_waiting_conditional_write](checked_delete_erases_a_waiting_conditional_write.md) | A checked delete erased a conditional write that was waiting |
@@ -92,7 +92,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [delayed_load_refills_counters_at_zero](delayed_load_refills_counters_at_zero.md) | A delayed write of `load` refilled counters that were back at zero |
 | [delayed_promotion_stops_the_home_after_its_undo](delayed_promotion_stops_the_home_after_its_undo.md) | A delayed promotion stopped the database after its undo |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
-| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | Open: a write that the network delays brings back a deleted row |
+| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | Partly open: a write that the network delays brings back a deleted row |
 | [delete_prefix_deletes_newer_rows](delete_prefix_deletes_newer_rows.md) | `delete --prefix` deleted rows that were saved after it began |
 | [delete_prefix_erases_a_write_at_its_own_replica](delete_prefix_erases_a_write_at_its_own_replica.md) | `delete --prefix` erased a write at its own replica |
 | [delete_prefix_fails_beside_writes](delete_prefix_fails_beside_writes.md) | `delete --prefix` stopped beside other writes |
@@ -102,6 +102,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [early_sighup_kills_a_server](early_sighup_kills_a_server.md) | A SIGHUP just after the start killed a server |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [emptied_place_counts_before_any_compactor_ran](emptied_place_counts_before_any_compactor_ran.md) | An emptied place counted until a compactor had run |
+| [emptied_place_counts_before_it_has_marks](emptied_place_counts_before_it_has_marks.md) | An emptied place counted after an upgrade or a move, until a compactor had run |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
 | [empty_segment_lifts_the_tidemark](empty_segment_lifts_the_tidemark.md) | An empty segment of `repair` lifted the tidemark past a later write |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
@@ -204,6 +205,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |
 | [late_tide_sets_slow_replica_back](late_tide_sets_slow_replica_back.md) | After an outage, a late tide set a slow replica's timestamps back |
 | [limited_key_causes_takeovers](limited_key_causes_takeovers.md) | A store that limits the writes to a key caused needless takeovers |
+| [limited_token_finds_anothers_keys](limited_token_finds_anothers_keys.md) | A limited token could tell which keys another had used, and block its writes |
 | [load_after_a_delete_writes_nothing](load_after_a_delete_writes_nothing.md) | `load` said "Loaded" and wrote nothing |
 | [load_trusts_its_keys](load_trusts_its_keys.md) | `load` dropped increments, doubled them, or undid later writes |
 | [load_writes_part_of_a_refused_file](load_writes_part_of_a_refused_file.md) | `load` wrote part of a file that it then refused |
@@ -220,7 +222,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |
 | [lost_gatherer_seal_forks_history](lost_gatherer_seal_forks_history.md) | One lost seal and a paused gatherer forked the history |
 | [lost_last_segment_is_silent](lost_last_segment_is_silent.md) | A saved write was in only one object |
-| [lost_last_tide_drops_a_keyed_write](lost_last_tide_drops_a_keyed_write.md) | A keyed write is gone with a dead gatherer's last tide and its copy (open) |
+| [lost_last_tide_drops_a_keyed_write](lost_last_tide_drops_a_keyed_write.md) | A keyed write is gone with a dead gatherer's last tide and its copy |
 | [lost_log_and_its_tides_leave_no_trace](lost_log_and_its_tides_leave_no_trace.md) | A log that was lost with all tides since its admission left no trace |
 | [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
@@ -375,6 +377,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
+| [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` set a counter that did not exist to 0 |
 | [revert_deletes_a_row_written_after_it_began](revert_deletes_a_row_written_after_it_began.md) | `revert --delete-new` erased writes that came after it began |
 | [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` sets a counter that did not exist to 0 (open) |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
@@ -407,6 +410,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [sealed_replica_forgets_own_writes](sealed_replica_forgets_own_writes.md) | A replica stopped showing writes that it had saved and shown |
 | [seaweedfs_ports_are_taken](seaweedfs_ports_are_taken.md) | SeaweedFS sometimes could not start in the tests |
 | [second_cut_finds_no_copy](second_cut_finds_no_copy.md) | A replica that held every row lost that when its link returned briefly |
+| [second_pass_takes_the_refilled_twins](second_pass_takes_the_refilled_twins.md) | A place that was emptied twice cost a saved write |
 | [second_rebuild_counts_key_twice](second_rebuild_counts_key_twice.md) | A second repair of the tides counted a keyed write twice |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
@@ -579,6 +583,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [writes_are_saved_after_a_rollback](writes_are_saved_after_a_rollback.md) | Writes were reported as saved after a rollback |
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
-| [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | Partly open: a wrong timestamp lets half of a write win |
+| [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | A wrong timestamp let half of a write win |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
+| [wrong_endpoint_counts_a_fourth_store](wrong_endpoint_counts_a_fourth_store.md) | An empty bucket in a fourth store counted as a place |
 | [wrong_endpoint_counts_one_store_twice](wrong_endpoint_counts_one_store_twice.md) | A process without a place's endpoint counted its own store twice |

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    Ages, Announcements, Ballot, Clocks, Entry, Features, File, GathererInfo, History, JoinRequest,
-    Manifest, MirrorManifest, Owner, Pin, PlaceList, Placement, Reading, RestorePlan, Retained,
-    Retention, Role, Run, SavedMark, Seal, Segment, SendTiming, Settings, Signal, Term, Tide,
-    TideHeader, TideId, Vote, WriteTimes,
+    Ages, Announcements, Ballot, Clocks, Entry, Features, Fences, File, GathererInfo, History,
+    JoinRequest, Manifest, Mark, MirrorManifest, Owner, Pin, PlaceList, Placement, Reading,
+    RestorePlan, Retained, Retention, Role, Run, SavedMark, Seal, Segment, SendTiming, Settings,
+    Signal, Term, Tide, TideHeader, TideId, Vote, WriteTimes, Writer,
 };
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
-use tidemark_bucket::{FileName, Nonce, ObjectKey};
+use tidemark_bucket::{FileName, ListId, Nonce, ObjectKey};
 use tidemark_crdt::{
     Change, Dot, Format3Receipts, Json, KeyWindow, Op, Past, Position, Row, RowKey, RowValue, Span,
     VersionVector, Write, gather,
@@ -24,7 +24,7 @@ const SEND_TIMING: SendTiming =
     SendTiming { at_ms: 123_456, gap_ms: 100, steady: true, jitter_ms: 35, pressure: 1 };
 
 /// Each object as this version writes it, in the order of the fixtures.
-pub fn encoded() -> [Bytes; 16] {
+pub fn encoded() -> [Bytes; 17] {
     let (position, writes) = (Position { log: 2, seq: 17 }, writes());
     let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
     let shared = writes.iter().cloned().map(Arc::new).collect();
@@ -32,7 +32,6 @@ pub fn encoded() -> [Bytes; 16] {
         carried: Vec::new(),
         awaited_homes: vec![4],
         next_places: 0b101,
-        accepted: Vec::new(),
         send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,
@@ -86,6 +85,7 @@ pub fn encoded() -> [Bytes; 16] {
         .encode(),
         mirror_manifest().encode(),
         vote().encode(ObjectKey::Vote(1)),
+        mark().encode(ListId { version: 1, nonce: Nonce(0xc1) }),
     ]
 }
 
@@ -127,6 +127,12 @@ fn vote() -> Vote {
     }
 }
 
+fn mark() -> Mark {
+    let mut fences = Fences::default();
+    [Writer::Log(2), Writer::Log(3), Writer::Term(6)].into_iter().for_each(|it| fences.insert(it));
+    Mark { place: 1, creator: Nonce(0xc2), counters: vec![7, 9, 8], addresses: vec![0xad], fences }
+}
+
 fn announcements() -> Announcements {
     Announcements {
         send_timing: SEND_TIMING,
@@ -138,7 +144,7 @@ fn announcements() -> Announcements {
         unread_ms: 0,
         distance_ms: 0,
         link_delay_ms: 0,
-        verdicts: None,
+        cuts: Default::default(),
     }
 }
 
@@ -174,6 +180,7 @@ pub fn header(tide: u64) -> TideHeader {
             )]
             .into(),
             slowest_s: 1_799_999_997,
+            ..Clocks::default()
         },
         keys: KeyWindow {
             remember: Duration::from_secs(90),
@@ -279,7 +286,7 @@ fn writes() -> [Write; 3] {
             past,
             seq: 17,
             checked: 39,
-            tie: 6,
+            order: tidemark_crdt::Order::of_tie(6),
             ..Write::new(seen, 1_800_000_000_000 + seen, ops)
         }
     };

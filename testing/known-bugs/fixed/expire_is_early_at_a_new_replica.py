@@ -1,7 +1,7 @@
-"""`expire` sets an early deadline if the only right clock leads the others by under 3 s (E4).
+"""`expire` must set no early deadline if the only right clock leads the others by 8 s (E4).
 
-The store, the compactor and the writer are half a second behind. A larger lead is noticed in only
-some runs. CONTROL=1 has right clocks."""
+The store, the compactor and the writer are behind. The writer starts when the right replica has
+been idle for a while. CONTROL=1 has right clocks."""
 
 import time
 
@@ -9,12 +9,13 @@ from _faults import CONTROL, Clock, save, start_gatherer
 from rig import Rig, op, premise, verdict
 
 rig = Rig("none", limit=180)
-clock = Clock(rig, 0 if CONTROL else -0.5)
+clock = Clock(rig, 0 if CONTROL else -8)
 rig.init()
 start_gatherer(rig, "--expire", env=clock.env)
-writer, right = rig.replica("writer", env=clock.env).ready(60), rig.replica("right").ready(60)
+right = rig.replica("right").ready(60)
 save(right, "reading")
-time.sleep(5)
+time.sleep(8)
+writer = rig.replica("writer", env=clock.env).ready(60)
 early = []
 for number in range(15):
     began, key = time.time(), f"hold{number}"
