@@ -34,12 +34,13 @@ All figures are from the simulator.
 - **A healthy idle reader in Sydney was stale for 2% of its answers.** London often answers it before US-East does, and had no lease. Waiting for the witness instead delayed the next probe, and left 1.3%. Checking London only after a hit was too late as well. A third place that is about as near now has a lease too.
 - **Beside a silent place, 30% of an idle reader's answers were stale,** since a probe and then its check take 630 ms. Sending another probe with the check gained nothing: the next regular one left at the same time. It is now sent halfway between two.
 - **A witness that answers in 950 ms never gives a lease.** Sydney fell 40 tides behind, and a strong read took 6.7 s. A reader now goes around such a place.
+- **A store that queues got more checks, the slower it was.** Once a check fails or outlasts a lease, the next ones are 400 ms apart.
 - **A rival's patience of 1.5 s** was shorter than a winner's fence. It grows by the fence's wait while a place is silent.
 
 ## Timers
 
 Gone: `CHECK_TTL`, `TRUSTED_FOR`, and the owner's use of `REFILL_DELAY`. New: the lease, from which the renewals and the fence's wait follow, and 20 ms between two checks of a place,
-so that a drain of hundreds of logs shares them.
+so that a drain of hundreds of logs shares them, or 400 ms if the place is slow.
 
 The sealer's wait has eleven steps of 100 ms, and does not consult the wall clock. A jump of the timer then ends only one step, and a wall clock that is set back cannot stall a takeover.
 The store's `Date` is not compared for each answer. The client already notices time that both of its clocks have missed, and any such answer ends the lease.

@@ -19,6 +19,8 @@ use super::{Place, Quorum, Subset};
 
 /// The least time between two checks of one place. A drain asks for one for each of hundreds of logs.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The same after a check that has failed or was slow. An overloaded store must get fewer, and not more.
+const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 
 /// A check that has found the mark sound.
 #[derive(Clone)]
@@ -73,14 +75,14 @@ impl CheckState {
 impl Place {
     /// Has a check sent after this call, and returns its number.
     pub(super) fn request_check(&self) -> u64 {
-        let (mut number, mut was_due, mut last_sent_at) = (0, false, None);
+        let (mut number, mut was_due, mut turn) = (0, false, None);
         self.checks().send_if_modified(|state| {
-            (number, last_sent_at) = (state.sent + 1, state.last_sent.map(|(_, at)| at));
+            let interval = if state.was_useless { SLOW_CHECK_INTERVAL } else { MIN_CHECK_INTERVAL };
+            (number, turn) = (state.sent + 1, state.last_sent.map(|(_, at)| at + interval));
             was_due = std::mem::replace(&mut state.is_due, true);
             false
         });
         if !was_due {
-            let turn = last_sent_at.map(|at| at + MIN_CHECK_INTERVAL);
             self.bucket().env().spawn_detached(self.clone().send_check(turn));
         }
         number

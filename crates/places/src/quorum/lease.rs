@@ -20,7 +20,7 @@ use super::checks::CheckState;
 /// How long after its sending a check vouches for its place's answers.
 pub(super) const LEASE: Duration = Duration::from_millis(500);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
-/// A lease is not renewed while this many checks are unanswered.
+/// A lease is not renewed while this many checks are unanswered, or one, if the last gave no lease.
 const MAX_UNANSWERED_CHECKS: usize = 4;
 
 /// A time in one process's dealings with one place, by each clock that can show a pause.
@@ -77,7 +77,7 @@ impl Place {
     pub fn renew_lease(&self) {
         let is_due = {
             let state = self.checks().borrow();
-            state.unanswered < MAX_UNANSWERED_CHECKS
+            state.unanswered < if state.was_useless { 1 } else { MAX_UNANSWERED_CHECKS }
                 && state.last_sent.is_none_or(|(_, at)| at.elapsed() >= self.renewal_interval())
         };
         if is_due {
