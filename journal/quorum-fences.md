@@ -35,6 +35,7 @@ All figures are from the simulator.
 - **Beside a silent place, 30% of an idle reader's answers were stale,** since a probe and then its check take 630 ms. Sending another probe with the check gained nothing: the next regular one left at the same time. It is now sent halfway between two.
 - **A witness that answers in 950 ms never gives a lease.** Sydney fell 40 tides behind, and a strong read took 6.7 s. A reader now goes around such a place.
 - **A store that queues got more checks, the slower it was.** Once a check fails or outlasts a lease, the next ones are 400 ms apart.
+- **The simulator stopped replaying exactly.** Many requests waited on one `watch` channel, which wakes them in a random order. They now wait on a `Notify`.
 - **A rival's patience of 1.5 s** was shorter than a winner's fence. It grows by the fence's wait while a place is silent.
 
 ## Timers

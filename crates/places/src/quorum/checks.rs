@@ -11,10 +11,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tidemark_bucket::format::Mark;
 use tidemark_bucket::{Error, Result};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::lease::{LEASE, Moment};
+use super::monitor::Monitor;
 use super::{Place, Quorum, Subset};
 
 /// The least time between two checks of one place. A drain asks for one for each of hundreds of logs.
@@ -30,7 +30,7 @@ pub(super) struct Check {
 }
 
 /// One process's checks of one place. They are numbered from 1 in the order of their sending.
-pub(super) type Checks = watch::Sender<CheckState>;
+pub(super) type Checks = Monitor<CheckState>;
 
 #[derive(Default)]
 pub(super) struct CheckState {
@@ -57,6 +57,14 @@ impl CheckState {
         passed.map(|it| Ok(it.clone())).or_else(|| failed.map(|(_, error)| Err(error.clone())))
     }
 
+    /// Numbers the check that is sent `now`.
+    fn note_sent(&mut self, mut now: Moment, began: Instant) -> Moment {
+        (self.sent, self.unanswered) = (self.sent + 1, self.unanswered + 1);
+        now.checks_sent = self.sent;
+        (self.is_due, self.last_sent) = (false, Some((now, began)));
+        now
+    }
+
     fn record(&mut self, sent: Moment, outcome: Result<Arc<Mark>>) {
         self.unanswered -= 1;
         let number = sent.checks_sent;
@@ -75,13 +83,12 @@ impl CheckState {
 impl Place {
     /// Has a check sent after this call, and returns its number.
     pub(super) fn request_check(&self) -> u64 {
-        let (mut number, mut was_due, mut turn) = (0, false, None);
-        self.checks().send_if_modified(|state| {
+        let (number, turn, was_due) = {
+            let mut state = self.checks().lock();
             let interval = if state.was_useless { SLOW_CHECK_INTERVAL } else { MIN_CHECK_INTERVAL };
-            (number, turn) = (state.sent + 1, state.last_sent.map(|(_, at)| at + interval));
-            was_due = std::mem::replace(&mut state.is_due, true);
-            false
-        });
+            let turn = state.last_sent.map(|(_, at)| at + interval);
+            (state.sent + 1, turn, std::mem::replace(&mut state.is_due, true))
+        };
         if !was_due {
             self.bucket().env().spawn_detached(self.clone().send_check(turn));
         }
@@ -92,34 +99,18 @@ impl Place {
         if let Some(turn) = turn.filter(|&at| at > Instant::now()) {
             sleep_until(turn).await;
         }
-        let mut sent = self.now();
-        self.checks().send_if_modified(|state| {
-            (state.sent, state.unanswered) = (state.sent + 1, state.unanswered + 1);
-            sent.checks_sent = state.sent;
-            (state.is_due, state.last_sent) = (false, Some((sent, Instant::now())));
-            false
-        });
-        let (began, outcome) = (Instant::now(), self.check_mark().await);
-        self.checks().send_modify(|state| {
+        let (now, began) = (self.now(), Instant::now());
+        let sent = self.checks().lock().note_sent(now, began);
+        let outcome = self.check_mark().await;
+        self.checks().update(|state| {
             state.was_useless = outcome.is_err() || began.elapsed() > LEASE;
             state.record(sent, outcome);
         });
     }
 
-    /// Waits until `outcome` makes something of the checks.
-    pub(super) async fn until_checked<T>(&self, outcome: impl Fn(&CheckState) -> Option<T>) -> T {
-        let (mut checks, mut found) = (self.checks().subscribe(), None);
-        let is_found = |state: &CheckState| {
-            found = outcome(state);
-            found.is_some()
-        };
-        drop(checks.wait_for(is_found).await);
-        found.expect("the place keeps the sender")
-    }
-
     /// Whether the latest check that has been answered has passed.
     pub fn seems_sound(&self) -> bool {
-        let state = self.checks().borrow();
+        let state = self.checks().lock();
         let failed = state.failed.as_ref().map_or(0, |(number, _)| *number);
         let last = state.passed.as_ref().filter(|it| it.sent.checks_sent > failed);
         last.is_some_and(|it| self.is_sound(&it.mark))
@@ -128,7 +119,7 @@ impl Place {
     /// A check that is sent after this call.
     pub(super) async fn check(&self) -> Result<Check> {
         let number = self.request_check();
-        self.until_checked(|state| state.outcome_from(number)).await
+        self.checks().until(|state| state.outcome_from(number)).await
     }
 }
 

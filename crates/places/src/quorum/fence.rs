@@ -12,10 +12,10 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Fences, Writer};
 use tidemark_bucket::{ObjectKey, Result};
-use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::lease::LEASE;
+use super::monitor::Monitor;
 use super::{Kind, Place, Quorum, Subset};
 
 /// The wait for the leases has steps of this length. A jump of the timer ends only one of them.
@@ -31,7 +31,7 @@ pub(super) struct Fencing {
     /// wanted by then.
     written: tokio::sync::Mutex<Fences>,
     /// Those that no lease is older than.
-    in_force: watch::Sender<Fences>,
+    in_force: Monitor<Fences>,
 }
 
 impl Place {
@@ -54,16 +54,16 @@ impl Place {
             for _ in 0..FENCE_DELAY.as_millis() / WAIT_STEP.as_millis() {
                 sleep(WAIT_STEP).await;
             }
-            place.fencing().in_force.send_modify(|it| it.join(&fences));
+            place.fencing().in_force.update(|it| it.join(&fences));
         });
         Ok(())
     }
 
     async fn fence(&self, writer: Writer) -> Result<()> {
-        let mut in_force = self.fencing().in_force.subscribe();
-        if !in_force.borrow().contains(writer) {
+        let in_force = &self.fencing().in_force;
+        if !in_force.lock().contains(writer) {
             self.write_fence(writer).await?;
-            drop(in_force.wait_for(|it| it.contains(writer)).await);
+            in_force.until(|it| it.contains(writer).then_some(())).await;
         }
         Ok(())
     }

@@ -51,13 +51,13 @@ impl Place {
             timer: env.timer(),
             wall_ms: env.wall_clock_ms(),
             suspends: bucket.suspected_suspends(),
-            checks_sent: self.checks().borrow().sent,
+            checks_sent: self.checks().lock().sent,
         }
     }
 
     /// Whether an entry of `writer` counts, which this place has shown in its `answer`.
     pub fn vouches_for(&self, writer: Writer, answer: Moment) -> bool {
-        let check = self.checks().borrow().passed.clone();
+        let check = self.checks().lock().passed.clone();
         check.is_some_and(|it| {
             it.sent.covers(answer) && !it.mark.fences.contains(writer) && self.is_sound(&it.mark)
         })
@@ -65,18 +65,18 @@ impl Place {
 
     /// Whether the last check has found `writer` fenced.
     pub fn has_fenced(&self, writer: Writer) -> bool {
-        self.checks().borrow().passed.as_ref().is_some_and(|it| it.mark.fences.contains(writer))
+        self.checks().lock().passed.as_ref().is_some_and(|it| it.mark.fences.contains(writer))
     }
 
     /// Whether the last check has given no lease, so that each answer would have to wait for another.
     pub fn gives_no_lease(&self) -> bool {
-        self.checks().borrow().was_useless
+        self.checks().lock().was_useless
     }
 
     /// Sends a check, if the answer to a request that is sent now might otherwise have to wait for one.
     pub fn renew_lease(&self) {
         let is_due = {
-            let state = self.checks().borrow();
+            let state = self.checks().lock();
             state.unanswered < if state.was_useless { 1 } else { MAX_UNANSWERED_CHECKS }
                 && state.last_sent.is_none_or(|(_, at)| at.elapsed() >= self.renewal_interval())
         };
@@ -110,12 +110,12 @@ impl Place {
             _ => state.outcome_from(answer.checks_sent + 1).map(|it| it.map(drop)),
         };
         let is_under_way = {
-            let state = self.checks().borrow();
+            let state = self.checks().lock();
             state.unanswered > 0 && state.last_sent.is_some_and(|(sent, _)| sent.covers(answer))
         };
         let mut patience = (self.distance() + MIN_RENEWAL_INTERVAL) * u32::from(is_under_way);
         loop {
-            if let Ok(outcome) = timeout(patience, self.until_checked(outcome)).await {
+            if let Ok(outcome) = timeout(patience, self.checks().until(outcome)).await {
                 return outcome;
             }
             self.request_check();

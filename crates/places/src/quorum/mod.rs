@@ -15,7 +15,7 @@
 //! - `replace` replaces a place that is not, and `refill` is what an operator can do instead.
 //! - `upgrade` gives the places of format 4 their marks.
 //! - `checks` reads the marks, `lease` says for how long that vouches for a place, and `fence` ends
-//!   the leases of a writer that is replaced.
+//!   the leases of a writer that is replaced. They wait on a `monitor`.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
@@ -35,6 +35,7 @@ mod lease;
 #[cfg(test)]
 mod mark_tests;
 mod marks;
+mod monitor;
 mod place;
 mod refill;
 mod register;
