@@ -211,11 +211,6 @@ impl SimBucket {
             .snapshot
     }
 
-    /// The bytes of an object in a mirror, or in a place of a quorum.
-    pub fn bytes_of(&self, key: ObjectKey) -> Option<bytes::Bytes> {
-        self.mirror().objects.lock().bytes_of(key).cloned()
-    }
-
     /// Removes an object from a mirror. Here and below, a place of a quorum will do too.
     pub fn lose(&self, key: ObjectKey) {
         self.oracle.lock().place_has_forgotten();
