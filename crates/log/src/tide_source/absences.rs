@@ -1,7 +1,8 @@
 //! Turns the probes of a quorum that every place has missed into [`Absence`]s, on which a reader's age
 //! rests (rule Q25 in `docs/protocol.md`).
 
-use futures::FutureExt;
+use std::time::Duration;
+
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::timing::IDLE_PROBE_INTERVAL;
 use tidemark_places::{Answers, Kind, Place, Quorum, Rest, Subset};
@@ -71,26 +72,21 @@ impl Absences {
     }
 
     /// While a place is silent, an absence also waits for its checks. An idle reader's age would then pass
-    /// a second, so its probe of `slot` is followed by another before the next is due. If `near` has that
-    /// tide by then, or has it now, the next slot is probed without waiting for the proof.
+    /// a second, so its probe of `slot` is followed by two more before the next is due. Once `near` has
+    /// that tide, they go to the next slot without waiting for the proof.
     pub fn make_up_for_checks(&self, near: &Place, slot: TideId) {
         if !self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead)) {
             return;
         }
-        let (this, near, began) = (self.clone(), near.clone(), Instant::now());
-        let (env, next) = (self.quorum.env().clone(), TideId { tide: slot.tide + 1, ..slot });
-        self.quorum.env().spawn_detached(async move {
-            let has_landed =
-                || near.bucket().head_expected(slot.key()).map(|it| matches!(it, Ok(Some(_))));
-            if has_landed().await {
-                env.spawn_detached(this.clone().probe(next));
-            }
-            // The next round's first probe may also wait for a HEAD, so this one is halfway to that.
-            let head_takes = began.elapsed();
-            sleep(((IDLE_PROBE_INTERVAL + head_takes) / 2).saturating_sub(2 * head_takes)).await;
-            let free = if has_landed().await { next } else { slot };
-            this.probe(free).await;
-        });
+        for delay in [Duration::ZERO, IDLE_PROBE_INTERVAL / 3] {
+            let (this, near) = (self.clone(), near.clone());
+            self.quorum.env().spawn_detached(async move {
+                sleep(delay).await;
+                let has_landed =
+                    matches!(near.bucket().head_expected(slot.key()).await, Ok(Some(_)));
+                this.probe(TideId { tide: slot.tide + u64::from(has_landed), ..slot }).await;
+            });
+        }
     }
 
     /// Finds out whether every place lacks `slot`.
