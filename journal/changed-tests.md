@@ -1461,6 +1461,9 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_command_that_was_interrupted_before_the_marks_is_completed` | A second `init` must not give marks to one place that the others have a record of. It must still complete a database that has none. | No second reader yet. |
 | `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | No second reader yet. |
 | The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | No second reader yet. |
+| The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Second reader: as exact, under the new rule. A plain write that they let vanish must now show, and one that an overruled write has seen must still vanish. The simulator's took a write's mark from the stored write, so it now also checks that against the request. No simulated workload has `unchanged_since`, so only the laws check D7. |
+| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. No second reader yet. |
+| `wrong_clock_lets_half_a_write_win.py`, `revert_leaves_a_new_counter_at_zero.py` | Both passed on real processes, and gave way to a scenario and to a line in the test of `revert`. | No second reader yet. |
 
 ## Lost tides are made again from their cuts
 
@@ -1479,6 +1482,17 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | The three scripts about the turn for huge answers, and the test in `api/memory.rs` | Their scans of 30 MB now end at 8 MiB, and would test nothing. | They read the same rows as a batch. The scan is a fourth script. |
 | Three tests of `tide_reader` that make up tides | All their tides had one date, and [send times now count only as far as the dates advance](bugs/returning_replica_takes_old_tides_for_new.md). | The dates follow the send times. No assertion has changed. |
 | `a_page_of_large_rows_ends_early…` | It expected two pages of up to 128 MiB. | It follows every page, and holds each to three rows of 4 MB. |
+
+## Silent mirrors, and one check for rollbacks
+
+None of these has had a second reader yet.
+
+| Test | Change |
+|---|---|
+| `start_misses_a_silent_promoted_mirror.py` | It must pass now, and tries five kinds of non-answer. The hung mirror meets commands there, and a server's start in `forced_promotion.rs`. |
+| `undo_misses_a_silent_promoted_mirror.py` | Its set-up promotes a mirror that has never had a tide, and so adds `--began-empty`. The verdict is unchanged. |
+| The simulator's forced promotions | They say that the database began empty, which is true. |
+| `writes_are_saved_after_a_rollback_while_reads_fail.py`, `…although_its_compactor_dies` | They must pass now, and are otherwise unchanged. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Stricter: a write that they let vanish must now show. |
 
 ## Stranded segments

@@ -31,7 +31,7 @@ promotion.wait()
 premise(has_stopped.is_set(), "the promotion stops the database")
 
 rig.store.freeze()
-rig.must("places", "promote", LONDON, "--accept-loss")
+rig.must("places", "promote", LONDON, "--accept-loss", "--began-empty")
 rig.store.thaw()
 save(rig.replica("a", "london", bucket=LONDON).ready(60), "new", 3)
 if not os.environ.get("CONTROL"):

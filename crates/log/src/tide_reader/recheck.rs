@@ -1,70 +1,132 @@
 //! Notices a rollback while tides keep coming (rules X4 and Q18 in `docs/protocol.md`).
 //!
 //! A gatherer that outlives a rollback goes on in its term, and its readers follow. If no manifest
-//! was published since the backup, nothing that they read has changed, and they would save writes
-//! that a new process cannot reach. So every reader looks again at [samples](super::samples) of the
-//! tides that it has read. If one is gone, it checks the whole chain.
+//! was published since the backup, nothing that they read has changed. So some reader must look again
+//! at the tides that it has read, and [find out why](super::kept) if one is gone.
 //!
-//! A recheck begins every few seconds, and beside each PUT of writes. The latter keeps a replica from
-//! reporting a write as saved after a rollback.
+//! The gatherer's own reader looks at every tide that has gathered something. After a rollback it
+//! leaves a signal and stops. The others look for that signal when the tides stall, and otherwise at
+//! only one tide every few seconds. In a small fleet each reader looks at every such tide, and also
+//! beside each PUT of writes, so that no write is reported as saved after a rollback.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Manifest, TideId, may_be_seal};
+use tidemark_bucket::format::{GathererInfo, Signal, TideHeader, TideId};
 use tidemark_bucket::timing::VERIFY_404_AFTER;
-use tidemark_bucket::{Backoff, Bucket, Error, Priority, Result, Task};
-use tidemark_places::{Kind, Places, Quorum};
+use tidemark_bucket::{Backoff, Nonce, ObjectKey, Priority, Result, Task};
+use tidemark_crdt::TideNo;
+use tidemark_places::Places;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::samples::Samples;
-use crate::tide_source::download_anywhere;
-use crate::{FreeSlot, Progress, check_reachable, restore_slot};
+use super::kept::{Missing, explain_missing, find_missing};
+use crate::Progress;
 
 /// The longest time between two rechecks.
 const INTERVAL: Duration = Duration::from_secs(3);
+/// The time between two looks for a signal, while the tides stall.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(1500);
+/// The most live logs that a small fleet has.
+const SMALL_FLEET: usize = 8;
+/// A recheck begins once this many tides wait for one. It takes at most twice as many.
+const BATCH_SIZE: usize = 8;
 /// Writes must go on while reads are slow or fail. So they wait for the probes of a recheck only for
 /// this long, besides two round trips.
 const MAX_WAIT: Duration = Duration::from_millis(250);
-/// They do not wait at all if the reader has had no answer for this long, since the probes would get none.
+/// They do not wait at all if no read has had an answer for this long, since the probes would get none.
 const READ_SILENCE: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// Lets the writer of a log ask a [`TideReader`](super::TideReader) for rechecks.
 #[derive(Clone)]
 pub struct Rechecks {
-    bucket: Bucket,
-    is_in_quorum: bool,
+    places: Places,
     shared: Arc<Shared>,
 }
 
 /// This has no `watch` channel, which wakes several waiters in an order that the simulator cannot replay.
 struct Shared {
-    samples: Mutex<Samples>,
-    /// No write waits in a quorum, where a rollback of one place takes nothing.
+    unchecked: Mutex<Unchecked>,
+    /// No write waits where a rollback of one place takes nothing.
     hold: Mutex<Option<Hold>>,
-    /// Wakes the task, for a write or a batch of samples.
+    /// Wakes the task.
     wanted: Notify,
     hold_changed: Notify,
 }
 
+/// Which tides a reader looks at again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    /// Each that has gathered something, also beside each PUT of writes.
+    SmallFleet,
+    /// Each that has gathered something.
+    Gatherer,
+    /// One in each [`INTERVAL`].
+    Follower,
+}
+
+/// What the next rechecks have to look at.
+struct Unchecked {
+    /// What this process is called in the tides that it gathers.
+    own: Option<GathererInfo>,
+    duty: Duty,
+    /// The term of each tide.
+    tides: BTreeMap<TideNo, Nonce>,
+    /// The reader's last tide, and when it came.
+    last: Arc<TideHeader>,
+    came_at: Instant,
+}
+
+impl Unchecked {
+    fn add(&mut self, ids: impl IntoIterator<Item = TideId>) {
+        self.tides.extend(ids.into_iter().map(|id| (id.tide, id.term)));
+    }
+
+    /// Adds every tide after the snapshot.
+    fn add_chain(&mut self, places: &Places) {
+        let last = self.last.clone();
+        let snapshot = places.home().known_manifest().map_or(last.tide, |it| it.0.header.tide);
+        let id = |tide| Some(TideId { term: last.term_of(tide)?, tide });
+        self.add((snapshot + 1..=last.tide).filter_map(id));
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.own.as_ref() == Some(&self.last.gatherer)
+    }
+
+    fn is_due(&self) -> bool {
+        self.tides.range(..=self.last.acknowledged).nth(BATCH_SIZE - 1).is_some()
+    }
+
+    /// The newest tides that the last one acknowledges. A backup that lacks one of those lacks the last
+    /// one too, and that is left for a later recheck. So no rollback falls between two rechecks.
+    fn take(&mut self) -> Vec<TideId> {
+        let ready = self.tides.range(..=self.last.acknowledged).rev().take(2 * BATCH_SIZE);
+        let taken = Vec::from_iter(ready.map(|(&tide, &term)| TideId { term, tide }));
+        taken.iter().for_each(|id| _ = self.tides.remove(&id.tide));
+        self.add([self.last.id()]);
+        taken
+    }
+}
+
 /// Which writes must wait.
 struct Hold {
-    /// Whether there is a request that the task has not seen yet.
+    /// Whether a write has asked for a recheck that the task has not begun yet.
     is_requested: bool,
+    /// Whether such a recheck is running, and is not overdue.
     is_checking: bool,
-    /// Whether a recheck has found a tide missing, and does not know why yet.
-    is_examining: bool,
+    /// How many searches for the reason of a missing tide are running.
+    examinations: usize,
     /// Otherwise, no write waits that was stamped by this time.
     passed: Instant,
-    /// When the reader last had an answer.
+    /// When a read of a tide last had an answer.
     answered_at: Instant,
 }
 
@@ -79,7 +141,7 @@ impl Shared {
     fn holds(&self, stamped_at: Instant) -> bool {
         let hold = self.hold.lock();
         hold.as_ref().is_some_and(|it| {
-            it.is_examining || (it.is_requested || it.is_checking) && stamped_at > it.passed
+            it.examinations > 0 || (it.is_requested || it.is_checking) && stamped_at > it.passed
         })
     }
 
@@ -105,27 +167,84 @@ impl Rechecks {
     /// Starts the task that checks the tides of the reader with `progress`, and halts the process
     /// after a rollback.
     pub(super) fn start(places: &Places, progress: watch::Receiver<Progress>) -> (Self, Task<()>) {
-        let samples = Samples::new(progress.borrow().header.clone());
-        let ((is_requested, is_checking, is_examining), now) = (Default::default(), Instant::now());
-        let hold = Hold { is_requested, is_checking, is_examining, passed: now, answered_at: now };
-        let hold = places.quorum().is_none().then_some(hold);
-        let (wanted, hold_changed) = Default::default();
-        let shared =
-            Arc::new(Shared { samples: samples.into(), hold: hold.into(), wanted, hold_changed });
-        let (env, bucket) = (places.env(), places.home().clone());
-        let task = match places.quorum() {
-            Some(quorum) => env.spawn(recheck_in_quorum(quorum.clone(), progress, shared.clone())),
-            None => env.spawn(recheck_at_home(bucket.clone(), progress, Release(shared.clone()))),
+        let (last, now) = (progress.borrow().header.clone(), Instant::now());
+        let unchecked = Unchecked {
+            own: None,
+            duty: Duty::Follower,
+            tides: [(last.tide, last.term)].into(),
+            last,
+            came_at: now,
         };
-        (Self { bucket, is_in_quorum: places.quorum().is_some(), shared }, task)
+        let hold = has_one_place(places).then_some(Hold {
+            is_requested: false,
+            is_checking: false,
+            examinations: 0,
+            passed: now,
+            answered_at: now,
+        });
+        let shared = Arc::new(Shared {
+            unchecked: unchecked.into(),
+            hold: hold.into(),
+            wanted: Notify::new(),
+            hold_changed: Notify::new(),
+        });
+        let (own_places, release) = (places.clone(), Release(shared.clone()));
+        let task = async move {
+            let (places, release) = (&own_places, release);
+            let rechecks = run_rechecks(places, &release.0, &progress);
+            futures::join!(rechecks, run_signal_watch(places, &release.0, &progress));
+        };
+        (Self { places: places.clone(), shared }, places.env().spawn(task))
+    }
+
+    /// As [`Self::start`], for the same process in other `places`.
+    pub(super) fn moved_to(
+        &self,
+        places: &Places,
+        progress: watch::Receiver<Progress>,
+    ) -> (Self, Task<()>) {
+        let (moved, task) = Self::start(places, progress);
+        moved.shared.unchecked.lock().own = self.shared.unchecked.lock().own.clone();
+        (moved, task)
+    }
+
+    /// Says what this process is called in the tides that it gathers.
+    pub fn gathers_as(&self, own: GathererInfo) {
+        self.shared.unchecked.lock().own = Some(own);
     }
 
     /// Notes that the reader has come to another tide.
     pub(super) fn on_tide(&self, at: &Progress) {
-        let is_sparse = self.is_in_quorum || self.bucket.limits(Priority::ColdRead);
-        let mut samples = self.shared.samples.lock();
-        (samples.is_sparse, samples.min_logs) = (is_sparse, self.bucket.imitated_replicas());
-        if samples.on_tide(at) {
+        let unchecked = &mut *self.shared.unchecked.lock();
+        let before = std::mem::replace(&mut unchecked.last, at.header.clone());
+        let waited = std::mem::replace(&mut unchecked.came_at, Instant::now()).elapsed();
+        // A reader that is still catching up comes to the hole by itself.
+        if at.current_at.is_none() {
+            return;
+        }
+        let bucket = self.places.home();
+        let is_small = at.header.vector.logs.len().max(bucket.imitated_replicas()) <= SMALL_FLEET;
+        let duty = if is_small && has_one_place(&self.places) && !bucket.limits(Priority::ColdRead)
+        {
+            Duty::SmallFleet
+        } else if unchecked.is_gathering() {
+            Duty::Gatherer
+        } else {
+            Duty::Follower
+        };
+        let has_taken_over = before.term != at.header.term && unchecked.is_gathering();
+        // The last gatherer may have died before it had looked at its tides.
+        if std::mem::replace(&mut unchecked.duty, duty) == Duty::Follower && has_taken_over {
+            unchecked.add_chain(&self.places);
+        }
+        // This process may have been paused, while another history began.
+        if waited > VERIFY_404_AFTER {
+            unchecked.add([before.id()]);
+        }
+        if duty != Duty::Follower && at.header.vector != before.vector {
+            unchecked.add([at.header.id()]);
+        }
+        if unchecked.is_due() {
             self.shared.wanted.notify_one();
         }
     }
@@ -135,8 +254,11 @@ impl Rechecks {
         self.shared.hold.lock().iter_mut().for_each(|hold| hold.answered_at = Instant::now());
     }
 
-    /// Asks for a recheck now, because writes are being stored.
+    /// In a small fleet, asks for a recheck now, because writes are being stored.
     pub fn request(&self) {
+        if self.shared.unchecked.lock().duty != Duty::SmallFleet {
+            return;
+        }
         let Some(hold) = &mut *self.shared.hold.lock() else { return };
         if hold.answered_at.elapsed() > READ_SILENCE {
             hold.passed = Instant::now();
@@ -152,142 +274,128 @@ impl Rechecks {
         loop {
             let changed = self.shared.hold_changed.notified();
             if !self.shared.holds(stamped_at) {
-                return self.bucket.check_not_halted().is_ok();
+                return self.places.home().check_not_halted().is_ok();
             }
             changed.await;
         }
     }
 }
 
-async fn recheck_at_home(bucket: Bucket, progress: watch::Receiver<Progress>, release: Release) {
-    let (bucket, shared, mut began) = (&bucket, &*release.0, Instant::now());
-    // The probes of the rechecks in flight, and when each began.
-    let (mut probes, mut starts) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
+fn has_one_place(places: &Places) -> bool {
+    places.deciding_places().count() == 1
+}
+
+/// Looks for a gatherer's signal when the tides stall, and after each takeover. This does not wait for
+/// the reader's own rechecks, which can be slow.
+async fn run_signal_watch(places: &Places, shared: &Shared, progress: &watch::Receiver<Progress>) {
+    let mut checked_term = progress.borrow().header.term;
     loop {
-        let wait_until = starts.front().map(|&at| at + 2 * bucket.min_rtt() + MAX_WAIT);
+        sleep(SIGNAL_INTERVAL).await;
+        let (last, has_stalled) = match &*shared.unchecked.lock() {
+            it if it.duty == Duty::SmallFleet => continue,
+            it => (it.last.clone(), it.came_at.elapsed() > VERIFY_404_AFTER),
+        };
+        if (has_stalled || last.term != checked_term)
+            && let Ok(signalled) = signalled_tides(places, &last).await
+        {
+            checked_term = last.term;
+            for id in signalled {
+                examine(places, shared, &Missing::Signalled(id), progress).await;
+            }
+        }
+    }
+}
+
+/// The tides between the snapshot and `last` that a gatherer of those has found missing.
+async fn signalled_tides(places: &Places, last: &TideHeader) -> Result<Vec<TideId>> {
+    let snapshot = places.home().known_manifest().map_or(last.tide, |it| it.0.header.tide);
+    let ended = last.lineage.iter().filter(|end| end.tide > snapshot).map(|end| end.term);
+    let keys = Vec::from_iter(ended.chain([last.term]).map(ObjectKey::RolledBack));
+    let signals =
+        try_join_all(Vec::from_iter(keys.iter().map(|&key| places.get_signal(key)))).await?;
+    let named = |(key, bytes): (ObjectKey, Option<Bytes>)| {
+        let Signal(low_bits) = Signal::decode(key, &bytes?).ok()?;
+        // A reader that has not come so far may be stuck in the hole, so it asks for its last tide.
+        let lead = (last.tide as u32).wrapping_sub(low_bits).cast_signed().max(0);
+        let tide = last.tide.checked_sub(lead.cast_unsigned().into())?;
+        Some(TideId { term: last.term_of(tide)?, tide })
+    };
+    Ok(keys.into_iter().zip(signals).filter_map(named).collect())
+}
+
+async fn run_rechecks(places: &Places, shared: &Shared, progress: &watch::Receiver<Progress>) {
+    // The rechecks in flight, and when each of those began that writes wait for.
+    let (mut running, mut awaited) = (FuturesOrdered::new(), VecDeque::<Instant>::new());
+    let mut began = Instant::now();
+    loop {
+        let wait_until = awaited.front().map(|&at| at + 2 * places.home().min_rtt() + MAX_WAIT);
         let is_slow = wait_until.is_some_and(|at| at <= Instant::now());
-        shared.change_hold(|hold| hold.is_checking = !starts.is_empty() && !is_slow);
+        shared.change_hold(|hold| hold.is_checking = !awaited.is_empty() && !is_slow);
+        let wake_at =
+            wait_until.filter(|_| !is_slow).or(running.is_empty().then_some(began + INTERVAL));
         tokio::select! {
             biased;
-            Some((tides, found)) = probes.next() => {
+            Some((tides, is_for_write, found)) = running.next() => {
                 match found {
                     Ok(missing) => {
-                        shared.change_hold(|hold| hold.is_examining = !Vec::is_empty(&missing));
-                        examine_missing(bucket, missing, &progress).await;
+                        examine(places, shared, &Missing::Probed(missing), progress).await;
+                        if shared.unchecked.lock().is_due() {
+                            shared.wanted.notify_one();
+                        }
                     }
-                    Err(_) => shared.samples.lock().put_back(tides),
+                    Err(_) => shared.unchecked.lock().add(tides),
                 }
-                let passed = starts.pop_front().expect("each recheck has a start");
-                shared.change_hold(|hold| (hold.is_examining, hold.passed) = (false, hold.passed.max(passed)));
+                if is_for_write {
+                    let at = awaited.pop_front().expect("each awaited recheck has a start");
+                    shared.change_hold(|hold| hold.passed = hold.passed.max(at));
+                }
                 continue;
             }
             () = shared.wanted.notified() => {}
-            () = sleep_until(wait_until.unwrap_or(began + INTERVAL)), if !is_slow => {}
+            Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
         }
-        let (is_for_write, mut samples) = (shared.take_request(), shared.samples.lock());
-        let interval = samples.interval();
-        let is_due = match is_for_write {
-            true => !is_slow && began.elapsed() >= interval,
-            false => starts.is_empty(),
-        };
-        if is_due {
+        let is_for_write = shared.take_request() && !is_slow;
+        let mut unchecked = shared.unchecked.lock();
+        let is_due = unchecked.is_due() || began.elapsed() >= INTERVAL;
+        if is_for_write || is_due && running.is_empty() {
             began = Instant::now();
-            let (mut tides, last) = (samples.take(), progress.borrow().header.id());
+            let mut tides = unchecked.take();
             // The reader itself checks its last tide while no other comes, but too late for a write.
-            tides.retain(|&id| id != last || is_for_write && interval.is_zero());
-            probes.push_back(async move {
-                let found = find_missing(bucket, &tides).await;
-                (tides, found)
+            if is_for_write {
+                tides.push(unchecked.last.id());
+                awaited.push_back(began);
+            }
+            running.push_back(async move {
+                let found = find_missing(places, &tides, is_for_write).await;
+                (tides, is_for_write, found)
             });
-            starts.push_back(began);
         }
     }
 }
 
-/// Those of `tides` that are not in their slots. The reader itself checks the manifest, so those that
-/// it covers are left out.
-async fn find_missing(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<TideId>> {
-    let probe = async |id: TideId| -> Result<Option<TideId>> {
-        let is_kept = bucket.known_manifest().is_none_or(|(it, _)| it.header.tide >= id.tide)
-            || bucket.periodic().head(id.key()).await?.is_some_and(|size| !may_be_seal(size));
-        Ok((!is_kept).then_some(id))
-    };
-    let found = try_join_all(Vec::from_iter(tides.iter().map(|&id| probe(id)))).await?;
-    Ok(found.into_iter().flatten().collect())
-}
-
-/// Puts the `missing` tides back, or finds out whether a rollback took them. Retries until it knows.
-/// Writes wait meanwhile, so these reads do not take turns with the periodic ones.
-async fn examine_missing(
-    bucket: &Bucket,
-    missing: Vec<TideId>,
+/// Retries until it knows why the tides are `missing`. After a rollback it halts the process, and
+/// never returns.
+async fn examine(
+    places: &Places,
+    shared: &Shared,
+    missing: &Missing,
     progress: &watch::Receiver<Progress>,
 ) {
-    let Some(newest) = missing.iter().map(|id| id.tide).max() else { return };
-    let bucket = &bucket.persistent();
-    let examine = async || {
-        // After an absence they have all been swept, which one read shows.
-        if missing.len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
-            return Ok(());
+    let Some(newest) = missing.newest() else { return };
+    shared.change_hold(|hold| hold.examinations += 1);
+    while let Err(error) = explain_missing(places, missing, progress).await {
+        let own_term = {
+            let unchecked = shared.unchecked.lock();
+            unchecked.is_gathering().then_some(unchecked.last.term)
+        };
+        // If this is lost, the next gatherer finds the rollback too.
+        if let Some(key) = own_term.filter(|_| error.is_fatal()).map(ObjectKey::RolledBack) {
+            timeout(READ_SILENCE, places.put_signal(key, Signal(newest as u32).encode(key)))
+                .await
+                .ok();
         }
-        let restores = Vec::from_iter(missing.iter().map(|&id| restore_slot(bucket, id, true)));
-        let slots = try_join_all(restores).await?;
-        if slots.iter().all(|it| matches!(it, FreeSlot::Covered(_))) {
-            return Ok(());
-        }
-        // Only later tides can show that one was merely lost with its copy.
-        if slots.iter().any(|it| matches!(it, FreeSlot::Lost)) {
-            let attested = async {
-                while progress.borrow().header.acknowledged < newest {
-                    sleep(POLL_INTERVAL).await;
-                }
-            };
-            timeout(VERIFY_404_AFTER, attested).await.ok();
-        }
-        let last = progress.borrow().header.clone();
-        check_reachable(bucket, &bucket.manifest().await?.value.header, &last).await
-    };
-    while let Err(error) = examine().await {
-        bucket.halt_if_fatal(&error);
-        RETRY_BACKOFF.wait(bucket.env()).await;
+        places.home().halt_if_fatal(&error);
+        RETRY_BACKOFF.wait(places.env()).await;
     }
-}
-
-async fn recheck_in_quorum(
-    quorum: Quorum,
-    progress: watch::Receiver<Progress>,
-    shared: Arc<Shared>,
-) {
-    loop {
-        timeout(INTERVAL, shared.wanted.notified()).await.ok();
-        let (mut tides, last) = (shared.samples.lock().take(), progress.borrow().header.clone());
-        // A reader that has just come to these places has its last tides from others.
-        tides.retain(|id| quorum.version() == last.placement.version_at(id.tide));
-        while let Err(error) = check_kept(&quorum, &tides).await {
-            quorum.own().bucket().halt_if_fatal(&error);
-            RETRY_BACKOFF.wait(quorum.env()).await;
-        }
-    }
-}
-
-/// Fails if one of these applied `tides` is absent from `quorum`, or a takeover has cut it off. One
-/// fault cannot cause either.
-async fn check_kept(quorum: &Quorum, tides: &[TideId]) -> Result<()> {
-    let (own, nearest) = (quorum.own().bucket(), quorum.nearest(Kind::TideRead)[0].bucket());
-    let check = async |id: TideId| {
-        let is_covered = |manifest: &Manifest| manifest.header.tide >= id.tide;
-        let Some((known, _)) = own.known_manifest() else { return Ok(()) };
-        let is_cut_off = known.terms.holding(id.tide).is_some_and(|term| term.id != id.term);
-        let is_kept = !is_cut_off
-            && (is_covered(&known)
-                || matches!(nearest.periodic().head(id.key()).await, Ok(Some(size)) if !may_be_seal(size))
-                || download_anywhere(quorum, id).await?.is_some()
-                || is_covered(&own.manifest().await?.value));
-        if is_kept {
-            return Ok(());
-        }
-        Error::lost(id.key()).raise_alarm();
-        Err(Error::Diverged(format!("its places no longer have the tide {}", id.key())))
-    };
-    try_join_all(Vec::from_iter(tides.iter().map(|&id| check(id)))).await.map(drop)
+    shared.change_hold(|hold| hold.examinations -= 1);
 }
