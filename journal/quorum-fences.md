@@ -14,7 +14,7 @@ An independent test [lost 4 s of saved writes](bugs/returning_replica_saves_into
 | A lease alone | The model loses an entry (`no_fence`): the writer renews its lease while the sealer waits. |
 | No fence, but the sealer waits after it has seen the entry before the slot | Reasoned only. It covers a busy writer, whose last entry dates its next. An idle one would have to read the slot and the mark in order, which is the second round trip again. |
 | A fence that only ends leases, and a second write that *closes* the log | Safe, and the first design. The fence could be sent at mere suspicion, about 0.3 s sooner. It needs two sets in the mark and two writes. Without the close, lost seals reopen the log (`fence_only_ends_leases`). |
-| **One fence that stops its writer for ever** | Chosen. One set and one write, and the model finds it safe under the same faults. Seals stop a writer anyway, so a fence that is sent with them does no more harm. |
+| **One fence that stops its writer for ever** | Chosen. One set and one write, and the model finds it safe under the same faults. Seals stop a writer anyway, so a fence that is sent with them does no more harm. But a live gatherer that is replaced beside a dead place stops the tides for 2 s. With a close, it could go on during the wait. |
 | Fences for ballots too | Every swap beside a dead place would wait 1.1 s. A check after the acceptance costs one round trip, and needs no timer (`ballots`). |
 | Renewals by a background task | An idle process would pay 11 GETs a second. Checks are sent beside requests instead. |
 
@@ -36,6 +36,7 @@ All figures are from the simulator.
 - **A witness that answers in 950 ms never gives a lease.** Sydney fell 40 tides behind, and a strong read took 6.7 s. A reader now goes around such a place.
 - **A store that queues got more checks, the slower it was.** Once a check fails or outlasts a lease, the next ones are 400 ms apart.
 - **The simulator stopped replaying exactly.** Many requests waited on one `watch` channel, which wakes them in a random order. They now wait on a `Notify`.
+- **`verify` beside a slow place took up to 28 s,** with a check after each of its reads. A read that finds an entry or a file now needs none.
 - **A rival's patience of 1.5 s** was shorter than a winner's fence. It grows by the fence's wait while a place is silent.
 
 ## Timers

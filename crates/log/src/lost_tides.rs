@@ -23,8 +23,13 @@ pub async fn last_acknowledged_after(quorum: &Quorum, slot: TideId) -> Result<Ti
 
 /// Whether no place has the tide `stored`, although it was not swept. Raises an alarm if so.
 pub async fn confirm_loss(quorum: &Quorum, stored: TideId) -> Result<bool> {
-    let is_lost = download_anywhere(quorum, stored).await?.is_none()
-        && quorum.own().bucket().manifest().await?.value.header.tide < stored.tide;
+    if download_anywhere(quorum, stored).await?.is_some() {
+        return Ok(false);
+    }
+    let manifest = quorum.own().bucket().manifest().await?.value;
+    // The evidence may be of a term that has taken over at this slot meanwhile.
+    let is_of_its_term = manifest.terms.holding(stored.tide).is_none_or(|it| it.id == stored.term);
+    let is_lost = manifest.header.tide < stored.tide && is_of_its_term;
     if is_lost {
         Error::lost(stored.key()).raise_alarm();
     }

@@ -136,6 +136,21 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.ask_for(quorum, kind, request, |_| false).await
+    }
+
+    /// As [`Self::ask`]. If any answer `is_found`, nothing is absent, and the answers need no check.
+    async fn ask_for<T, F>(
+        &self,
+        quorum: &Quorum,
+        kind: Kind,
+        request: impl Fn(Place) -> F,
+        is_found: impl Fn(&T) -> bool,
+    ) -> Result<Vec<(Place, T)>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
         let patiently = |place: Place| {
             // A command sends hundreds of requests at once, and no client waits for it.
             if !place.bucket().was_read_throttled() {
@@ -154,6 +169,7 @@ impl Store {
         let answers = quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice);
         let mut answers = answers.await?;
         if let Some(index) = answers.unheard()
+            && answers.count(is_found) == 0
             && let Err(why) = quorum.confirm_sound(answers.heard()).await
         {
             answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
@@ -171,14 +187,19 @@ impl Store {
         quorum: &Quorum,
         key: ObjectKey,
     ) -> Result<Vec<(Place, Option<Object>)>> {
-        self.ask_each_list(quorum, Kind::read_of(key), |place| read_in(place, key)).await
+        let kind = Kind::read_of(key);
+        // Of any object but an entry or a file, the silent place may have a newer version.
+        let is_found = |held: &Option<Object>| {
+            kind != Kind::Read && held.as_ref().is_some_and(|it| it.holding == Holding::Entry)
+        };
+        self.ask_each_list(quorum, kind, |place| read_in(place, key), is_found).await
     }
 
     /// All of `folder`. An object has a seal's size if any place has a seal there.
     pub(crate) async fn list(&self, folder: Prefix) -> Result<Vec<Listed>> {
         let Some(quorum) = self.quorum() else { return self.home().list(folder, usize::MAX).await };
         let list = |place: Place| async move { place.bucket().list(folder, usize::MAX).await };
-        let listings = self.ask_each_list(quorum, Kind::List, list).await?;
+        let listings = self.ask_each_list(quorum, Kind::List, list, |_| false).await?;
         let mut all = Vec::from_iter(listings.into_iter().flat_map(|(_, listed)| listed));
         all.sort_unstable_by_key(|object| (object.key, object.size));
         all.dedup_by_key(|object| object.key);
@@ -211,7 +232,9 @@ impl Store {
             return Ok(Vec::from_iter(self.home().head(key).await?));
         };
         let head = |place: Place| async move { place.bucket().head(key).await };
-        let sizes = self.ask_each_list(quorum, Kind::read_of(key), head).await?;
+        let kind = Kind::read_of(key);
+        let is_found = |size: &Option<u64>| kind == Kind::FileRead && size.is_some();
+        let sizes = self.ask_each_list(quorum, kind, head, is_found).await?;
         Ok(sizes.into_iter().filter_map(|(_, size)| size).collect())
     }
 

@@ -89,17 +89,18 @@ impl Store {
         quorum: &Quorum,
         kind: Kind,
         request: impl Fn(Place) -> F,
+        is_found: impl Fn(&T) -> bool,
     ) -> Result<Vec<(Place, T)>>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let Some(OtherList::Leaving { old, replaced }) = &self.other else {
-            return self.ask(quorum, kind, request).await;
+            return self.ask_for(quorum, kind, request, is_found).await;
         };
-        let in_old = old.ask(old.quorum().expect("it is no home"), kind, &request);
+        let in_old = old.ask_for(old.quorum().expect("it is no home"), kind, &request, &is_found);
         let (mut all, in_old) =
-            Box::pin(try_join(self.ask(quorum, kind, &request), in_old)).await?;
+            Box::pin(try_join(self.ask_for(quorum, kind, &request, &is_found), in_old)).await?;
         for (place, answer) in in_old {
             let index = place.index();
             if Some(index) == *replaced || all.iter().all(|(it, _)| it.index() != index) {

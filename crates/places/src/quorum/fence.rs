@@ -94,7 +94,8 @@ impl Quorum {
     pub fn begin_fence(&self, writer: Writer) -> bool {
         let answering = Vec::from_iter(self.places().iter().filter(|it| !it.is_silent(Kind::Seal)));
         let is_needed = (self.majority()..self.places().len()).contains(&answering.len());
-        for place in answering.into_iter().filter(|_| is_needed).cloned() {
+        for place in answering.into_iter().filter(|_| is_needed) {
+            let place = place.clone();
             self.env().spawn_detached(async move { drop(place.write_fence(writer).await) });
         }
         is_needed
