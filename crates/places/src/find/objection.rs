@@ -53,10 +53,11 @@ impl Objection {
             Self::Unlisted { given, .. } => !wanted.iter().any(|it| given.is_at(it)),
             Self::Promoted(_) => true,
             Self::Empty(_) => false,
-            Self::Taken(place)
-            | Self::SnapshotAhead(place)
-            | Self::TidesAhead(place)
-            | Self::Silent(place, _) => wanted.iter().any(|it| it.url == place.url),
+            // Another place may have the same URL in another store.
+            Self::Silent(place, _) => wanted.contains(place),
+            Self::Taken(place) | Self::SnapshotAhead(place) | Self::TidesAhead(place) => {
+                wanted.iter().any(|it| it.url == place.url)
+            }
         }
     }
 }

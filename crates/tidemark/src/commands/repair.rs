@@ -31,19 +31,19 @@ pub struct Args {
     /// Also give up intact tides, if the lost ones before them cannot be made again
     // This lets such a database go on. Off because those tides' keyed writes are then lost, although
     // an old version of one object may bring them back. See journal/cuts.md.
-    #[arg(long, requires = "accept_loss")]
+    #[arg(long, env = "TIDEMARK_END_HISTORY", requires = "accept_loss")]
     end_history: bool,
 
     /// Send the writes again that this log has ended without, and repair nothing else
     // This brings back writes that the sweeper has kept. Off because they count as new writes, and
     // one without a key may have been sent again. See journal/last-copies.md.
-    #[arg(long, value_name = "LOG")]
+    #[arg(long, env = "TIDEMARK_RESTORE_LOG", value_name = "LOG")]
     restore_log: Option<LogId>,
 
     /// Restore a write even if the database can no longer tell whether its key has counted
     // Off because such a write counts twice if its client has sent it again. Turn it on after
     // reading its rows. See journal/last-copies.md.
-    #[arg(long, requires = "restore_log")]
+    #[arg(long, env = "TIDEMARK_FORGET_KEYS", requires = "restore_log")]
     forget_keys: bool,
 }
 
