@@ -1512,3 +1512,4 @@ None of these has had a second reader yet.
 |---|---|---|
 | `large_own_writes_starve_queries.py` | It asked for 500 rows of 60 kB in one page, and pages now end at 8 MiB. | It follows `next`, under the same cut. It compares the keys, where it only counted them. |
 | `during_cut` in `promises/doctor.py` | It took a record's first cut. If that was of writes only, the replica was rightly not stale, and the forgery of L1 was none. | It takes cuts of everything. The record of `sampler` has only such a cut, so nothing changes there. |
+| `writes_are_saved_after_a_rollback.py` and `…_while_reads_fail.py` | They needed a new replica to answer without a repair. A new gatherer now finds the cuts of the old one's later tides, raises an alarm and waits for `repair`, where it began a second history. | The faults are the same. If the new replica raises that alarm and does not answer, every write that was reported as saved counts as missing. The second still fails on the last release. |

@@ -7,6 +7,11 @@ from _faults import CONTROL, restart_fleet, save, settle, start_gatherer, store_
 from losing import create, kill_all, rows_at
 from rig import Rig, premise, until, verdict
 
+
+def shown():
+    return rows_at(new, "pull=none") or ()
+
+
 rig = Rig("none", limit=240)
 rig.init("--snapshot-every=10m")
 start_gatherer(rig)
@@ -24,9 +29,10 @@ saved = {f"after{n}" for n in range(5) if create(a, f"after{n}") == "saved"}
 kill_all(rig)
 rig.fault("all")
 new = restart_fleet(rig)[1]
-premise(until(lambda: rows_at(new, "pull=none"), 60), "a new replica answers")
-until(lambda: saved <= set(rows_at(new, "pull=none") or ()), 15)
-missing = saved - set(premise(until(lambda: rows_at(new, "pull=none"), 30), "a read"))
+# New processes may notice the rollback and wait for `repair`. Then every saved write is missing.
+premise(until(lambda: shown() or "tidemark repair" in new.log.read_text(), 60), "it starts")
+until(lambda: saved <= set(shown()), 15)
+missing = saved - set(shown())
 verdict(
     missing, f"of {len(saved)} writes saved after the rollback, a new replica lacks {len(missing)}"
 )
