@@ -1508,6 +1508,10 @@ Second reading: the three scripts and the scenario are as strict or stricter, an
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. Second reading: stricter. |
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
+| `a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile` | It is gone with its rule, which guarded the refill of an emptied place. The tests of [the fences](quorum-fences.md) empty a place under a writer. | No second reader. |
+| `two_seals_wait_for_a_download_that_they_share_with_the_reader`, `…its_last_write_slowly` | They must pass, and the first also demands that the log is retired. | Stricter. |
+| The model `twins.py` | Its cases with an emptied place are replaced by `leases.py` and `ballots.py`, which have timers and no refill. | No second reader. |
+| `stop_after_tides` in `quorum_repairs.rs` | It took any new generation for a snapshot. In one seed that was a compactor's claim, and the first snapshot then covered the tide that the test loses. It now waits until the snapshot covers more tides. | Every assertion is unchanged. No second reader. |
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |
 
 ## The suites on real processes, after format 5
@@ -1518,3 +1522,4 @@ None of these has had a second reader yet.
 |---|---|---|
 | `large_own_writes_starve_queries.py` | It asked for 500 rows of 60 kB in one page, and pages now end at 8 MiB. | It follows `next`, under the same cut. It compares the keys, where it only counted them. |
 | `during_cut` in `promises/doctor.py` | It took a record's first cut. If that was of writes only, the replica was rightly not stale, and the forgery of L1 was none. | It takes cuts of everything. The record of `sampler` has only such a cut, so nothing changes there. |
+| `writes_are_saved_after_a_rollback.py` and `…_while_reads_fail.py` | They needed a new replica to answer without a repair. A new gatherer now finds the cuts of the old one's later tides, raises an alarm and waits for `repair`, where it began a second history. | The faults are the same. If the new replica raises that alarm and does not answer, every write that was reported as saved counts as missing. The second still fails on the last release. |

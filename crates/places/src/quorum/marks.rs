@@ -15,6 +15,8 @@ use tidemark_bucket::format::{Mark, PlaceInfo};
 use tidemark_bucket::{Bucket, Error, Identity, ListId, Nonce, ObjectKey, Result, Versioned};
 
 use super::Place;
+use super::checks::Checks;
+use super::fence::Fencing;
 
 /// A change is given up after this many lost races.
 const MAX_ATTEMPTS: usize = 8;
@@ -38,6 +40,8 @@ pub(super) struct View {
     /// The requests that wait for a check of the place's identity share the outcome of one.
     identity_check: tokio::sync::Mutex<Result<()>>,
     identity_checks: AtomicU64,
+    pub checks: Checks,
+    pub fencing: Fencing,
 }
 
 impl View {
@@ -51,6 +55,8 @@ impl View {
             was_sound: Mutex::default(),
             identity_check: Ok(()).into(),
             identity_checks: AtomicU64::default(),
+            checks: Checks::default(),
+            fencing: Fencing::default(),
         }
     }
 

@@ -14,7 +14,8 @@
 //! - `marks` says whether a place is sound, and `continuity` keeps the counters that show it.
 //! - `replace` replaces a place that is not, and `refill` is what an operator can do instead.
 //! - `upgrade` gives the places of format 4 their marks.
-//! - `trust` says whose answers may prove a tide.
+//! - `checks` reads the marks, `lease` says for how long that vouches for a place, and `fence` ends
+//!   the leases of a writer that is replaced. They wait on a `monitor`.
 //! - `slots` fills, reads and seals a slot of a log.
 //! - `register` chooses and publishes the manifest (Q9 and Q10).
 //! - `signals` has the objects of which any one copy counts (Q15).
@@ -22,16 +23,19 @@
 //! - `gauges` reports silence, and `spare` says whether one more place can be lost.
 
 mod ask;
+mod checks;
 mod clients;
 mod continuity;
 mod decide;
+mod fence;
 mod files;
 mod gauges;
-mod last_check;
 mod lateness;
+mod lease;
 #[cfg(test)]
 mod mark_tests;
 mod marks;
+mod monitor;
 mod place;
 mod refill;
 mod register;
@@ -41,7 +45,6 @@ mod slots;
 mod spare;
 #[cfg(test)]
 mod tests;
-mod trust;
 mod upgrade;
 
 use std::sync::Arc;
@@ -52,6 +55,8 @@ use tidemark_bucket::{Bucket, Env, ObjectKey, Result};
 pub use self::ask::{Answers, Rest};
 pub(crate) use self::clients::Clients;
 pub use self::continuity::Unfit;
+pub use self::decide::Purpose;
+pub use self::lease::Moment;
 pub use self::place::{Kind, Place};
 pub use self::register::{Promise, Votes};
 pub use self::replace::Upkeep;
@@ -163,6 +168,10 @@ impl Quorum {
     /// How many places must have an object for it to be stored.
     pub fn majority(&self) -> usize {
         majority(self.places.len())
+    }
+
+    fn places_in(&self, subset: Subset) -> impl Iterator<Item = &Place> {
+        self.places.iter().filter(move |it| subset.contains(it.index()))
     }
 
     /// The place in this process's region, or else the one at which it found the database.
