@@ -44,7 +44,7 @@ The confirmed cases moved from the known issues to [the fault model's limits](..
 | [A last segment and its carrier](bugs/last_segment_is_lost_with_its_carrier.md), of a dead or a paused replica | Confirmed. A third object would be a wait on every write, and could be lost too. |
 | [A backlog under 3 s old](bugs/lost_backlog_without_a_mark_is_silent.md) | Confirmed. Its mark would have to come before each answer. |
 | An older backlog in a quorum | **Not confirmed.** The same marks would show it. |
-| [A place forgets without trace, while the other holder is down](replacing-places.md#what-no-rule-fixes) | Confirmed. Only a fourth region helps. |
+| [A place forgets without trace, while the other holder is down](replacing-places.md#what-no-rule-fixes) | Confirmed, also for a brief rollback. Only a fourth region helps. |
 | [Last tides whose cuts are lost or were never stored](cuts.md#what-is-left) | Confirmed. Each keyed write would have to wait for its cut. |
 | The same, with cuts that are there | **Not confirmed.** An object that names the newest batch would need no LIST, and delay no write. |
 | [Writes that are saved just after a rollback](one-rollback-check.md#what-is-left) | Confirmed. Each would have to wait for a read. |
