@@ -76,9 +76,10 @@ impl SegmentWriter {
         &self.pacing_place
     }
 
-    /// In a quorum, whether this process is beside the place of the gatherer of the `last` tide.
+    /// In a quorum of several places, whether this process is beside the place of the gatherer of the `last` tide.
     pub fn is_beside_gatherer(&self, last: &TideHeader) -> Option<bool> {
-        self.places.quorum().map(|quorum| quorum.own().index() == last.placement.home)
+        let own = self.places.quorum()?.own();
+        (!own.is_sole()).then_some(own.index() == last.placement.home)
     }
 
     /// What the next segment must have as [`Segment::next_places`].

@@ -30,7 +30,8 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     // The miss may have left out the one place that has the tide, and another may have forgotten it.
     let held = asking.await?;
     let holders = held.iter().filter(|it| matches!(it, Held::Tide(_))).count();
-    let is_in_doubt = held.len() == quorum.places().len() && holders == 1;
+    let is_in_minority = (1..quorum.majority()).contains(&holders);
+    let is_in_doubt = held.len() == quorum.places().len() && is_in_minority;
     let is_absent = miss.is_absent && !is_in_doubt && manifest.header.tide < miss.slot.tide;
     Ok(Finding::Pulled(miss.sent_at, is_absent.then_some(miss.slot)))
 }

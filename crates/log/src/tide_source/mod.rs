@@ -91,7 +91,7 @@ impl TideSources {
             let home = Arc::new(HomeTides::new(places.clone()));
             return Self(Box::new(move |_| (home.clone(), None)));
         };
-        let detours: Arc<[_]> = quorum.places().iter().map(|_| Detour::default()).collect();
+        let detours: Arc<[_]> = quorum.places().iter().map(Detour::around).collect();
         Self(Box::new(move |term| {
             let (sender, absences) = mpsc::channel(MAX_UNREAD_ABSENCES);
             let source = QuorumTides::new(quorum.clone(), term, detours.clone(), sender);

@@ -77,7 +77,8 @@ impl QuorumTides {
         absences: mpsc::Sender<Absence>,
     ) -> Self {
         // A term's first tide has all that was written since the last term stopped.
-        let (sightings, expected) = (Mutex::default(), Expected::Large.into());
+        let (sightings, expected) =
+            (Sightings::among(quorum.places().len()).into(), Expected::Large.into());
         let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
         let absences = Absences { quorum: quorum.clone(), sender: absences };
         Self {
@@ -98,7 +99,7 @@ impl QuorumTides {
         TideId { term: self.term, tide }
     }
 
-    /// The nearest place and the witness.
+    /// The nearest place and the witness, which completes a majority. A sole place is both.
     fn pair(&self) -> [&Place; 2] {
         let mut places = self.quorum.nearest(Kind::TideRead);
         // A place that gives no lease gets no probes, and only a check shows when it does again.
@@ -110,7 +111,7 @@ impl QuorumTides {
             let is_avoided = self.is_avoided(it) || lacks_lease(it) && !is_own_and_sound;
             (it.is_silent(Kind::TideRead), is_avoided, it.is_throttling())
         });
-        [places[0], places[1]]
+        [places[0], places[self.quorum.majority() - 1]]
     }
 
     fn is_avoided(&self, place: &Place) -> bool {
@@ -410,9 +411,9 @@ impl SlotSource<Tide> for QuorumTides {
             .boxed()
     }
 
-    /// Only the GET is worth sending twice.
+    /// Where another place can answer, only the GET is worth sending twice.
     fn wants_hedges(&self) -> bool {
-        false
+        self.quorum.can_miss() == 0
     }
 
     /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides

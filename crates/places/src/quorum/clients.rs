@@ -45,7 +45,7 @@ impl Clients {
         list: &PlaceList,
         connect: impl Fn(&PlaceInfo) -> Result<Bucket>,
     ) -> Result<()> {
-        PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
+        PlaceList::check_voters(&list.quorum).map_err(Error::Misconfigured)?;
         for (index, info) in list.quorum.iter().enumerate() {
             let client = connect(info)?;
             let place = Place::new(index, &info.name, client, self.view(list, index));
@@ -68,9 +68,9 @@ impl Clients {
 
     fn view(&self, list: &PlaceList, index: usize) -> Arc<View> {
         let new_views = || {
-            let (places, records) = (list.quorum.iter().cloned().enumerate(), Arc::default());
-            let view = |(index, place)| View::new(list.id(), index, place, Arc::clone(&records));
-            places.map(view).map(Arc::new).collect()
+            let records = Arc::default();
+            let view = |index| Arc::new(View::new(list, index, Arc::clone(&records)));
+            (0..list.quorum.len()).map(view).collect()
         };
         self.views.lock().entry(list.id()).or_insert_with(new_views)[index].clone()
     }
@@ -82,7 +82,7 @@ impl Clients {
         }
         let was_home = list.leaving.as_ref().is_some_and(|old| old.home.as_ref() == Some(info));
         let connect = || {
-            PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
+            PlaceList::check_voters(&list.quorum).map_err(Error::Misconfigured)?;
             self.home
                 .clone()
                 .filter(|home| was_home && home.has_known_home())

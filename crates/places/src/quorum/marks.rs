@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Mark, PlaceInfo};
+use tidemark_bucket::format::{Mark, PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Error, Identity, ListId, Nonce, ObjectKey, Result, Versioned};
 
 use super::Place;
@@ -32,6 +32,7 @@ pub(super) struct View {
     list: ListId,
     index: usize,
     place: PlaceInfo,
+    pub is_sole: bool,
     records: Arc<Records>,
     /// This saves the read before a change.
     last_seen: Mutex<BTreeMap<ObjectKey, Object>>,
@@ -45,11 +46,12 @@ pub(super) struct View {
 }
 
 impl View {
-    pub fn new(list: ListId, index: usize, place: PlaceInfo, records: Arc<Records>) -> Self {
+    pub fn new(list: &PlaceList, index: usize, records: Arc<Records>) -> Self {
         Self {
-            list,
+            list: list.id(),
             index,
-            place,
+            place: list.quorum[index].clone(),
+            is_sole: list.quorum.len() == 1,
             records,
             last_seen: Mutex::default(),
             was_sound: Mutex::default(),
@@ -170,7 +172,7 @@ impl View {
 
 impl Identity for View {
     fn is_known(&self) -> bool {
-        *self.was_sound.lock() == Some(true)
+        self.is_sole || *self.was_sound.lock() == Some(true)
     }
 
     fn check(&self, unchecked: Bucket) -> BoxFuture<'_, Result<()>> {

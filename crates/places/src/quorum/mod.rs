@@ -6,6 +6,8 @@
 //! one place may also forget what it has acknowledged. Each place has everything twice (Q26), and
 //! two places decide without the third only if neither has gone back (Q27).
 //!
+//! A quorum may also have one place, which is then [sole](Place::is_sole).
+//!
 //! - `place` is one place, and whether it is silent.
 //! - `clients` makes the quorum of each list of places that the process meets.
 //! - `lateness` says how long the last place may take.
@@ -168,6 +170,11 @@ impl Quorum {
     /// How many places must have an object for it to be stored.
     pub fn majority(&self) -> usize {
         majority(self.places.len())
+    }
+
+    /// How many places a decision can do without.
+    pub fn can_miss(&self) -> usize {
+        self.places.len() - self.majority()
     }
 
     fn places_in(&self, subset: Subset) -> impl Iterator<Item = &Place> {

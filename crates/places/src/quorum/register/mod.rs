@@ -324,7 +324,10 @@ impl Quorum {
             async move {
                 let held = Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await?;
                 // A vote that was rolled back may have forgotten a higher promise (rule Q34).
-                if matches!(request, Request::Accept(..)) && held.grants(&request) {
+                if matches!(request, Request::Accept(..))
+                    && held.grants(&request)
+                    && !place.is_sole()
+                {
                     place.note_progress();
                     place.check().await?;
                 }
