@@ -51,8 +51,11 @@ pub struct Plan {
     /// Whether the database is created with mirrors in London and Sydney. Every second compactor
     /// is then in London.
     pub mirrors: bool,
-    /// Whether the three buckets are a quorum instead. Every second compactor is then in London too.
+    /// Whether the buckets are a quorum instead.
     pub quorum: bool,
+    /// The places of that quorum: one, in US-East, or three. With three, every second compactor is in
+    /// London too.
+    pub voters: usize,
     /// Whether the home may move, so that a process has to look for it when it starts.
     pub promotes: bool,
     /// The least time between a replica's segments, if not the default.
@@ -95,6 +98,7 @@ impl Default for Plan {
             compactors: 2,
             mirrors: false,
             quorum: false,
+            voters: Region::ALL.len(),
             promotes: false,
             push_gap: None,
             tide_gap: None,
@@ -114,6 +118,11 @@ impl Default for Plan {
 }
 
 impl Plan {
+    /// The regions whose buckets vote, if the database is a quorum.
+    pub fn voting_regions(&self) -> &'static [Region] {
+        &Region::ALL[..self.voters]
+    }
+
     /// A small cluster, with times short enough for everything to happen within a few seconds.
     pub fn any(rng: &SimRng) -> Self {
         let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));

@@ -2,6 +2,8 @@
 //!
 //! An entry counts once it and all before it have been in two places. One that has been in only one
 //! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
+//!
+//! In a quorum of one, an entry counts once it has been in its slot and in the slot's twin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,10 +24,14 @@ use crate::store::{BucketId, Objects};
 pub(super) struct Copies {
     /// The hash of each entry and file, and the places that have had it.
     holders: BTreeMap<ObjectKey, (u64, BTreeSet<BucketId>)>,
+    /// Whether the quorum has only one place.
+    is_sole: bool,
+    /// The entries that have been in a twin, by the key of their slot.
+    twinned: BTreeSet<ObjectKey>,
     /// The places that have had a seal in each slot.
     seals: BTreeMap<ObjectKey, BTreeSet<BucketId>>,
-    /// The places that have accepted each ballot.
-    accepted: BTreeMap<(u32, Ballot), BTreeSet<BucketId>>,
+    /// The votes that have accepted each ballot. Those of a sole place are the vote and its twin.
+    accepted: BTreeMap<(u32, Ballot), BTreeSet<(BucketId, ObjectKey)>>,
     /// The rank of the manifest that each ballot has chosen.
     chosen: BTreeMap<(u32, Ballot), (u64, u64)>,
     /// The newest manifest that each place has had.
@@ -54,8 +60,14 @@ impl Copies {
         Ok(holders)
     }
 
+    fn majority(&self) -> usize {
+        if self.is_sole { 1 } else { 2 }
+    }
+
     fn is_stored(&self, key: ObjectKey) -> bool {
-        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= 2)
+        let needs_twin = self.is_sole && !matches!(key, ObjectKey::File(_));
+        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= self.majority())
+            && (!needs_twin || self.twinned.contains(&key))
     }
 
     /// Whether `key` has been given to some places, and not to `place`.
@@ -64,7 +76,8 @@ impl Copies {
     }
 
     pub fn is_sealed(&self, key: ObjectKey) -> bool {
-        self.seals.get(&key).is_some_and(|places| places.len() >= 2)
+        let has_seal = |key| self.seals.get(&key).is_some_and(|it| it.len() >= self.majority());
+        has_seal(key) && (!self.is_sole || key.twin().is_some_and(has_seal))
     }
 }
 
@@ -95,6 +108,8 @@ impl Oracle {
         sender: &Arc<Process>,
     ) -> Result<(), Violation> {
         self.note_file(key, bytes);
+        let is_mark = matches!(key.original(), ObjectKey::Mark(_));
+        ensure!(!is_mark || !self.copies.is_sole, Bounded, "a sole place has been given {key}");
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
@@ -110,11 +125,15 @@ impl Oracle {
                 let is_copy =
                     self.copies.holders.contains_key(&key.original()) || first == Some(bytes);
                 self.copies.note_bytes(key.original(), bytes)?;
-                if is_copy { Ok(()) } else { self.note_segment(at, bytes, sender) }
+                if !is_copy {
+                    self.note_segment(at, bytes, sender)?;
+                }
+                self.note_twin(key)
             }
             ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
                 self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
-                self.note_tide(ObjectKey::Tide(term, tide), bytes)
+                self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
+                self.note_twin(key)
             }
             ObjectKey::Segment(at) => {
                 self.copies.add(place, key, bytes)?;
@@ -144,8 +163,9 @@ impl Oracle {
                 }
                 self.chosen_in_quorum(new)
             }
-            ObjectKey::Vote(version) => {
-                let vote = Vote::decode(key, bytes).map_err(undecodable)?;
+            ObjectKey::Twin(Original::Vote(_)) if !self.copies.is_sole => Ok(()),
+            ObjectKey::Vote(version) | ObjectKey::Twin(Original::Vote(version)) => {
+                let vote = Vote::decode(key.original(), bytes).map_err(undecodable)?;
                 let Some((ballot, manifest)) = vote.accepted else { return Ok(()) };
                 if ballot == Ballot::LAST {
                     let has_moved = self.manifest().places.version > version;
@@ -153,8 +173,8 @@ impl Oracle {
                     return Ok(());
                 }
                 let ballot = (version, ballot);
-                let places = self.copies.accepted.entry(ballot).or_default();
-                if !places.insert(place) || places.len() != 2 {
+                let acceptors = self.copies.accepted.entry(ballot).or_default();
+                if !acceptors.insert((place, key)) || acceptors.len() != 2 {
                     return Ok(());
                 }
                 self.copies.chosen.insert(ballot, manifest.rank());
@@ -163,6 +183,18 @@ impl Oracle {
                 self.chosen_in_quorum(Manifest::clone(&manifest))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Counts the entries that have lacked only this `twin`.
+    fn note_twin(&mut self, twin: ObjectKey) -> Result<(), Violation> {
+        if !self.copies.is_sole {
+            return Ok(());
+        }
+        self.copies.twinned.insert(twin.original());
+        match twin.original() {
+            ObjectKey::Segment(at) => self.count_stored_segments(Position { seq: 0, ..at }),
+            _ => self.count_stored_tides(),
         }
     }
 
@@ -238,6 +270,7 @@ impl Oracle {
             }
             None => self.tides.push(TrueTide::new(header.clone())),
         }
+        self.copies.is_sole = new.places.quorum.len() == 1;
         self.note_terms(&new);
         for key in new.files().map(|file| file.key()).filter(|&it| !self.was_named_at_home(it)) {
             ensure!(self.copies.is_stored(key), Manifest, "it names {key}, which is not stored");

@@ -20,7 +20,8 @@ impl World {
     /// Checks that within `limit` each place that is left has the snapshot, and none of the garbage
     /// that it has now. The snapshot must have stopped changing.
     pub(super) async fn places_recover_within(&self, limit: Duration) -> Result<(), Violation> {
-        let places = Region::ALL.into_iter().filter(|&it| !self.bucket(it).is_destroyed());
+        let places = self.plan().voting_regions().iter().copied();
+        let places = places.filter(|&it| !self.bucket(it).is_destroyed());
         let mut suspects = Vec::from_iter(places.map(|it| (it, self.bucket(it).objects())));
         let are_clean = || {
             suspects.iter_mut().try_for_each(|(region, keys)| {
