@@ -21,7 +21,8 @@ pub(crate) struct FileCopy {
 impl Store {
     /// The keys that a place should have for `file`.
     fn keys_of(&self, file: &File) -> Vec<ObjectKey> {
-        if self.quorum().is_some() { vec![file.key()] } else { file.name.keys().into() }
+        let has_twins = self.quorum().is_none_or(|it| it.own().is_sole());
+        if has_twins { file.name.keys().into() } else { vec![file.key()] }
     }
 
     /// Reads the copies of `file` one by one, nearest first. One place may be left out.

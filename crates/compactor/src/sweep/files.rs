@@ -44,7 +44,9 @@ impl SweepTask {
             self.bucket.named_files(&manifest).into_iter().map(|file| file.name),
         );
         let damaged = named.iter().filter(is_damaged).filter(|it| still_named.contains(&it.name));
-        let mut missing: Vec<_> = match &self.place_healer {
+        // A sole place restores a file from its twin, as a home does.
+        let healer = self.place_healer.as_ref().filter(|it| !it.place().is_sole());
+        let mut missing: Vec<_> = match healer {
             Some(healer) => {
                 if !earlier.files().any(lacks_original) {
                     healer.note_whole(&earlier).await;
@@ -63,7 +65,7 @@ impl SweepTask {
         let in_snapshot = BTreeSet::from_iter(manifest.files().map(|file| file.name));
         missing.retain(|file| in_snapshot.contains(&file.name));
         // A place of a quorum often lacks some files, and need not look for them if it deletes none.
-        let is_needless = expired.is_empty() && self.place_healer.is_some();
+        let is_needless = expired.is_empty() && healer.is_some();
         let is_whole = !is_needless && self.are_elsewhere(missing).await;
         self.is_snapshot_whole.store(is_whole, Relaxed);
         expired.retain(|_| is_whole);

@@ -57,7 +57,8 @@ impl<'a> SweepRules<'a> {
     pub fn verdict(&self, object: Listed) -> Verdict {
         let Manifest { header, epoch, generation, .. } = self.manifest;
         let may_be_seal = may_be_seal(object.size);
-        let has_left_home = self.manifest.places.is_quorum() && !self.manifest.places.is_moving();
+        let places = &self.manifest.places;
+        let are_files_in_several_places = places.quorum.len() > 1 && !places.is_moving();
         match object.key {
             ObjectKey::Segment(position) if !header.vector.includes(position) => Verdict::Needed,
             // The log's owner may be paused, and the seal must stop it when it resumes (rule L5). A
@@ -99,7 +100,7 @@ impl<'a> SweepRules<'a> {
             }
             ObjectKey::GenerationMark(_) => Verdict::Garbage,
             // It is left from the time when this place was the home.
-            ObjectKey::FileTwin(_) if has_left_home => Verdict::Superseded,
+            ObjectKey::FileTwin(_) if are_files_in_several_places => Verdict::Superseded,
             // A later epoch may be about to publish its file.
             ObjectKey::File(name) | ObjectKey::FileTwin(name)
                 if name.epoch > *epoch || self.files.contains(&name) =>

@@ -1,7 +1,7 @@
 //! Snapshot files in a quorum (rule Q12 in `docs/protocol.md`).
 //!
 //! A file has no twin, since a second place has it. It never changes and has checksums, so a reader
-//! asks the nearest place, and hedges with the next.
+//! asks the nearest place, and hedges with the next. A sole place has twins instead.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,8 +26,13 @@ impl Quorum {
     pub(crate) async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
         let put = |place: Place| {
             place.note_upload(bytes.len());
-            let (key, bytes) = (file.key(), bytes.clone());
-            async move { place.bucket().put(key, bytes).await }
+            let (file, bytes) = (file.clone(), bytes.clone());
+            async move {
+                match place.is_sole() {
+                    true => place.bucket().put_file(&file, bytes).await,
+                    false => place.bucket().put(file.key(), bytes).await,
+                }
+            }
         };
         self.store_in_two(Kind::FileWrite, put).await
     }
@@ -68,12 +73,12 @@ impl Quorum {
         range: &Range<u64>,
         decode: &impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let result = self.fetch_from_nearest(key, range, decode).await;
+        let result = self.fetch_or_twin(key, range, decode).await;
         match (result, key) {
             // A tide that a takeover has adopted may be left only as its copy.
             (Err(error), ObjectKey::Tide(term, tide)) => {
                 let copy = ObjectKey::TideCopy(tide, term);
-                match self.fetch_from_nearest(copy, range, decode).await {
+                match self.fetch_or_twin(copy, range, decode).await {
                     Err(Error::Gone(_)) => Err(error),
                     result => result,
                 }
@@ -82,6 +87,31 @@ impl Quorum {
                 Err(Error::lost(key)).inspect_err(Error::raise_alarm)
             }
             (result, _) => result.inspect_err(Error::raise_alarm),
+        }
+    }
+
+    /// Reads `key`. If a sole place has lost or damaged that, its twin stands in for a second place.
+    async fn fetch_or_twin<T>(
+        &self,
+        key: ObjectKey,
+        range: &Range<u64>,
+        decode: &impl Fn(Bytes) -> Result<T>,
+    ) -> Result<T> {
+        let error = match self.fetch_from_nearest(key, range, decode).await {
+            Err(error @ (Error::Gone(_) | Error::Corrupt { .. })) if self.own().is_sole() => error,
+            result => return result,
+        };
+        let twin = match key {
+            ObjectKey::File(name) => ObjectKey::FileTwin(name),
+            _ => key.with_twin()[1],
+        };
+        match Box::pin(self.fetch_from_nearest(twin, range, decode)).await {
+            Err(Error::Gone(_)) => Err(error),
+            Ok(found) if matches!(key, ObjectKey::File(_)) => {
+                self.own().bucket().report_bad_file(key);
+                Ok(found)
+            }
+            result => result,
         }
     }
 
@@ -184,7 +214,7 @@ impl Quorum {
 
 /// The error of a read that has found `damage`. A seal in an adopted tide's slot is none.
 async fn unless_sealed(place: &Place, key: ObjectKey, damage: Error) -> Error {
-    let ObjectKey::Tide(..) = key else { return damage };
+    let ObjectKey::Tide(..) = key.original() else { return damage };
     match Box::pin(place.bucket().head(key)).await {
         Ok(size) if size.is_none_or(may_be_seal) => Error::Gone(key),
         Ok(_) => damage,

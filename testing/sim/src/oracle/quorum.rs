@@ -26,7 +26,7 @@ pub(super) struct Copies {
     holders: BTreeMap<ObjectKey, (u64, BTreeSet<BucketId>)>,
     /// Whether the quorum has only one place.
     is_sole: bool,
-    /// The entries that have been in a twin, by the key of their slot.
+    /// The entries and files that a sole place has had in a twin, by their own keys.
     twinned: BTreeSet<ObjectKey>,
     /// The places that have had a seal in each slot.
     seals: BTreeMap<ObjectKey, BTreeSet<BucketId>>,
@@ -65,9 +65,8 @@ impl Copies {
     }
 
     fn is_stored(&self, key: ObjectKey) -> bool {
-        let needs_twin = self.is_sole && !matches!(key, ObjectKey::File(_));
         self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= self.majority())
-            && (!needs_twin || self.twinned.contains(&key))
+            && (!self.is_sole || self.twinned.contains(&key))
     }
 
     /// Whether `key` has been given to some places, and not to `place`.
@@ -147,6 +146,10 @@ impl Oracle {
                 self.count_stored_tides()
             }
             ObjectKey::File(_) => self.copies.add(place, key, bytes),
+            ObjectKey::FileTwin(name) if self.copies.is_sole => {
+                self.copies.twinned.insert(ObjectKey::File(name));
+                self.copies.note_bytes(ObjectKey::File(name), bytes).map(drop)
+            }
             ObjectKey::Manifest => {
                 let new = Manifest::decode(bytes).map_err(undecodable)?;
                 let is_chosen = self.manifest.as_ref().is_none_or(|it| new.rank() <= it.rank());
@@ -314,6 +317,7 @@ impl Oracle {
                 tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => self.keeps(key),
+            ObjectKey::FileTwin(_) => self.copies.is_sole && self.keeps(key),
             ObjectKey::Mark(list) | ObjectKey::Twin(Original::Mark(list)) => {
                 manifest.places.may_use(list)
             }

@@ -45,16 +45,17 @@ async fn keep_pausing_gatherers(world: World) {
     }
 }
 
-/// Loses segments, tides, seals and votes, at any time. Of a slot and its twin, only ever the same one
-/// is lost. Files and the published manifest have no twins yet.
+/// Loses segments, tides, seals, votes and files, at any time. Of an object and its twin, only ever the
+/// same one is lost. The published manifest has no twin yet.
 async fn lose_one_of_each_pair(world: World) {
     let (rng, bucket, salt) = (world.rng(), world.bucket(Region::UsEast), world.rng().bits());
     let is_doomed = |key: ObjectKey| {
-        use ObjectKey::{Segment, Tide, TideCopy, Vote};
-        let original = key.original();
-        let side = (xxh3_64(original.to_string().as_bytes()) ^ salt) % 2;
-        matches!(original, Segment(_) | Tide(..) | TideCopy(..) | Vote(_))
-            && key == original.with_twin()[side as usize]
+        let pair = match key.original() {
+            ObjectKey::File(name) | ObjectKey::FileTwin(name) => name.keys(),
+            original if original.twin().is_some() => original.with_twin(),
+            _ => return false,
+        };
+        key == pair[(xxh3_64(pair[0].to_string().as_bytes()) ^ salt) as usize % 2]
     };
     let (share, max_gap_ms) = (rng.pick(&[0.1, 0.5, 1.0]), rng.pick(&[200, 2_000, 6_000]));
     loop {

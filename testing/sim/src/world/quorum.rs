@@ -28,8 +28,12 @@ impl World {
                 let (manifest, objects) =
                     (self.manifest(), self.bucket(*region).network.objects.lock().clone());
                 let is_missing = |key, size| objects.size_of(key) != Some(size);
-                if let Some(file) = manifest.files().find(|it| is_missing(it.key(), it.size())) {
-                    return Err(format!("{region:?} lacks {}", file.key()));
+                let objects_per_file = if self.plan().voters == 1 { 2 } else { 1 };
+                for file in manifest.files() {
+                    let mut keys = file.name.keys().into_iter().take(objects_per_file);
+                    if let Some(key) = keys.find(|&key| is_missing(key, file.size())) {
+                        return Err(format!("{region:?} lacks {key}"));
+                    }
                 }
                 keys.retain(|&key| objects.contains(key));
                 let garbage =
@@ -53,6 +57,9 @@ impl World {
                 !self.plan().quorum && !self.newest_tide().vector.is_retired(log)
             }
             ObjectKey::File(_) => self.context.oracle.lock().keeps(key),
+            ObjectKey::FileTwin(_) if self.plan().voters == 1 => {
+                self.context.oracle.lock().keeps(key)
+            }
             // The owner does not wait for a silent place when it deletes its seals.
             ObjectKey::Segment(at) if is_seal => self.newest_tide().vector.is_retired(at.log),
             ObjectKey::Segment(at) => {
