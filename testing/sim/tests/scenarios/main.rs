@@ -33,6 +33,7 @@ mod log_ends;
 mod lost_segments;
 mod lost_tides;
 mod mirrors;
+mod one_voter;
 mod outages;
 mod overlap;
 mod partial_outages;

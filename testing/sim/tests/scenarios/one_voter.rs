@@ -1,0 +1,238 @@
+//! A quorum of one place: takeovers, pauses, lost objects, and a fixed set of random runs.
+
+use parking_lot::Mutex;
+use tidemark_bucket::ObjectKey::{self, Segment, Tide, Twin};
+use tidemark_bucket::Original;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{Kind, Level, Node, Plan, Request, Tally, Violation, Workload, World, simulate};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, check_each, delete, expect, files_and_twins, gatherer, key, regions, run_scenario,
+    secs, set, short_timers, shows,
+};
+
+fn one_voter() -> Plan {
+    Plan { quorum: true, voters: 1, ..short_timers() }
+}
+
+/// Nothing is folded, retired or swept during a short scenario.
+fn one_voter_with_default_settings() -> Plan {
+    Plan { settings: Default::default(), ..one_voter() }
+}
+
+async fn settle(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    let gathers = |it: &Node| it.name() == world.newest_tide().gatherer.name;
+    expect(world, secs(20), "a compactor gathers", || world.compactors.iter().any(gathers)).await?;
+    sleep(secs(3)).await;
+    Ok(())
+}
+
+async fn all_show(world: &World, name: &str) {
+    for replica in &world.replicas {
+        assert!(shows(world, replica, name).await, "{} lacks {name}", replica.name());
+    }
+}
+
+#[test]
+fn a_standby_replaces_a_gatherer_that_is_killed() {
+    run_scenario(one_voter(), async |world| {
+        settle(world).await?;
+        let (clients, terms) = (Workload::default().start(world), world.tally().terms);
+        sleep(secs(2)).await;
+        gatherer(world).kill();
+        world.flows_within(secs(5)).await?;
+        assert_eq!(world.tally().terms, terms + 1);
+        drop(clients);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_paused_gatherer_is_stopped_by_either_of_its_seals() {
+    for lost in 0..2 {
+        run_scenario(one_voter(), async |world| {
+            settle(world).await?;
+            let clients = Workload::default().start(world);
+            let (old, term) = (gatherer(world), world.newest_tide().term);
+            old.pause_at(false, |it| matches!(it, Request::Put { key: Tide(..), .. })).await;
+            world.flows_within(secs(5)).await?;
+            let is_its_seal =
+                |&it: &_| matches!(it, Tide(of, _) if of == term) && world.is_seal(it);
+            let seals = Vec::from_iter(world.objects().into_iter().filter(is_its_seal));
+            assert!(!seals.is_empty());
+            seals.iter().for_each(|seal| world.lose(seal.with_twin()[lost]));
+            old.resume();
+            world.flows_within(secs(3)).await?;
+            assert_ne!(world.newest_tide().term, term);
+            drop(clients);
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_replica_paused_for_ten_minutes_loses_no_write_and_revives_no_row() {
+    let scenario = async |world: &World| {
+        let [_, london, sydney] = regions(world);
+        all_ready(world).await?;
+        let mut dispatcher = world.client();
+        for name in ["deleted", "kept"] {
+            dispatcher.write(sydney, set(name, "booked")).await.unwrap();
+        }
+        sleep(secs(15)).await;
+        let (old_log, mut late) = (sydney.home(), world.client());
+        late.disconnects = false;
+        let pause = sydney.pause_at(false, |it| matches!(it, Request::Put { key: Segment(_), .. }));
+        let ((), written) = futures::join!(pause, late.write(sydney, set("deleted", "delivered")));
+        assert!(written.is_err());
+
+        dispatcher.write(london, delete("deleted")).await.unwrap();
+        sleep(secs(600)).await;
+        sydney.resume();
+        world.converge().await?;
+        assert_ne!(sydney.home(), old_log);
+        all_show(world, "kept").await;
+        for replica in &world.replicas {
+            assert!(!shows(world, replica, "deleted").await, "it is back at {}", replica.name());
+        }
+        Ok(())
+    };
+    check_each(0..2, |seed| {
+        let mut plan = one_voter_with_default_settings();
+        plan.replicas[2].hold = [Hold::All, Hold::Hot][seed as usize];
+        simulate(seed, plan, Level::INFO, scenario)
+    });
+}
+
+/// Loses the slot, or else the twin, of each object that `matches`.
+fn lose_all(world: &World, side: usize, matches: impl Fn(&ObjectKey) -> bool) {
+    let slots = Vec::from_iter(world.objects().into_iter().filter(matches));
+    assert!(!slots.is_empty());
+    slots.iter().for_each(|slot| world.lose(slot.with_twin()[side]));
+}
+
+#[test]
+fn a_saved_write_outlives_either_object_of_its_segment_and_its_replica() {
+    for side in 0..2 {
+        run_scenario(one_voter_with_default_settings(), async |world| {
+            settle(world).await?;
+            let [writer, london, sydney] = regions(world);
+            world.compactors.iter().chain([london, sydney]).for_each(Node::pause);
+            world.client().write(writer, set("a", "booked")).await.unwrap();
+            writer.kill();
+            writer.wipe_disk();
+            let gathered = world.newest_tide().vector.clone();
+            lose_all(world, side, |it| matches!(*it, Segment(at) if !gathered.includes(at)));
+            world.heal();
+            world.converge().await?;
+            all_show(world, "a").await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_shown_write_outlives_either_object_of_its_tide_and_its_gatherer() {
+    for side in 0..2 {
+        run_scenario(one_voter_with_default_settings(), async |world| {
+            settle(world).await?;
+            let ([us_east, london, _], mut client) = (regions(world), world.client());
+            london.pause();
+            client.write(us_east, set("a", "booked")).await.unwrap();
+            client.read(&world.replicas[2], vec![key("a")], Pull::None).await.unwrap();
+            gatherer(world).kill();
+            lose_all(world, side, |it| matches!(it, Tide(..)));
+            london.resume();
+            world.converge().await?;
+            all_show(world, "a").await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_write_is_not_saved_by_one_object() {
+    let halves: [fn(&Request) -> bool; 2] = [
+        |it| matches!(it, Request::Put { key: Segment(_), .. }),
+        |it| matches!(it, Request::Put { key: Twin(Original::Segment(_)), .. }),
+    ];
+    for half in halves {
+        run_scenario(one_voter(), async |world| {
+            settle(world).await?;
+            world.replicas[0].lose_requests(half);
+            assert!(world.client().write(&world.replicas[0], set("a", "booked")).await.is_err());
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_write_is_not_shown_by_one_object_of_its_tide() {
+    let halves: [fn(&Request) -> bool; 2] = [
+        |it| matches!(it, Request::Put { key: Tide(..), .. }),
+        |it| matches!(it, Request::Put { key: Twin(Original::Tide(..)), .. }),
+    ];
+    for half in halves {
+        run_scenario(one_voter(), async |world| {
+            settle(world).await?;
+            let [reader, writer, _] = regions(world);
+            world.nodes().for_each(|node| node.lose_requests(half));
+            world.client().write(writer, set("a", "booked")).await.unwrap();
+            sleep(secs(1) / 2).await;
+            let read = world.client().read(reader, vec![key("a")], Pull::None).await;
+            assert!(read.unwrap().value[0].is_none());
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_lost_file_or_twin_is_read_from_the_other_and_stored_again() {
+    for side in 0..2 {
+        run_scenario(one_voter(), async |world| {
+            settle(world).await?;
+            let london = &world.replicas[1];
+            world.client().write(london, set("a", "booked")).await.unwrap();
+            sleep(secs(10)).await;
+            assert!(!files_and_twins(world).is_empty());
+            london.kill();
+            london.wipe_disk();
+            world.manifest().files().for_each(|file| world.lose(file.name.keys()[side]));
+            london.start();
+            all_ready(world).await?;
+            all_show(world, "a").await;
+            let is_whole = || files_and_twins(world).iter().all(|&it| world.size_of(it).is_some());
+            expect(world, secs(60), "each file has its twin", is_whole).await
+        });
+    }
+}
+
+/// Makes the first `seeds` random runs of `kind`, and says how much happened in them.
+fn tally_of(kind: Kind, seeds: u64) -> Tally {
+    let total = Mutex::new(Tally::default());
+    check_each(0..seeds, |seed| {
+        let report = kind.run_on_one_voter(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report
+    });
+    total.into_inner()
+}
+
+#[test]
+fn random_runs_break_no_promise() {
+    let total @ Tally { saved, terms, retired_logs, .. } = tally_of(Kind::Faults, 20);
+    assert!(saved > 500 && terms > 30 && retired_logs > 10, "{total:?}");
+    for kind in [Kind::Slow, Kind::Clocks, Kind::Keyed, Kind::Conditions, Kind::History] {
+        assert!(tally_of(kind, 4).saved > 0, "{kind:?}");
+    }
+}
+
+#[test]
+fn random_runs_that_lose_one_object_of_each_pair_lose_no_write() {
+    for kind in [Kind::Loss, Kind::QuorumTakeovers] {
+        let total @ Tally { saved, terms, .. } = tally_of(kind, 12);
+        assert!(saved > 300 && terms > 20, "{kind:?}: {total:?}");
+    }
+}
