@@ -2,12 +2,34 @@
 //!
 //! An import changes the rows of tide 1, and keeps its number and term.
 
-use tidemark_bucket::format::{Manifest, TideHeader};
+use tidemark_bucket::format::{Features, Manifest, TideHeader};
 use tidemark_crdt::{KeyWindow, VersionVector};
 
-/// Whether an import may have followed `manifest`, and given its tide other rows.
-pub(crate) fn may_precede_import(manifest: &Manifest) -> bool {
-    !manifest.opened && manifest.files().next().is_none()
+/// Whether an import has given the tide of some snapshot other rows than that has.
+pub(crate) enum MissedImport {
+    No,
+    Maybe,
+    Yes,
+}
+
+/// Judges the snapshot of `manifest` by the `later` tides that are at hand.
+pub(crate) fn missed_import<'a>(
+    manifest: &Manifest,
+    later: impl Iterator<Item = &'a TideHeader>,
+) -> MissedImport {
+    if manifest.opened || manifest.files().next().is_some() {
+        return MissedImport::No;
+    }
+    let second = Vec::from_iter(later.filter(|it| it.tide == 2));
+    // The releases that know this feature are those whose imports leave a lasting trace.
+    let would_show = manifest.features.contains(Features::DECIMALS_BY_VALUE) && !second.is_empty();
+    if second.iter().any(|it| follows_import(it)) {
+        MissedImport::Yes
+    } else if would_show {
+        MissedImport::No
+    } else {
+        MissedImport::Maybe
+    }
 }
 
 /// Retires the first log in the `vector` of an import. No gatherer can have done that by tide 2.

@@ -154,14 +154,15 @@ fn a_shown_write_outlives_either_object_of_its_tide_and_its_gatherer() {
 
 #[test]
 fn a_write_is_not_saved_by_one_object() {
+    // A tide that took the segment would save the write too.
     let halves: [fn(&Request) -> bool; 2] = [
-        |it| matches!(it, Request::Put { key: Segment(_), .. }),
-        |it| matches!(it, Request::Put { key: Twin(Original::Segment(_)), .. }),
+        |it| matches!(it, Request::Put { key: Tide(..) | Segment(_), .. }),
+        |it| matches!(it, Request::Put { key: Tide(..) | Twin(Original::Segment(_)), .. }),
     ];
     for half in halves {
         run_scenario(one_voter(), async |world| {
             settle(world).await?;
-            world.replicas[0].lose_requests(half);
+            world.nodes().for_each(|node| node.lose_requests(half));
             assert!(world.client().write(&world.replicas[0], set("a", "booked")).await.is_err());
             world.quiesce().await
         });
