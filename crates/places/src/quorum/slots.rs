@@ -182,9 +182,13 @@ impl<T: Entry> Held<T> {
             (entry @ Self::Entry(..), _) => entry,
             (slot, None) => Self::of_both((slot, Self::Free)),
             (Self::Seal, Some(size)) if may_be_seal(size) => Self::Seal,
-            (slot, Some(_)) => {
+            (slot, Some(size)) => {
                 place.note_progress();
-                Self::of_both((slot, Self::read_object(&place, twin).await?))
+                match Self::read_object(&place, twin).await? {
+                    // No other place could show whether this is all that is left of an entry.
+                    damage @ Self::Damaged(..) if place.is_sole() && !may_be_seal(size) => damage,
+                    twin => Self::of_both((slot, twin)),
+                }
             }
         })
     }

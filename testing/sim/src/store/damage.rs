@@ -56,6 +56,11 @@ impl Network {
         }
     }
 
+    /// Whether `key` has been lost at some time, and no operator has put it back.
+    pub fn has_lost(&self, key: ObjectKey) -> bool {
+        self.lost.lock().contains_key(&key)
+    }
+
     /// Loses the manifest, and leaves that of `old` in its place.
     pub fn replace_manifest(&self, old: &Objects) {
         self.lose(ObjectKey::Manifest);

@@ -154,7 +154,11 @@ impl World {
         if self.is_quorum() {
             self.places_recover_within(limit + CLEANUP_TIME_PER_FILE * self.files()).await?;
             self.newcomer_shows_everything(self.rng().pick(&Region::ALL)).await?;
-            return self.context.oracle.lock().check_alarms(&trace::alarmed_keys());
+            // A sole place reports each twin of a file that it has lost.
+            let mut alarms = trace::alarmed_keys();
+            let is_true = |key| self.plan().voters == 1 && self.context.home().has_lost(key);
+            alarms.retain(|&key| !(matches!(key, ObjectKey::FileTwin(_)) && is_true(key)));
+            return self.context.oracle.lock().check_alarms(&alarms);
         }
 
         // An idle cluster still writes heartbeats, so only what is here by now has to go.

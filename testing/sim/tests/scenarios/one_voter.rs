@@ -4,7 +4,9 @@ use parking_lot::Mutex;
 use tidemark_bucket::ObjectKey::{self, Segment, Tide, Twin};
 use tidemark_bucket::Original;
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Kind, Level, Node, Plan, Request, Tally, Violation, Workload, World, simulate};
+use tidemark_sim::{
+    Damage, Kind, Level, Node, Plan, Request, Tally, Violation, Workload, World, simulate,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -150,6 +152,33 @@ fn a_shown_write_outlives_either_object_of_its_tide_and_its_gatherer() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn no_takeover_cuts_off_a_tide_of_which_only_a_damaged_twin_is_left() {
+    run_scenario(one_voter_with_default_settings(), async |world| {
+        settle(world).await?;
+        let ([us_east, ..], old, mut client) = (regions(world), gatherer(world), world.client());
+        let is_standby = |it: &&Node| ![old.name(), us_east.name()].contains(&it.name());
+        world.nodes().filter(is_standby).for_each(Node::pause);
+        let known = world.newest_tide().tide;
+        client.write(us_east, set("a", "booked")).await.unwrap();
+        client.read(us_east, vec![key("a")], Pull::Recent).await.unwrap();
+        [old, us_east].into_iter().for_each(Node::kill);
+        sleep(secs(1)).await;
+        let is_later = |it: &ObjectKey| matches!(*it, Tide(_, tide) if tide > known);
+        for slot in world.objects().into_iter().filter(is_later) {
+            world.lose(slot);
+            world.damage(slot.with_twin()[1], Damage::FlippedBit);
+        }
+        world.nodes().filter(is_standby).for_each(Node::resume);
+        sleep(secs(10)).await;
+        world.restore_damaged_objects();
+        world.heal();
+        world.converge().await?;
+        all_show(world, "a").await;
+        Ok(())
+    });
 }
 
 #[test]
