@@ -1,13 +1,109 @@
 # One protocol for one bucket and for a quorum
 
-**Given up.** [The decision](#the-decision) is at the end. The unfinished code is [a patch](../experiments/one-protocol/README.md) against `a28072e0`.
+**The first of four stages is built.** The quorum's code runs with one voter in the simulator. Users cannot create such a database, and one bucket keeps its own protocol.
+[An earlier attempt](#the-first-attempt), which made one bucket a quorum of two prefixes, was given up.
 
 ## The problem
 
 Tides, takeovers and the manifest each have two protocols. One bucket has seals, a swap, and copies that are stored afterwards (X3, X5 to X7). A quorum has terms in the manifest, votes, and two places for everything.
 So every tool and every reader has two paths. One bucket also stores a tide and its copy one after the other, which delays every write's visibility.
 
-## What was built
+## The plan
+
+A database has one or three *voters*. One bucket is a quorum of one, and a mirror a *learner*, whose answers never count. Each place of a quorum already has every slot and vote twice (Q26), so a sole place needs no invented second one.
+The stages are: **add** one voter, **match** all that one bucket does, **switch** to it, and **delete** the old protocol. Nothing is deleted before its replacement passes the same faults.
+
+### The baseline, at `4b6f65b7`
+
+| What | Count | Command |
+|---|--:|---|
+| Shipped lines | 110,132 | `experiments/count_code.py 4b6f65b7` |
+| Of them, only for mirrors and the quorum | 12,773 | The same |
+| Timers | 473 | The same |
+| Adaptive rules | 42 | The same |
+| Lines that ask whether the layout is a quorum | 220, in 88 files | `git grep -cE '\.quorum\(\)\|is_quorum\|in_quorum' 4b6f65b7 -- 'crates/*/src/*.rs' ':!*tests*'` |
+| Tests in Rust | 2,181 | `git grep -cE '#\[(tokio::)?test' 4b6f65b7 -- '*.rs'` |
+| Of them, scenarios | 777 | The same, in `testing/sim/tests` |
+| Of those, in the quorum's modules | 117 | The same, in `'testing/sim/tests/scenarios/quorum*'` |
+| Planted bugs | 352 | `git grep -c '^== ' 4b6f65b7 -- 'testing/sim/planted/*.bugs'` |
+
+The fifth count leaves out the lines that ask only about mirrors, and includes a few unit tests. Stage 1 adds about 100 shipped lines, and no timer or adaptive rule.
+
+## Stage 1: one voter
+
+### The rules
+
+Most rules needed only to be stated for any number of voters. With three, each is what it was.
+
+| Rule | For any number of voters |
+|---|---|
+| A place is left out, or called silent | Only once a majority has answered. So a sole place never is. |
+| A request fails | Once more places have failed than can be missed. So a sole place's error is returned as it is. |
+| The witness of a probe | It is the place that completes a majority. |
+| A tide is proven | A majority of the slots has it, and two objects are left without the place that a takeover may miss. With one voter those are the slot and its twin. |
+| A miss is in doubt | While only a minority has the tide |
+| A fence is begun | While a majority answers, and not all |
+
+The rest asks `Place::is_sole`, since the mechanism exists only to do without a place. A sole place has no mark, check or lease, and no reader avoids it. The simulator's oracle fails a run in which one gets a mark.
+Its replicas push and hedge as those of one bucket do. Its files have twins, and a cold read of a file or tide tries the twin.
+
+A check that passes at once, with no request, would have needed fewer of those conditions. It was not built, since checks are 20 ms apart and leases expire, so some saves would have waited for nothing.
+
+### What passes
+
+[The model](../testing/models/one_voter.py) has 34,461 states, and each of its eight switches fails. It has one slot, so the order of tides is left to the other models.
+
+With one voter, the oracle counts an entry, a seal, a vote or a file only once both of its objects have been stored. So every run checks that nothing is reported or shown on one object.
+
+| `tidemark-sim --voters 1 --kind` | Seeds | Failed |
+|---|--:|--:|
+| `faults` | 0..100 | 0 |
+| `loss`: the usual faults, while one object of each pair keeps being lost | 0..100 | 2 |
+| `quorum-takeovers`: a paused gatherer every few seconds, with the same losses | 0..60 | 3 |
+| `slow`, `clocks`, `keyed`, `keyed-mixed`, `conditions`, `indexes`, `history` and `partial` | 0..12 each | 0 |
+
+That is 351 of 356, and no run lost a write or gave a wrong answer. The sets are small, since the machine was busy.
+The kinds `restore`, `mirrors`, `quorum` and `quorum-losses` are the same run as `loss` with one voter, and `moves` and `promotion` the same as `quorum-takeovers`. So no rollback has been tried.
+CI has [nine scenarios and 64 random runs](../testing/sim/tests/scenarios/one_voter.rs).
+
+### What failed
+
+| Failure | Cause | State |
+|---|---|---|
+| Twins of live files were deleted, in most runs. | A quorum's sweeper took every twin of a file for a leftover of a former home. | Fixed |
+| A replica stopped, and said that the bucket was rolled back (`loss`, 1 of 63 runs). | A tide's slot was lost, and its twin was garbled in transit twice. A damaged twin beside a free slot counted as free, since with three voters another place has the entry. A standby could have sealed that tide. | Fixed: in a sole place, only a twin of a seal's size counts so. |
+| An alarm named the twin of a file. | That twin had been lost. The oracle had allowed such an alarm only for the file itself. | The oracle now allows it for a twin that a sole place has lost. |
+| An alarm named a tide that never counted (`loss`, seed 28; `quorum-takeovers`, seeds 21, 57 and 58). | The term's seal was in that slot. A late standby had just listed or read the cuts, and `may_seal` takes those of the next term for a sign of a lost tide. This is from the traces, and no fix was tried. | **Open.** No write is affected. That code is the same with three voters. |
+| A replica took no writes 10 s after the faults had ended (`loss`, seed 85). | It resynced after 3 s, and stored nothing in the log that it had been given. That was retired 6 s later, and it had just joined again. Why it waited was not traced. | **Open** |
+
+## What stage 2 must still match
+
+| What one bucket has | What a quorum of one does today |
+|---|---|
+| Copies of the manifest (X3b), and the checks for an old one (X5) | The published manifest has no twin, and no run loses it. The votes have it twice. |
+| Checks for a rollback around a swap (X4d, X6) | `check_before_swap` skips every quorum. With one voter no mark shows a rollback either. The kind `restore` does not run yet. |
+| Rechecks of the tides, and the signal of a rollback (X4b, X4e to X4g) | That code runs, but has met no rollback with one voter. |
+| A check that the bucket is this database's | A sole place's identity is taken as known. |
+| Carriers (X8), and the mark of a backlog (X2c) | Each segment has a twin, which doubles a busy log's PUTs. There is no mark. |
+| One damaged object may stand for a seal (X8d). | One that is larger than a seal stops its log or term if the other object lacks the entry. That is the model's switch `damage_stops`. It cannot go while old entries without twins may be read. |
+| A lost tide or seal is put back (X3b), and old seals are scrubbed. | Only a file is stored again from its twin. The other object of a slot stays alone until it is swept. |
+| Lost tides are rebuilt from their cuts (X9). | There is an alarm, and they wait for `repair`. |
+| A takeover goes on while the manifest cannot be stored (X6d). | It needs the votes, and the published manifest. |
+| Recovery needs only GET and PUT. | The simulator does not ask that of a quorum. |
+| A gatherer near the bucket, by handovers | Every process counts as beside the only place. The standbys have the quorum's timeouts. |
+| Twins of tides in shards, and stores that allow one write a second to a key | All twins are under `copies/`, and a swap writes each vote twice. |
+| Mirrors and promotion | There are no learners. |
+| `init`, `upgrade`, `verify`, `repair`, `status` and `places` | Only the history's commands have run with one voter. Others may still ask for a mark. A move to or from one voter has no model. |
+| The scrubber's rate, and the metric of spare places | They are the quorum's. |
+| The 660 other scenarios, the planted bugs and the benchmark | None has run with one voter. The trial needed 60% more GETs. |
+
+Twins of files and cold reads from twins belong to this stage too, and are done.
+
+## The first attempt
+
+The unfinished code is [a patch](../experiments/one-protocol/README.md) against `a28072e0`.
+
+### What was built
 
 One bucket is a quorum of two places. The second is the prefix `copies/`, and neither ever counts as silent. Segments keep their carrier.
 
@@ -20,7 +116,7 @@ One bucket is a quorum of two places. The second is the prefix `copies/`, and ne
 
 The patch adds 870 lines and deletes 3,723, in 117 files. That includes the unit tests of the deleted files, and three other tests, none of which was ported.
 
-## What it gains and costs
+### What it gains and costs
 
 Measured with `visible --replicas 60 --rate 6000 --writers N`: virtual time, the `cloud` latencies, one bucket, one run for each row.
 *Before* is a build of `3779f412`. *After* is the patch on an earlier base (`1c0dac5e` with `25f02e65`), so the two also differ by other work, mostly on moves.
@@ -34,7 +130,7 @@ Measured with `visible --replicas 60 --rate 6000 --writers N`: virtual time, the
 
 A write shows about 50 to 90 ms sooner. But a reader asks both places, so there are 65% more GETs, and a write costs 16 to 27% more.
 
-## What passes
+### What passes
 
 The tests ran on that earlier base. The patch as it stands has one merge more, with one conflict, and **has not been compiled**.
 
@@ -53,7 +149,7 @@ No other suite was run. Of `upgrade`'s six tests, five pass. The failures have n
 | One each in `clocks`, `conditions`, `damage` and `expiry`, two in `early_tides` | Not traced. |
 | `admin`: `lost` 20, `repair` 11, `overtaken` 8, `manifest_copy` 6, `verify` 6, `overlap` 5, others 13 | Not traced. Many name seals or copies. |
 
-## What is left
+### What is left
 
 In order. This is probably more than an hour's work.
 
@@ -66,7 +162,7 @@ In order. This is probably more than an hour's work.
 7. Make twins (X7) the second place's files, and delete `Chain::Seals` and `follows_seals`.
 8. Rewrite X3 and X5 to X7 in the protocol, and the checks in Python that know the old keys.
 
-## The decision
+### The decision
 
 It is not built, and one bucket keeps its own rules, X3 and X5 to X7.
 
