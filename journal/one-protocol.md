@@ -65,6 +65,7 @@ With one voter, the oracle counts an entry, a seal, a vote or a file only once b
 That is 351 of 356, and no run lost a write or gave a wrong answer. The sets are small, since the machine was busy.
 The kinds `restore`, `mirrors`, `quorum` and `quorum-losses` are the same run as `loss` with one voter, and `moves` and `promotion` the same as `quorum-takeovers`. So no rollback has been tried.
 CI has [nine scenarios and 64 random runs](../testing/sim/tests/scenarios/one_voter.rs).
+With three voters, and with one bucket, nothing has changed: 15 runs of five kinds have the same trace of every request before and after.
 
 ### What failed
 
