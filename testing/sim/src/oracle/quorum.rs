@@ -2,6 +2,8 @@
 //!
 //! An entry counts once it and all before it have been in two places. One that has been in only one
 //! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
+//!
+//! In a quorum of one, an entry counts once it has been in its slot and in the slot's twin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,10 +24,14 @@ use crate::store::{BucketId, Objects};
 pub(super) struct Copies {
     /// The hash of each entry and file, and the places that have had it.
     holders: BTreeMap<ObjectKey, (u64, BTreeSet<BucketId>)>,
+    /// Whether the quorum has only one place.
+    is_sole: bool,
+    /// The entries and files that a sole place has had in a twin, by their own keys.
+    twinned: BTreeSet<ObjectKey>,
     /// The places that have had a seal in each slot.
     seals: BTreeMap<ObjectKey, BTreeSet<BucketId>>,
-    /// The places that have accepted each ballot.
-    accepted: BTreeMap<(u32, Ballot), BTreeSet<BucketId>>,
+    /// The votes that have accepted each ballot. Those of a sole place are the vote and its twin.
+    accepted: BTreeMap<(u32, Ballot), BTreeSet<(BucketId, ObjectKey)>>,
     /// The rank of the manifest that each ballot has chosen.
     chosen: BTreeMap<(u32, Ballot), (u64, u64)>,
     /// The newest manifest that each place has had.
@@ -54,8 +60,13 @@ impl Copies {
         Ok(holders)
     }
 
+    fn majority(&self) -> usize {
+        if self.is_sole { 1 } else { 2 }
+    }
+
     fn is_stored(&self, key: ObjectKey) -> bool {
-        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= 2)
+        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= self.majority())
+            && (!self.is_sole || self.twinned.contains(&key))
     }
 
     /// Whether `key` has been given to some places, and not to `place`.
@@ -64,7 +75,8 @@ impl Copies {
     }
 
     pub fn is_sealed(&self, key: ObjectKey) -> bool {
-        self.seals.get(&key).is_some_and(|places| places.len() >= 2)
+        let has_seal = |key| self.seals.get(&key).is_some_and(|it| it.len() >= self.majority());
+        has_seal(key) && (!self.is_sole || key.twin().is_some_and(has_seal))
     }
 }
 
@@ -95,6 +107,8 @@ impl Oracle {
         sender: &Arc<Process>,
     ) -> Result<(), Violation> {
         self.note_file(key, bytes);
+        let is_mark = matches!(key.original(), ObjectKey::Mark(_));
+        ensure!(!is_mark || !self.copies.is_sole, Bounded, "a sole place has been given {key}");
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
@@ -110,11 +124,15 @@ impl Oracle {
                 let is_copy =
                     self.copies.holders.contains_key(&key.original()) || first == Some(bytes);
                 self.copies.note_bytes(key.original(), bytes)?;
-                if is_copy { Ok(()) } else { self.note_segment(at, bytes, sender) }
+                if !is_copy {
+                    self.note_segment(at, bytes, sender)?;
+                }
+                self.note_twin(key)
             }
             ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
                 self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
-                self.note_tide(ObjectKey::Tide(term, tide), bytes)
+                self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
+                self.note_twin(key)
             }
             ObjectKey::Segment(at) => {
                 self.copies.add(place, key, bytes)?;
@@ -128,6 +146,10 @@ impl Oracle {
                 self.count_stored_tides()
             }
             ObjectKey::File(_) => self.copies.add(place, key, bytes),
+            ObjectKey::FileTwin(name) if self.copies.is_sole => {
+                self.copies.twinned.insert(ObjectKey::File(name));
+                self.copies.note_bytes(ObjectKey::File(name), bytes).map(drop)
+            }
             ObjectKey::Manifest => {
                 let new = Manifest::decode(bytes).map_err(undecodable)?;
                 let is_chosen = self.manifest.as_ref().is_none_or(|it| new.rank() <= it.rank());
@@ -144,8 +166,9 @@ impl Oracle {
                 }
                 self.chosen_in_quorum(new)
             }
-            ObjectKey::Vote(version) => {
-                let vote = Vote::decode(key, bytes).map_err(undecodable)?;
+            ObjectKey::Twin(Original::Vote(_)) if !self.copies.is_sole => Ok(()),
+            ObjectKey::Vote(version) | ObjectKey::Twin(Original::Vote(version)) => {
+                let vote = Vote::decode(key.original(), bytes).map_err(undecodable)?;
                 let Some((ballot, manifest)) = vote.accepted else { return Ok(()) };
                 if ballot == Ballot::LAST {
                     let has_moved = self.manifest().places.version > version;
@@ -153,8 +176,8 @@ impl Oracle {
                     return Ok(());
                 }
                 let ballot = (version, ballot);
-                let places = self.copies.accepted.entry(ballot).or_default();
-                if !places.insert(place) || places.len() != 2 {
+                let acceptors = self.copies.accepted.entry(ballot).or_default();
+                if !acceptors.insert((place, key)) || acceptors.len() != 2 {
                     return Ok(());
                 }
                 self.copies.chosen.insert(ballot, manifest.rank());
@@ -163,6 +186,18 @@ impl Oracle {
                 self.chosen_in_quorum(Manifest::clone(&manifest))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Counts the entries that have lacked only this `twin`.
+    fn note_twin(&mut self, twin: ObjectKey) -> Result<(), Violation> {
+        if !self.copies.is_sole {
+            return Ok(());
+        }
+        self.copies.twinned.insert(twin.original());
+        match twin.original() {
+            ObjectKey::Segment(at) => self.count_stored_segments(Position { seq: 0, ..at }),
+            _ => self.count_stored_tides(),
         }
     }
 
@@ -238,6 +273,7 @@ impl Oracle {
             }
             None => self.tides.push(TrueTide::new(header.clone())),
         }
+        self.copies.is_sole = new.places.quorum.len() == 1;
         self.note_terms(&new);
         for key in new.files().map(|file| file.key()).filter(|&it| !self.was_named_at_home(it)) {
             ensure!(self.copies.is_stored(key), Manifest, "it names {key}, which is not stored");
@@ -281,6 +317,7 @@ impl Oracle {
                 tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => self.keeps(key),
+            ObjectKey::FileTwin(_) => self.copies.is_sole && self.keeps(key),
             ObjectKey::Mark(list) | ObjectKey::Twin(Original::Mark(list)) => {
                 manifest.places.may_use(list)
             }
