@@ -22,3 +22,5 @@ The upgrade to format 4 knew no quorum. Its sealing now goes through the command
 - The seal of an upgrade names a successor that follows from the database's id. A database that came from format 3 has used that term already, so the id now depends on the format too.
 - In a quorum, a run that was killed between choosing the manifest and publishing it left the next run with nothing to swap. That one reported success, and every other command still found format 4.
   The test that kills the upgrade at each of its changes found it. Every run now publishes the manifest.
+- An independent test found two more. The command read a quorum's manifest in the usual way, which needs the marks if a place is down, before it had made them. So it failed without one place, and blamed a healthy one.
+  And an upgrade that failed after making the marks left them in place. If the old program went on and a place was then rolled back, the next upgrade let that place count, and a saved write was lost. The other two now record a higher counter for it.

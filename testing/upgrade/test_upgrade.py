@@ -190,6 +190,16 @@ def test_the_upgrade_of_a_quorum_seals_its_term_and_logs_in_every_place(old: Loa
         assert logs == {log["log"] for log in record["status"]["logs"]}
 
 
+def test_a_quorum_is_upgraded_although_one_place_is_empty(tmp_path: Path) -> None:
+    objects, record = open_archive("format-4-last/quorum")
+    with running(tmp_path, record["date"]) as fleet:
+        fleet.load({path: it for path, it in objects.items() if not path.startswith("sydney/")})
+        fleet.run("upgrade")
+        fleet.add("compactor", 1)
+        [url] = fleet.add("replica", 1)
+        assert_whole(scan(url, tables(record)), record)
+
+
 def test_deadlines_survive_the_upgrade(old: Loader) -> None:
     fleet, record = old("format-3/killed")
     holds = {name: row for name, row in record["rows"].items() if row["table"] == "holds"}

@@ -20,18 +20,26 @@ use crate::{Error, Result};
 /// How often the check of the tides follows a log that has grown meanwhile.
 const MAX_CHASES: usize = 2;
 
-/// The database's format, if that is an earlier one. From now on `bucket` reads it even so.
-pub async fn earlier_format(bucket: &Bucket) -> Result<Option<u8>> {
-    bucket.accept_earlier_formats();
-    Ok(bucket.manifest().await?.value.features.earlier_format())
+/// The database's format, if that is an earlier one. From now on `places` are read even so.
+pub async fn earlier_format(places: &Places) -> Result<Option<u8>> {
+    Ok(manifest_of_any_format(places).await?.features.earlier_format())
+}
+
+async fn manifest_of_any_format(places: &Places) -> Result<Arc<Manifest>> {
+    places.home().accept_earlier_formats();
+    Ok(match places.quorum() {
+        // The usual read does without a place only if the others have marks, and these have none yet.
+        Some(quorum) => quorum.read_manifests(|_| true).await?,
+        None => places.home().manifest().await?.value,
+    })
 }
 
 /// Gives the database the present format, unless it has that, and fences every older process.
 #[crate::boxed(?Send)]
 pub async fn migrate(places: &Places) -> Result<()> {
-    let store = Store::from(places);
-    if earlier_format(store.home()).await?.is_some() {
-        if store.manifest().await?.places.is_moving() {
+    let (store, manifest) = (Store::from(places), manifest_of_any_format(places).await?);
+    if is_old(manifest.features) {
+        if manifest.places.is_moving() {
             return Err(Error::NeedsOldMove);
         }
         // No place counts without its mark, so this comes first. Old processes ignore those objects.

@@ -37,7 +37,7 @@ impl Bucket {
     }
 
     /// Fails unless the bucket is known to be the place that this client expects, if any.
-    pub(super) async fn check_identity(&self) -> Result<()> {
+    pub async fn check_identity(&self) -> Result<()> {
         match self.identity.as_ref().filter(|it| !it.is_known()) {
             Some(identity) => identity.check(self.unchecked()).await,
             None => Ok(()),

@@ -160,6 +160,18 @@ async fn the_upgrade_gives_no_mark_to_a_place_whose_old_counter_has_gone_back() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_place_that_has_gone_back_since_an_unfinished_upgrade_loses_its_mark() {
+    let database = Database::without_marks().await;
+    database.connect().upgrade_marks().await.unwrap();
+    for (index, counters) in [[5, 4, 4], [1, 2, 1], [4, 4, 5]].into_iter().enumerate() {
+        let bytes = Mark::encode_format_4(0, counters);
+        database.direct(index).put(ObjectKey::Continuity(0), bytes).await.unwrap();
+    }
+    database.connect().upgrade_marks().await.unwrap();
+    assert_eq!(database.unsound().await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_upgrade_does_without_one_place_which_is_replaced_when_it_answers() {
     let database = Database::without_marks().await;
     let without = |down: &'static [&str]| {

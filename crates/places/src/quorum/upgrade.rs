@@ -1,11 +1,12 @@
 //! Giving the places of a quorum of format 4 their marks.
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::Mark;
 use tidemark_bucket::{Error, ObjectKey, Result};
 use tokio::time::timeout;
 
+use super::continuity::{last_round, raise_counters};
 use super::refill::LAST_CHANCE;
 use super::{Place, Quorum, Subset};
 
@@ -30,6 +31,7 @@ impl Quorum {
             !has_gone_back && (own.has_manifest || own.counters[index] > 0)
         };
         let (fit, unfit): (Vec<_>, Vec<_>) = (0..pasts.len()).partition(is_fit);
+        let places = Subset::from_iter(fit.iter().copied());
         if fit.len() < self.majority() {
             let names = Vec::from_iter(unfit.iter().map(|&it| self.places()[it].name()));
             return Err(Error::Misconfigured(format!(
@@ -38,10 +40,31 @@ impl Quorum {
                 names.join(" and ")
             )));
         }
-        self.begin_marks(Subset::from_iter(fit)).await?;
+        self.begin_marks(places).await?;
+        self.revoke_marks(places, &unfit).await?;
         // A compactor can then replace the others, unless a wrong endpoint may have led to an empty one.
         let is_empty = |index: usize| pasts[index].as_ref().is_some_and(|it| !it.has_manifest);
         self.vouch_for_addresses((0..pasts.len()).filter(|&it| !is_empty(it)).collect()).await
+    }
+
+    /// An unfinished upgrade may have made the `unfit` places sound, and the old program gone on since.
+    /// So the `fit` ones record a higher counter for each than it can have.
+    async fn revoke_marks(&self, fit: Subset, unfit: &[usize]) -> Result<()> {
+        let all = self.read_marks(fit).await?;
+        let marked =
+            Vec::from_iter(unfit.iter().filter(|&&it| self.places()[it].view().record() > 0));
+        if marked.is_empty() {
+            return Ok(());
+        }
+        if all.iter().filter(|it| it.is_sound()).count() < self.majority() {
+            let why = "an earlier upgrade has left one place out, so both others must answer";
+            return Err(Error::Unreachable(why.into()));
+        }
+        // A place is at most one round ahead of the others.
+        let beyond = last_round(&all) + 2;
+        let revoke = |mark: &mut Mark| marked.iter().for_each(|&&it| mark.raise(it, beyond));
+        try_join_all(Vec::from_iter(all.iter().map(|it| it.place().update_mark(revoke)))).await?;
+        raise_counters(&self.read_marks(fit).await?).await
     }
 
     async fn past_of(&self, place: &Place) -> Result<Past> {

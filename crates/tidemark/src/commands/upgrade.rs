@@ -27,7 +27,7 @@ impl Args {
         process::run(1, async {
             let places = self.bucket.places_for_command(Env::system(1)).await?;
             let bucket = places.home().clone();
-            let earlier = earlier_format(&bucket).await?;
+            let earlier = earlier_format(&places).await?;
             if let Some(earlier) = earlier
                 && self.dry_run
             {

@@ -27,12 +27,14 @@ pub(super) struct Reached<'a> {
     pub manifest: Option<Arc<Manifest>>,
 }
 
-/// Those of the places in `list` that answer, nearest first.
+/// Those of the places in `list` that answer and are sound, nearest first.
 pub(super) async fn reach<'a>(places: &Places, list: &'a [PlaceInfo]) -> Vec<Reached<'a>> {
     let ask = async |place: &'a PlaceInfo| {
         let connect = || Some(places.connect(place).ok()?.sharing_database_with(places.home()));
         let bucket = places.client_in_quorum(place).or_else(connect)?;
         let manifest = timeout(ANSWER_TIMEOUT, bucket.published_manifest()).await.ok()?.ok()?;
+        // A place that was rolled back still shows a manifest.
+        timeout(ANSWER_TIMEOUT, bucket.check_identity()).await.ok()?.ok()?;
         Some(Reached { place, bucket, manifest })
     };
     let answers = join_all(Vec::from_iter(list.iter().map(ask))).await;
