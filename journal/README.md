@@ -23,6 +23,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
+| [checks-of-format-5-store](checks-of-format-5-store.md) | An independent test of last copies, cuts, rollbacks, mirrors and the upgrade, and which cases have no fix. |
 | [takeover](takeover.md) | Replacing a dead gatherer quickly, and letting a slow one finish. |
 | [one-detector](one-detector.md) | A failure detector without I/O, and one count of false takeovers. |
 | [strong-reads](strong-reads.md) | The drain, a read barrier over all logs. **Partly superseded** by [positive-facts](positive-facts.md). |
@@ -61,6 +62,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
 | [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
 | [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
+| [quorum-fences](quorum-fences.md) | Leases and fences, so that a replaced writer cannot save through an emptied place. |
 | [replacing-places](replacing-places.md) | Marks, and why a place that has forgotten is replaced by a move and not refilled. |
 | [moves](moves.md) | Replacing a bucket of a quorum, and making mirrors a quorum, with no pause of any log. |
 
@@ -174,7 +176,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 
 | Entry | Subject |
 |---|---|
-| [one-protocol](one-protocol.md) | One bucket as a quorum of two prefixes. It shows writes sooner, and costs more. |
+| [one-protocol](one-protocol.md) | One bucket as a quorum of one: what runs, what must still be matched, and an earlier attempt. |
 | [values-by-reference](values-by-reference.md) | Leaving long values out of the tides. It needs a new kind of garbage collection. |
 
 ## Superseded decisions

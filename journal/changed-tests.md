@@ -1467,7 +1467,10 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 
 ## Lost tides are made again from their cuts
 
-[`repair` no longer merges or deduces tides](cuts.md), so the tests of that had to change. None has had a second reader yet.
+[`repair` no longer merges or deduces tides](cuts.md), so the tests of that had to change.
+
+Second reading, of the first six rows: as strict or stricter, with two remarks. The tests that now need `--end-history` accept less than before for tides without cuts, which is the change itself. No test has tides that format 4 has merged, although code for them remains.
+Of `lost.rs` and `repair.rs`, only the assertions were compared. The rows on `row_deleted`, ages and pages were not read.
 
 | Test | Change | Strictness |
 |---|---|---|
@@ -1486,7 +1489,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 
 ## Silent mirrors, and one check for rollbacks
 
-None of these has had a second reader yet.
+Second reading: the three scripts and the scenario are as strict or stricter, and right. The changes to the simulator's promotions and oracle were not read.
 
 | Test | Change |
 |---|---|
@@ -1500,11 +1503,19 @@ None of these has had a second reader yet.
 
 | Test | Why | State |
 |---|---|---|
+| The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. Second reading: weaker, as the rule demands, and somewhat more. It allows any segment whose end slot is filled, so it passes [one that a late PUT leaves](checks-of-format-5-store.md#finds). Once a place is destroyed, it allows every segment behind an end. |
+| The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. Second reading: right, since only equal bytes pass. |
+| `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. Second reading: stricter. |
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
+| `a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile` | It is gone with its rule, which guarded the refill of an emptied place. The tests of [the fences](quorum-fences.md) empty a place under a writer. | No second reader. |
+| `two_seals_wait_for_a_download_that_they_share_with_the_reader`, `…its_last_write_slowly` | They must pass, and the first also demands that the log is retired. | Stricter. |
+| The model `twins.py` | Its cases with an emptied place are replaced by `leases.py` and `ballots.py`, which have timers and no refill. | No second reader. |
+| `stop_after_tides` in `quorum_repairs.rs` | It took any new generation for a snapshot. In one seed that was a compactor's claim, and the first snapshot then covered the tide that the test loses. It now waits until the snapshot covers more tides. | Every assertion is unchanged. No second reader. |
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |
 
 ## The scenarios without a quorum, under format 5
+## The suites on real processes, after format 5
 
 None of these has had a second reader yet.
 
@@ -1516,3 +1527,6 @@ None of these has had a second reader yet.
 | `a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp` | It wrote at a replica from which it had just kept the tides. In seed 5 that replica's age was 3,006 ms, so rule W7 refused the write. 9 of 60 seeds failed, and none of 300 before format 5. Why the margin has shrunk is not traced. | It waits for ready replicas between its rounds. The checks of the order are unchanged. |
 | `rows_expire_in_time_after_the_stores_clock_was_behind` | `clocks` 19 no longer shows [the open bug](bugs/clock_behind_at_the_start_delays_expiry.md). `conditions` 47 now has its trigger and its continued clock, and keeps 17 rows too many. | Seed 19 must pass again. Seed 47 is the expected failure, and `conditional_writes_are_linearizable_in_random_runs` runs seed 60 in its place. |
 | The simulator's `repair` | With mirrors and a lost manifest, `repair` now asks the mirrors, and the simulator gave it only the home. | It is given all places then, as the real command is. |
+| `large_own_writes_starve_queries.py` | It asked for 500 rows of 60 kB in one page, and pages now end at 8 MiB. | It follows `next`, under the same cut. It compares the keys, where it only counted them. |
+| `during_cut` in `promises/doctor.py` | It took a record's first cut. If that was of writes only, the replica was rightly not stale, and the forgery of L1 was none. | It takes cuts of everything. The record of `sampler` has only such a cut, so nothing changes there. |
+| `writes_are_saved_after_a_rollback.py` and `…_while_reads_fail.py` | They needed a new replica to answer without a repair. A new gatherer now finds the cuts of the old one's later tides, raises an alarm and waits for `repair`, where it began a second history. | The faults are the same. If the new replica raises that alarm and does not answer, every write that was reported as saved counts as missing. The second still fails on the last release. |

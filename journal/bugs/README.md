@@ -218,6 +218,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [long_list_in_a_body_takes_many_times_its_size](long_list_in_a_body_takes_many_times_its_size.md) | A long list in a request took many times its size |
 | [long_scans_starve_short_ones](long_scans_starve_short_ones.md) | With no compactor, long scans got short ones refused |
 | [long_tide_gap_ends_gathering](long_tide_gap_ends_gathering.md) | After a gatherer with a long `--tide-gap` stopped, nobody took over |
+| [lost_answers_to_swaps_stop_snapshots](lost_answers_to_swaps_stop_snapshots.md) | No snapshot was published while the answers to swaps of the manifest were lost |
 | [lost_backlog_is_silent_despite_mark](lost_backlog_is_silent_despite_mark.md) | A log that had lost all its last segments ended with no alarm, although its mark showed them |
 | [lost_backlog_without_a_mark_is_silent](lost_backlog_without_a_mark_is_silent.md) | A lost backlog without a mark raises no alarm (open) |
 | [lost_carrier_behind_seal_needs_repair](lost_carrier_behind_seal_needs_repair.md) | One lost carrier behind a seal stopped strong reads until `repair` |
@@ -385,6 +386,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
 | [revert_skips_a_row_deleted_before_the_snapshot](revert_skips_a_row_deleted_before_the_snapshot.md) | `revert` skipped a row that was deleted before its snapshot |
+| [returning_replica_saves_into_an_emptied_place](returning_replica_saves_into_an_emptied_place.md) | A replica whose log had ended saved writes into an emptied place, and they were lost |
 | [revert_takes_an_emptied_row_for_a_deleted_one](revert_takes_an_emptied_row_for_a_deleted_one.md) | A revert took an emptied row for a deleted one |
 | [revert_without_history_brings_back_erased_fields](revert_without_history_brings_back_erased_fields.md) | Without the tides, a revert brought back erased fields |
 | [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |

@@ -76,9 +76,10 @@ impl SegmentWriter {
         &self.pacing_place
     }
 
-    /// In a quorum, whether this process is beside the place of the gatherer of the `last` tide.
+    /// In a quorum of several places, whether this process is beside the place of the gatherer of the `last` tide.
     pub fn is_beside_gatherer(&self, last: &TideHeader) -> Option<bool> {
-        self.places.quorum().map(|quorum| quorum.own().index() == last.placement.home)
+        let own = self.places.quorum()?.own();
+        (!own.is_sole()).then_some(own.index() == last.placement.home)
     }
 
     /// What the next segment must have as [`Segment::next_places`].
@@ -116,7 +117,11 @@ impl SegmentWriter {
             join_all([end, end.next()].map(ObjectKey::Segment).map(put)).await;
             return;
         };
-        while quorum.seal_slot::<Segment>(ObjectKey::Segment(end), Seal::BY_OWNER).await.is_err() {
+        while quorum
+            .seal_own_slot::<Segment>(ObjectKey::Segment(end), Seal::BY_OWNER)
+            .await
+            .is_err()
+        {
             DELETE_BACKOFF.wait(quorum.env()).await;
         }
     }

@@ -11,7 +11,7 @@
 //!   tides that the bucket has lost.
 //! - The new [`Term`] gathers, starting from the last tide's header.
 //!
-//! Safety does not depend on time. A needless takeover only delays the tides.
+//! Safety does not depend on the timeouts. A needless takeover only delays the tides.
 
 mod lost_tides;
 mod moves;
@@ -152,7 +152,7 @@ impl Standby {
             let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
-                let prepared = quorum::Prepared::after_own_term(promise);
+                let prepared = quorum::Prepared::after_own_term(promise, ending.is_idle);
                 let end = End { after: Progress { term, cuts, ..last }, prepared };
                 next = Some(Takeover::without_waiting(end));
             }
@@ -231,6 +231,9 @@ impl Standby {
         };
         self.set_active(false);
         tracing::info!(%term, why = ended.0.why, "no longer gathering");
+        if self.next_term.is_expected() {
+            self.begin_fence(term, &ended.1);
+        }
         // A standby may have accepted an earlier offer. It would wait for a promise that is left unused.
         let goes_on = tokio::select! {
             biased;

@@ -1,10 +1,13 @@
 //! Turns the probes of a quorum that every place has missed into [`Absence`]s, on which a reader's age
 //! rests (rule Q25 in `docs/protocol.md`).
 
+use std::time::Duration;
+
 use tidemark_bucket::format::TideId;
-use tidemark_places::{Answers, Kind, Quorum, Rest, Subset};
+use tidemark_bucket::timing::IDLE_PROBE_INTERVAL;
+use tidemark_places::{Answers, Kind, Place, Quorum, Rest, Subset};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Absence;
 use super::requests::{Answer, Request};
@@ -42,7 +45,7 @@ impl Absences {
     pub fn await_rest(&self, probed: Probed, answers: &Answers<Answer>, rest: Rest<Answer>) {
         let Probed { slot, sent, extent } = probed;
         let mut held = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.both()));
-        let (this, unheard) = (self.clone(), answers.unheard());
+        let (this, heard, unheard) = (self.clone(), answers.heard(), answers.unheard());
         rest.finish(move |further| {
             held.extend(further.iter().flat_map(Answer::both));
             let absence = Absence { slot, at: sent, is_extra: extent == Extent::Extra };
@@ -58,8 +61,8 @@ impl Absences {
             }
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(this.sender.try_send(absence)),
-                Some(index) if extent != Extent::Pair => env.spawn_detached(async move {
-                    if this.quorum.check_without(index).await.is_ok() {
+                Some(_) if extent != Extent::Pair => env.spawn_detached(async move {
+                    if this.quorum.confirm_sound(heard).await.is_ok() {
                         this.sender.try_send(absence).ok();
                     }
                 }),
@@ -68,10 +71,27 @@ impl Absences {
         });
     }
 
+    /// While a place is silent, an absence also waits for its checks. An idle reader's age would then pass
+    /// a second, so its probe of `slot` is followed by two more before the next is due. Once `near` has
+    /// that tide, they go to the next slot without waiting for the proof.
+    pub fn make_up_for_checks(&self, near: &Place, slot: TideId) {
+        if !self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead)) {
+            return;
+        }
+        for delay in [Duration::ZERO, IDLE_PROBE_INTERVAL / 3] {
+            let (this, near) = (self.clone(), near.clone());
+            self.quorum.env().spawn_detached(async move {
+                sleep(delay).await;
+                let has_landed =
+                    matches!(near.bucket().head_expected(slot.key()).await, Ok(Some(_)));
+                this.probe(TideId { tide: slot.tide + u64::from(has_landed), ..slot }).await;
+            });
+        }
+    }
+
     /// Finds out whether every place lacks `slot`.
     async fn probe(self, slot: TideId) {
         let probed = Probed { slot, sent: Instant::now(), extent: Extent::Extra };
-        self.quorum.check_early(Kind::TideRead);
         let head = |place| Request::Head.send(place, slot);
         let asked =
             self.quorum.ask_with_rest(Kind::TideRead, Subset::ALL, head, Answers::are_majority);

@@ -57,6 +57,11 @@ impl<T> Answers<T> {
         self.iter().filter(|(_, answer)| matches(answer)).count()
     }
 
+    /// The places that have answered.
+    pub fn heard(&self) -> Subset {
+        self.iter().map(|(index, _)| index).collect()
+    }
+
     /// The index of the first place that has not answered.
     pub fn unheard(&self) -> Option<usize> {
         self.0.iter().position(Option::is_none)
@@ -80,7 +85,7 @@ impl<T> Answers<T> {
 
 impl Quorum {
     /// Sends `request` to every place. Returns the answers of all, or of all but one that is silent.
-    /// Fails if two places do.
+    /// Fails if two places do. These answers show no absence: see [`Self::ask_for_absence`].
     ///
     /// An error makes its place silent. So `request` must return damage as an answer.
     pub async fn ask_all<T, F>(
@@ -191,7 +196,9 @@ impl Quorum {
             };
             match event {
                 Event::Answer(index, answer) => answers.0[index] = Some(answer),
-                Event::Failure(_, error) if error.is_fatal() => return Err(error),
+                Event::Failure(_, error) if error.is_fatal() || self.can_miss() == 0 => {
+                    return Err(error);
+                }
                 // A place that has timed out is asked again, and may so fail twice.
                 Event::Failure(index, error) => match first_error {
                     Some((other, earlier)) if other != index => {
@@ -211,24 +218,22 @@ impl Quorum {
 pub struct Rest<T>(Round<T>);
 
 impl<T: Send + 'static> Rest<T> {
-    /// The answer of `last`, the one place that was left out, however late that is. Sends it the
-    /// `request` unless that is still in flight. Safe to cancel.
-    pub(super) async fn answer_of<F>(
-        &mut self,
-        last: &Place,
-        request: impl Fn(Place) -> F,
-    ) -> Result<T>
+    /// Sends `request` to `last`, the one place that was left out, unless that is still in flight.
+    pub(super) fn ask<F>(&mut self, last: &Place, request: impl Fn(Place) -> F)
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let Self(round) = self;
-        if round.requests.is_empty() {
-            round.send(last, request);
+        if self.0.requests.is_empty() {
+            self.0.send(last, request);
         }
+    }
+
+    /// That place's answer, however late it is, or `None` if nothing is in flight. Safe to cancel.
+    pub(super) async fn answer(&mut self) -> Option<Result<T>> {
         loop {
-            match round.next().await.expect("a request is in flight") {
-                Event::Answer(_, answer) => return Ok(answer),
-                Event::Failure(_, error) => return Err(error),
+            match self.0.next().await? {
+                Event::Answer(_, answer) => return Some(Ok(answer)),
+                Event::Failure(_, error) => return Some(Err(error)),
                 Event::Late => {}
             }
         }
@@ -320,10 +325,11 @@ impl<T: Send + 'static> Round<T> {
         self.states.iter().filter(|&&it| it == state).count()
     }
 
-    /// The one place that has not answered, if all others have.
+    /// The one place that has not answered, if a majority has.
     fn last(&self) -> Option<&Place> {
         let index = self.states.iter().position(|&it| it != State::Answered)?;
-        (self.count(State::Answered) + 1 == self.states.len()).then(|| &self.quorum.places()[index])
+        (self.count(State::Answered) >= self.quorum.majority())
+            .then(|| &self.quorum.places()[index])
     }
 
     /// Whether no further answer is to be waited for.

@@ -34,7 +34,8 @@ use tokio::time::{Instant, timeout};
 
 use self::rules::Request;
 use self::votes::Held;
-use super::{Answers, Clients, Kind, Place, Quorum};
+use super::fence::FENCE_DELAY;
+use super::{Answers, Clients, Kind, Place, Purpose, Quorum};
 
 /// The longest wait for a rival's swap. It is time for a few round trips to the other side of the
 /// world, on new connections.
@@ -74,13 +75,6 @@ impl Votes {
         self.held.iter().filter_map(|(_, held)| held.vote.as_ref())
     }
 
-    fn chosen(&self) -> Option<&Arc<Manifest>> {
-        rules::chosen(
-            self.held.iter().filter_map(|(_, held)| held.firm_vote()),
-            self.held.majority(),
-        )
-    }
-
     /// The manifest with the highest ballot. Halts the process if that does not follow the one that
     /// it knew (rule Q18).
     fn newest(&self, bucket: &Bucket) -> Result<Arc<Manifest>> {
@@ -106,16 +100,23 @@ impl Quorum {
         let read = nearest.bucket().published_manifest();
         match timeout(NEARBY_PATIENCE + nearest.distance(), read).await {
             Ok(Ok(Some(_))) => self.known_manifest(),
-            _ => self.read_manifests().await,
+            _ => self.read_manifests(|_| false).await,
         }
     }
 
-    /// The newest manifest that any place of rule Q2 has published, in the list that it names.
-    async fn read_manifests(&self) -> Result<Arc<Manifest>> {
+    /// The newest manifest that any place of rule Q2 has published, in the list that it names. For
+    /// one that `suffices`, the first two answers are enough.
+    pub async fn read_manifests(
+        &self,
+        suffices: impl Fn(&Manifest) -> bool,
+    ) -> Result<Arc<Manifest>> {
+        let suffice = |answers: &Answers<_>| {
+            answers.are_majority() && self.known_manifest().is_ok_and(|it| suffices(&it))
+        };
         let read = |place: Place| async move { place.bucket().published_manifest().await };
         loop {
             let asked = self.newest();
-            let answers = asked.ask_all(Kind::Read, read).await;
+            let answers = asked.ask_for_absence(Kind::Read, Purpose::Observe, read, suffice).await;
             let known = self.known_manifest()?;
             if known.places.version == asked.version {
                 return answers.map(|_| known);
@@ -129,6 +130,10 @@ impl Quorum {
 
     /// Step 1 of a swap. It disturbs nobody, and may be done early.
     pub async fn read_votes(&self) -> Result<Votes> {
+        self.read_votes_to(Purpose::Prepare).await
+    }
+
+    async fn read_votes_to(&self, purpose: Purpose) -> Result<Votes> {
         let known = self.known_manifest()?;
         if known.places.version != self.version {
             return Err(Error::Unreachable("the database has moved to other places".into()));
@@ -138,7 +143,7 @@ impl Quorum {
         Ok(Votes {
             key,
             known,
-            held: self.ask_to_decide(Kind::Read, read, |_| false).await?,
+            held: self.ask_for_absence(Kind::Read, purpose, read, |_| false).await?,
             earlier: None,
         })
     }
@@ -156,7 +161,7 @@ impl Quorum {
         if let Some(rival) = rules::unfinished(votes.intact()) {
             self.first_seen(rival);
         }
-        match votes.chosen().filter(|it| it.rank() > votes.known.rank()) {
+        match self.chosen_if(&votes, |it| it.rank() > votes.known.rank()).await {
             Some(chosen) => self.learn_and_publish(chosen).await,
             None => Ok(()),
         }
@@ -165,7 +170,13 @@ impl Quorum {
     /// When to give up on the swap of at least this `priority` that `votes` show between its steps.
     pub fn rival_deadline(&self, votes: &Votes, priority: u8) -> Option<Instant> {
         let rival = rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)?;
-        Some(self.first_seen(rival) + RIVAL_TIMEOUT)
+        Some(self.first_seen(rival) + self.rival_timeout())
+    }
+
+    /// A takeover that does without a place also waits for its fence.
+    fn rival_timeout(&self) -> Duration {
+        let has_silent_place = self.places().iter().any(Place::is_silent_for_any);
+        RIVAL_TIMEOUT + FENCE_DELAY * u32::from(has_silent_place)
     }
 
     /// The `usual` place, unless `votes` show that an unfinished swap has reached only others.
@@ -177,6 +188,21 @@ impl Quorum {
             .chain(self.places())
             .find(|it| promised(it) == Some(rival))
             .unwrap_or(usual)
+    }
+
+    /// The manifest that `votes` show to be chosen (rule Q34), if it `matters`.
+    async fn chosen_if<'a>(
+        &self,
+        votes: &'a Votes,
+        matters: impl Fn(&Manifest) -> bool,
+    ) -> Option<&'a Arc<Manifest>> {
+        let firm = votes.held.iter().filter_map(|(index, held)| Some((index, held.firm_vote()?)));
+        let (chosen, acceptors) =
+            rules::chosen(firm, self.majority()).filter(|it| matters(it.0))?;
+        let are_all = self.places().iter().all(|it| acceptors.contains(it.index()));
+        let is_certain =
+            are_all || *chosen == votes.known || self.confirm_sound(acceptors).await.is_ok();
+        is_certain.then_some(chosen)
     }
 
     async fn learn_and_publish(&self, chosen: &Arc<Manifest>) -> Result<()> {
@@ -219,7 +245,7 @@ impl Quorum {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
         let can_follow = |it: &Manifest| it.places.version == self.version && can_follow(it);
-        if let Some(chosen) = votes.chosen().filter(|it| !can_follow(it)) {
+        if let Some(chosen) = self.chosen_if(&votes, |it| !can_follow(it)).await {
             return self.learn_and_publish(chosen).await.map(|()| None);
         }
         let ballot = rules::next_ballot(votes.intact(), priority, self.env().random());
@@ -255,8 +281,11 @@ impl Quorum {
         let changed = (found.places.version == self.version).then(|| change(&found));
         let new = changed.flatten().map_or(found, Arc::new);
         let request = Request::Accept(ballot, new.clone());
-        let is_chosen =
-            |answers: &Answers<Held>| answers.count(|it| it.grants(&request)) >= answers.majority();
+        let is_chosen = |answers: &Answers<Held>| {
+            let acceptors = answers.iter().filter(|(_, held)| held.grants(&request));
+            let sound = acceptors.filter(|&(index, _)| self.places()[index].seems_sound());
+            sound.count() >= answers.majority()
+        };
         let answers = self.send(&votes, request.clone(), is_chosen).await?;
         if !is_chosen(&answers) {
             return Ok(self.give_way().await);
@@ -292,10 +321,24 @@ impl Quorum {
             let (last_seen, request) = (votes.held.get(place.index()).cloned(), request.clone());
             let (key, waiting) = (votes.key, Arc::downgrade(&waiting));
             let is_wanted = move || waiting.strong_count() > 0;
-            async move { Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await }
+            async move {
+                let held = Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await?;
+                // A vote that was rolled back may have forgotten a higher promise (rule Q34).
+                if matches!(request, Request::Accept(..))
+                    && held.grants(&request)
+                    && !place.is_sole()
+                {
+                    place.note_progress();
+                    place.check().await?;
+                }
+                Ok(held)
+            }
         };
         match request {
-            Request::Promise(_) => self.ask_to_decide(Kind::Promise, send, suffice).await,
+            // Rivals would outbid a promise that waited. The votes were read with that patience.
+            Request::Promise(_) => {
+                self.ask_for_absence(Kind::Promise, Purpose::Observe, send, suffice).await
+            }
             Request::Accept(..) => self.ask_until(Kind::Write, send, suffice).await,
         }
     }
@@ -326,7 +369,7 @@ impl Quorum {
         {
             awaited.take_if(|(ballot, _)| *ballot != rival);
             let yields = priority == USUAL_PRIORITY && rival.priority > priority;
-            let limit = RIVAL_TIMEOUT + TAKEOVER_HEAD_START * u32::from(yields);
+            let limit = self.rival_timeout() + TAKEOVER_HEAD_START * u32::from(yields);
             let deadline =
                 || (rival, self.first_seen(rival) + limit + self.env().jittered(limit / 4));
             if Instant::now() >= awaited.get_or_insert_with(deadline).1 {
@@ -372,7 +415,7 @@ impl QuorumRegister {
 
 impl Register for QuorumRegister {
     fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>> {
-        async move { self.of(caller).read_manifests().await.map(drop) }.boxed()
+        async move { self.of(caller).read_manifests(|_| false).await.map(drop) }.boxed()
     }
 
     fn swap<'a>(
