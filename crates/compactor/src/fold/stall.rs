@@ -29,6 +29,8 @@ pub(super) struct Stall {
     yields: u32,
     /// The manifests that were published while cleanup failed, less those while it did not.
     failed_cleanups: u32,
+    /// Those of them that were late. Each counts half as much again.
+    late_cleanups: u32,
     /// The manifests in a row that were published while cleanup did not fail.
     good_cleanups: u32,
     /// The epochs given up since cleanup last worked for long.
@@ -57,12 +59,14 @@ impl Stall {
     }
 
     /// Notes, for a published manifest, whether merging or sweeping is failing.
-    pub fn on_cleanup(&mut self, has_failed: bool, settings: Settings) {
+    pub fn on_cleanup(&mut self, has_failed: bool, is_late: bool, settings: Settings) {
         if has_failed {
+            self.late_cleanups += u32::from(is_late);
             (self.failed_cleanups, self.good_cleanups) = (self.failed_cleanups + 1, 0);
             return;
         }
         self.failed_cleanups = self.failed_cleanups.saturating_sub(1);
+        self.late_cleanups = self.late_cleanups.min(self.failed_cleanups);
         self.good_cleanups = self.good_cleanups.saturating_add(1);
         if is_over(self.good_cleanups, MAX_TIMEOUT_FACTOR, settings) {
             self.cleanup_yields = 0;
@@ -78,7 +82,8 @@ impl Stall {
     /// Whether the epoch should be given up. The timeout doubles with each epoch that was given up.
     pub fn has_timed_out(&self, settings: Settings) -> bool {
         let factor = 2u32.saturating_pow(self.cleanup_yields).min(MAX_CLEANUP_TIMEOUT_FACTOR);
-        self.has_folding_timed_out(settings) || is_over(self.failed_cleanups, factor, settings)
+        let failed = self.failed_cleanups + self.late_cleanups / 2;
+        self.has_folding_timed_out(settings) || is_over(failed, factor, settings)
     }
 
     fn has_folding_timed_out(&self, settings: Settings) -> bool {
