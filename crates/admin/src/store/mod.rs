@@ -23,9 +23,9 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{
-    Bucket, Env, Listed, ObjectKey, Prefix, Result, Revision, Versioned, read_confirmed,
+    Bucket, Env, Listed, ObjectKey, Prefix, Result, Revision, Task, Versioned, read_confirmed,
 };
-use tidemark_places::{Answers, Kind, Place, Places, Quorum};
+use tidemark_places::{Answers, Kind, Place, Places, Quorum, Subset};
 
 pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::Chain;
@@ -48,7 +48,12 @@ pub struct Store {
     left_out: Arc<Mutex<Option<usize>>>,
     /// The objects that were read, and that a place had damaged or only one place had.
     weak: Arc<Mutex<BTreeSet<ObjectKey>>>,
+    /// See [`Self::checking_later`].
+    later_checks: Option<Arc<Mutex<Vec<Check>>>>,
 }
+
+/// Whether the places that have shown an absence were sound.
+type Check = Task<Result<()>>;
 
 /// An object, with what it takes to [replace](Store::replace) it.
 pub(crate) struct Held {
@@ -60,7 +65,7 @@ pub(crate) struct Held {
 impl From<&Places> for Store {
     fn from(places: &Places) -> Self {
         let (unreached, left_out, weak) = Default::default();
-        Self { places: places.clone(), other: None, unreached, left_out, weak }
+        Self { places: places.clone(), other: None, unreached, left_out, weak, later_checks: None }
     }
 }
 
@@ -106,6 +111,25 @@ impl Store {
         if let [silent] = Vec::from_iter(silent)[..] {
             self.leave_out(silent);
         }
+        Ok(())
+    }
+
+    /// The same store, which does not wait for the check after an absence. So nothing that it has
+    /// shown may be acted on before [`Self::have_checks_passed`].
+    pub(crate) fn checking_later(&self) -> Self {
+        Self { later_checks: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Waits for the checks that [`Self::checking_later`] has put off.
+    pub(crate) async fn have_checks_passed(&self) -> bool {
+        let checks = self.later_checks.iter().flat_map(|it| std::mem::take(&mut *it.lock()));
+        futures::future::try_join_all(Vec::from_iter(checks)).await.is_ok()
+    }
+
+    async fn confirm_sound(&self, quorum: &Quorum, heard: Subset) -> Result<()> {
+        let Some(later) = &self.later_checks else { return quorum.confirm_sound(heard).await };
+        let quorum = quorum.clone();
+        later.lock().push(self.env().spawn(async move { quorum.confirm_sound(heard).await }));
         Ok(())
     }
 
@@ -175,7 +199,7 @@ impl Store {
         let mut answers = answers.await?;
         if let Some(index) = answers.unheard()
             && answers.count(is_found) == 0
-            && let Err(why) = quorum.confirm_sound(answers.heard()).await
+            && let Err(why) = self.confirm_sound(quorum, answers.heard()).await
         {
             answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
         }

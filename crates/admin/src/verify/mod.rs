@@ -102,6 +102,16 @@ pub struct OtherDatabase {
 pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Result<Report> {
     let store = store.into();
     store.check_places().await?;
+    // Beside a silent place, a wait for a check after each absence would add up to seconds.
+    let hasty = store.checking_later();
+    let report = Box::pin(check_all(&hasty, progress.clone())).await;
+    match hasty.have_checks_passed().await {
+        true => report,
+        false => Box::pin(check_all(&store, progress)).await,
+    }
+}
+
+async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report> {
     let (store, problem) = &match check_manifest(store.clone()).await {
         Err(Error::Bucket(error)) if is_due_to_move(&error) => (store.across_move().await?, None),
         checked => checked?,
