@@ -119,8 +119,8 @@ impl Standby {
                 }
             }
             let is_following = at.current_at.is_some_and(|it| it.elapsed() < MAX_AGE_FOR_WRITES);
-            let is_nearer =
-                is_following && (standing.has_preferred_home(&at) || standing.is_much_nearer(&at));
+            let is_preferred = standing.has_preferred_home(&at) && !self.awaits_replacement();
+            let is_nearer = is_following && (is_preferred || standing.is_much_nearer(&at));
             nearer_since = is_nearer.then(|| nearer_since.unwrap_or_else(Instant::now));
             // Hundreds of replicas may be nearer, and one is enough.
             let delay =
@@ -148,6 +148,11 @@ impl Standby {
                 }
             }
         }
+    }
+
+    /// Whether a place is unsound. Until it has been replaced, a takeover would wait for a fence.
+    fn awaits_replacement(&self) -> bool {
+        self.places.quorum().is_some_and(|quorum| quorum.places().iter().any(|it| it.is_unsound()))
     }
 
     /// A seal rarely wins a slot in a busy log, so the gatherer of `term` is asked to stop.
