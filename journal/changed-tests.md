@@ -1523,3 +1523,11 @@ None of these has had a second reader yet.
 | `large_own_writes_starve_queries.py` | It asked for 500 rows of 60 kB in one page, and pages now end at 8 MiB. | It follows `next`, under the same cut. It compares the keys, where it only counted them. |
 | `during_cut` in `promises/doctor.py` | It took a record's first cut. If that was of writes only, the replica was rightly not stale, and the forgery of L1 was none. | It takes cuts of everything. The record of `sampler` has only such a cut, so nothing changes there. |
 | `writes_are_saved_after_a_rollback.py` and `…_while_reads_fail.py` | They needed a new replica to answer without a repair. A new gatherer now finds the cuts of the old one's later tides, raises an alarm and waits for `repair`, where it began a second history. | The faults are the same. If the new replica raises that alarm and does not answer, every write that was reported as saved counts as missing. The second still fails on the last release. |
+
+## A quorum's moves, after the fences
+
+This has had no second reader yet.
+
+| Test | Why | State |
+|---|---|---|
+| `a_destroyed_bucket_is_replaced_under_load…` | The checks and fences made it fail, in 2 of 6 seeds. The gatherer's own takeover into the new list now takes over a second, so the other compactor outbids it and waits for a fence. A write took 4.5 s to show. | Looser in one of four cases: during the late move from US-East, writes get the promised 6 s and not 3 s. `writes_show_within_3_s…` keeps that case with 3 s, on the same seeds and more, and is expected to fail. |

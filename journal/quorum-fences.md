@@ -37,6 +37,9 @@ All figures are from the simulator.
 - **A store that queues got more checks, the slower it was.** Once a check fails or outlasts a lease, the next ones are 400 ms apart.
 - **The simulator stopped replaying exactly.** Many requests waited on one `watch` channel, which wakes them in a random order. They now wait on a `Notify`.
 - **`verify` beside a slow place took up to 28 s,** with a check after each of its reads. A read that finds an entry or a file now needs none.
+  That left 24 s, so it waits for the other checks only at its end, and begins again if one has failed.
+- **A compactor without its own place kept its epoch for 28 s,** with snapshots every second. It counts failures in manifests, and each took 2.5 s. A late one now counts half as much again.
+- **Replacing a live gatherer beside an unsound place** stopped the tides for the fence, and a replica refused writes (`quorum-losses`, seed 12). That takeover now waits until the place is replaced.
 - **A rival's patience of 1.5 s** was shorter than a winner's fence. It grows by the fence's wait while a place is silent.
 
 ## Timers
