@@ -25,14 +25,15 @@ All figures are from the simulator.
 - **A healthy save or tide:** no round trip. An idle replica sends 4.3 checks a second, where its trust took 4. One whose far places are about equally near sends about 7, beside 18 probes.
 - **A swap,** and so a takeover: one more round trip to the second place.
 - **A takeover or a log's end without one place:** a write of the marks, 1.1 s, and a round trip. Beside a silent place, much of that lies within the 2.5 s for which it is awaited anyway.
-- **An idle reader beside a silent place** sends three times the probes.
+- **An idle reader beside a silent place** sends three times the probes. Even so, 2% of London's answers and 6% of Sydney's are stale while London's place is silent. The limit was 1%.
+- **Losing US-East at the peak:** the tides stop for 4.5 s, of which the fence and the checks take about 2. Sydney then reads a larger backlog in slow start, and some replicas refuse writes (W7). Writes show after 7 s.
 
 ## What went wrong on the way
 
 - **The fence did not overlap the wait for a silent place.** A standby sealed only after it had read the votes, and that read waits until the place is down. Writes showed after 6.2 s. The votes are now read beside the seals.
 - **Checking the first two acceptances together** failed a swap if one came from an emptied place, although the third place accepted it too. The standby then took its own term for a wasted seal, and stayed out for 15 s. Each place now checks its own acceptance.
 - **A healthy idle reader in Sydney was stale for 2% of its answers.** London often answers it before US-East does, and had no lease. Waiting for the witness instead delayed the next probe, and left 1.3%. Checking London only after a hit was too late as well. A third place that is about as near now has a lease too.
-- **Beside a silent place, 30% of an idle reader's answers were stale,** since a probe and then its check take 630 ms. Sending another probe with the check gained nothing: the next regular one left at the same time. One halfway between two left 1.3%. Two are now sent in between.
+- **Beside a silent place, 30% of an idle reader's answers were stale,** since a probe and then its check take 630 ms. Sending another probe with the check gained nothing: the next regular one left at the same time. One halfway between two left 1.3% in London. Two are now sent in between, which has not helped.
 - **A witness that answers in 950 ms never gives a lease.** Sydney fell 40 tides behind, and a strong read took 6.7 s. A reader now goes around such a place.
 - **A store that queues got more checks, the slower it was.** Once a check fails or outlasts a lease, the next ones are 400 ms apart.
 - **The simulator stopped replaying exactly.** Many requests waited on one `watch` channel, which wakes them in a random order. They now wait on a `Notify`.
