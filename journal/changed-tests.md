@@ -1521,6 +1521,7 @@ Four tests are now expected failures, with the same seeds and limits. None loses
 | Test | Why | Caused by format 5? | State |
 |---|---|---|---|
 | `the_others_go_on_in_time_when_us_east_refuses_connections` | In all three seeds a write is refused. In the one that was traced, the tides stop for 4.5 s, and two replicas in Sydney fall over 3 s behind in the backlog. Writes show after 7 s. | Yes. The fence and the checks take about 2 s of that. | **Open.** It has no loose form, so nothing now holds this case to 3 s and 6 s. |
+| `the_others_go_on_in_time_when_us_east_falls_silent` | It was open already, at 6.5 s. Four of its first six seeds now take 7.2 to 7.7 s, and two have a refused write. Whichever ends last is reported. | Yes, that it is worse. | Still **open**. A failed write now counts as its expected failure too. |
 | `nearly_all_answers_are_fresh_while_a_bucket_is_silent` | Of 3,000 answers, up to 74 are stale in London and 188 in Sydney. The limit is 30. | Yes. An absence now waits for a check (Q32). | **Open.** The loose form `most_answers…` allows 210. |
 | `a_place_that_is_emptied_again…` | In five of six seeds, the second move has not finished after 30 s, when another place is destroyed. Beside an unsound place a swap takes 1.3 s, and a move's swaps collide with the snapshots'. | Yes. The test is new, and passed before the checks. | **Open** as `…is_replaced_in_time`. The loose form waits 50 s, and asserts the same. |
 | `strong_reads_are_in_time_when_the_home_becomes_slow`, 750 ms, seed 0 | The gatherer offers its place, the takeover stops the tides for 2.5 s, and a read takes 6.0 s. | Probably. The kind was known, but this run passed, and takeovers are now slower. | **Open** as `…slow_home_causes_a_takeover`. The other 17 runs are judged as before. |
