@@ -1456,11 +1456,11 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
 | `the_writes_of_tides_that_cannot_be_rebuilt…` and `writes_from_a_lost_history_give_one_value…` | They lost a seal so that `repair` would end the history, which was [a bug](bugs/repair_ends_the_history_at_a_lost_takeover.md). They now lose the next term's slots too. `the_tides_after_lost_ones_are_kept_although…` has the first one's former loss. | Second reader: as strict. Every assertion is unchanged, and the former case must now keep more. |
 | `equal_limits_share_a_key…` and `test_a_saved_write_is_not_called_refused…` | They demand [the code `key_in_doubt`](bugs/saved_write_is_called_refused_after_a_new_token.md#the-released-libraries-still-said-refused). | As strict. |
-| `place_is_emptied_during_its_refill`, `second_pass_takes_the_refilled_twins` and `emptied_place_counts_before_it_has_marks` | They waited for a refill, or for places without marks to gather. [Neither happens now](replacing-places.md). The scenario `a_place_that_is_emptied_again…` and the tests in `mark_tests.rs` take their place. | No second reader yet. |
-| `slowly_emptied_place_counts_as_filled` | It waits for any mark in London, since the old key does not come back. | No second reader yet. |
-| `a_command_that_was_interrupted_before_the_marks_is_completed` | A second `init` must not give marks to one place that the others have a record of. It must still complete a database that has none. | No second reader yet. |
-| `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | No second reader yet. |
-| The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | No second reader yet. |
+| `place_is_emptied_during_its_refill`, `second_pass_takes_the_refilled_twins` and `emptied_place_counts_before_it_has_marks` | They waited for a refill, or for places without marks to gather. [Neither happens now](replacing-places.md). The scenario `a_place_that_is_emptied_again…` and the tests in `mark_tests.rs` take their place. | Second reading: the first two cases are gone with the refill, but the scenario is weaker. Its write is long gathered when US-East goes, where theirs was kept ungathered. The third is right to go, but its replacements call `upgrade_marks` directly, and so missed that [the command failed without one place](checks-of-format-5-quorum.md). |
+| `slowly_emptied_place_counts_as_filled` | It waits for any mark in London, since the old key does not come back. | Second reading: right, with the same verdict. The deletion now goes on beside a replacement's new marks, or just before the move begins. |
+| `a_command_that_was_interrupted_before_the_marks_is_completed` | A second `init` must not give marks to one place that the others have a record of. It must still complete a database that has none. | Second reading: stricter, and right. It does not cover an `init` that stopped with marks in only some places. |
+| `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | Second reading: as strict. The assertion on the spare places is the same. |
+| The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | Second reading: looser only by the operator's marks, and right. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Second reader: as exact, under the new rule. A plain write that they let vanish must now show, and one that an overruled write has seen must still vanish. The simulator's took a write's mark from the stored write, so it now also checks that against the request. No simulated workload has `unchanged_since`, so only the laws check D7. |
 | Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. Second reading: stricter, and right. The order is now demanded with wrong clocks too. But both let an overruled write replace what it has seen, which [is a known issue](checked-deletes.md#what-is-left), so neither can show that. |
 | `wrong_clock_lets_half_a_write_win.py`, `revert_leaves_a_new_counter_at_zero.py` | Both passed on real processes, and gave way to a scenario and to a line in the test of `revert`. | No second reader yet. |
@@ -1508,10 +1508,10 @@ Second reading: the three scripts and the scenario are as strict or stricter, an
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. Second reading: stricter. |
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
-| `a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile` | It is gone with its rule, which guarded the refill of an emptied place. The tests of [the fences](quorum-fences.md) empty a place under a writer. | No second reader. |
-| `two_seals_wait_for_a_download_that_they_share_with_the_reader`, `…its_last_write_slowly` | They must pass, and the first also demands that the log is retired. | Stricter. |
-| The model `twins.py` | Its cases with an emptied place are replaced by `leases.py` and `ballots.py`, which have timers and no refill. | No second reader. |
-| `stop_after_tides` in `quorum_repairs.rs` | It took any new generation for a snapshot. In one seed that was a compactor's claim, and the first snapshot then covered the tide that the test loses. It now waits until the snapshot covers more tides. | Every assertion is unchanged. No second reader. |
+| `a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile` | It is gone with its rule, which guarded the refill of an emptied place. The tests of [the fences](quorum-fences.md) empty a place under a writer. | Second reading: right. Without that rule the twin still shows the entry, and an emptied place never counts in its list again. Only the refill of `repair` is left without a test of a write in flight. |
+| `two_seals_wait_for_a_download_that_they_share_with_the_reader`, `…its_last_write_slowly` | They must pass, and the first also demands that the log is retired. | Stricter. Second reading: stricter. The first no longer ignores its scenario's result. |
+| The model `twins.py` | Its cases with an emptied place are replaced by `leases.py` and `ballots.py`, which have timers and no refill. | Second reading: right, by the table of cases. The weakenings `no_copying` and `seal_keeps_twin` are gone, although `repair` still refills by those rules, so no model covers that. |
+| `stop_after_tides` in `quorum_repairs.rs` | It took any new generation for a snapshot. In one seed that was a compactor's claim, and the first snapshot then covered the tide that the test loses. It now waits until the snapshot covers more tides. | Every assertion is unchanged. Second reading: as strict, and right. Only the set-up waits for more. |
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |
 
 ## The suites on real processes, after format 5
