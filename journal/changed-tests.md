@@ -1449,8 +1449,6 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `large_batch_takes_several_times_its_size` | It no longer showed at 89 MiB. It allows twice the replica's limits. | Stricter. |
 | `a_replica_that_starts_while_the_tides_stall…` | It fails 5 seeds of 200 since the gap of 640 ms, and is an expected failure. Without that gap it passes, but all of 60 returns to a throttled store are late. | **A regression,** kept because the old bug was worse. No second reader. |
 | `a_replica_that_starts_while_the_tides_stall…`, again | [Its 40 seeds must pass again](bugs/new_replica_is_stale_after_a_stall.md). A new expected failure searches later seeds. | Restored. |
-| `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It is an expected failure. | **Not traced,** and it now checks nothing. No second reader. |
-| Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They are expected failures. | **Not traced,** and they now check nothing. No second reader. |
 | `strong_reads_are_in_time_ten_seconds_after_a_gatherer_began_to_get_503s` | Seed 16 fails, with that gap and without. It was an expected failure for a while. | As before: [the bug is fixed](bugs/lucky_gatherer_stops_late.md#it-could-still-stay-for-15-s), and every seed must pass. |
 | Both tests `gatherers_that_die_during_a_long_upload…` | Without their allowances, seeds 2 and 34 fail. They were expected failures for a while. | As before: [the bug is fixed](bugs/heartbeat_of_the_dead_looks_newer.md), and every seed must pass. |
 | `wrong_clocks_leave_writes_in_order_and_expire_nothing_early` | Seed 19 [expires a row late](bugs/clock_behind_at_the_start_delays_expiry.md), and is an expected failure of its own. | **A seed is cut out.** No second reader. |
@@ -1506,13 +1504,10 @@ Second reading: the three scripts and the scenario are as strict or stricter, an
 | The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. Second reading: weaker, as the rule demands, and somewhat more. It allows any segment whose end slot is filled, so it passes [one that a late PUT leaves](checks-of-format-5-store.md#finds). Once a place is destroyed, it allows every segment behind an end. |
 | The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. Second reading: right, since only equal bytes pass. |
 | `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. Second reading: stricter. |
-| The simulator's check that no garbage stays | [A segment behind its log's end](last-copies.md) must now stay if the slot at that end has counted, or some bucket has it or may have. In a quorum, a report of `repair` may stay, as in one bucket. | What a kill leaves must still go. No second reader yet. |
-| The oracle's "log has two owners" | `moves` 430456005: a compactor copied a segment from before the move into its twin, and was taken for its owner. A twin with the segment's own bytes now counts as a copy, as it did for later segments. | As strict for slots, and for other bytes. No second reader yet. |
 | `a_slow_owner_stores_again_an_object_that_was_deleted_meanwhile` | It is gone with its rule, which guarded the refill of an emptied place. The tests of [the fences](quorum-fences.md) empty a place under a writer. | Second reading: right. Without that rule the twin still shows the entry, and an emptied place never counts in its list again. Only the refill of `repair` is left without a test of a write in flight. |
 | `two_seals_wait_for_a_download_that_they_share_with_the_reader`, `…its_last_write_slowly` | They must pass, and the first also demands that the log is retired. | Stricter. Second reading: stricter. The first no longer ignores its scenario's result. |
 | The model `twins.py` | Its cases with an emptied place are replaced by `leases.py` and `ballots.py`, which have timers and no refill. | Second reading: right, by the table of cases. The weakenings `no_copying` and `seal_keeps_twin` are gone, although `repair` still refills by those rules, so no model covers that. |
 | `stop_after_tides` in `quorum_repairs.rs` | It took any new generation for a snapshot. In one seed that was a compactor's claim, and the first snapshot then covered the tide that the test loses. It now waits until the snapshot covers more tides. | Every assertion is unchanged. Second reading: as strict, and right. Only the set-up waits for more. |
-| `large_answer_takes_twice_its_size` | It allowed a page its own size beyond the limits, and pages now end early. | It allows nothing beyond them. |
 
 ## The scenarios without a quorum, under format 5
 ## A quorum's scenarios, after marks and fences
