@@ -160,7 +160,7 @@ fn strong_reads_beside_a_slow_home(delay: Duration, seeds: Range<u64>) {
         assert!(slowest < secs(5), "a strong read takes {slowest:?}");
         Ok(())
     };
-    check_each(seeds, |seed| simulate(seed, cloud(), Level::INFO, &scenario));
+    check_each(seeds, |seed| simulate(seed, cloud(), Level::INFO, scenario));
 }
 
 #[test]
