@@ -373,3 +373,31 @@ Each of those six runs was followed by one with `--reads 30000 --seconds 50 --fa
 
 **The failover is worse in each pair.** The slowest write shows about 3 s later, and the region is current 2 to 3 s later. Healthy replicas fail two to three times as many requests.
 Every run had two takeovers. The load was late in all three runs of the later commit, so the machine may cause part of this. The cause was not traced.
+
+## Format 5
+
+This compares `4b6f65b7` with `2f636a04`. Both were built without link-time optimisation, and ran in turn, three times each, on one 32-core machine.
+The load is a fifth of the peak, with no faults, and kept 8 to 13 cores busy. Each run was this command, and then the same with `--quorum`:
+
+`tidemark-lab bench --replicas 60 --rows 2000000 --rate 6000 --reads 12000 --warm-up 8s --seconds 20 --hold hot --latency cloud`
+
+All twelve passed. No request failed or was refused, no answer was wrong, and no write was lost. Times are in ms. The wait for the host covers both commands of a run.
+
+| Setup | Commit | A result | Visible p50 / p99 | Saved p99: us-east / London / Sydney | PUTs / GETs a second | $ a million | A replica's cores | Waited for the host, s |
+|---|---|---|---|---|---|--:|--:|--:|
+| One bucket | Before | Yes | 528 / 643 | 330 / 461 / 643 | 732 / 5,825 | 1.091 | 0.096 | 1.3 |
+| One bucket | After | Yes | 541 / 672 | 330 / 397 / 463 | 735 / 5,700 | 1.084 | 0.087 | 0.6 |
+| One bucket | Before | Yes | 532 / 659 | 328 / 461 / 639 | 734 / 5,827 | 1.093 | 0.083 | 1.2 |
+| One bucket | After | Yes | 537 / 647 | 326 / 401 / 461 | 734 / 5,731 | 1.085 | 0.088 | 1.2 |
+| One bucket | Before | Yes | 537 / 664 | 328 / 463 / 643 | 733 / 5,844 | 1.094 | 0.089 | 9.0 |
+| One bucket | After | Yes | 537 / 651 | 328 / 401 / 459 | 733 / 5,720 | 1.083 | 0.096 | **64.8** |
+| Quorum | Before | Yes | 457 / 569 | 295 / 291 / 391 | 2,814 / 11,144 | 3.115 | 0.112 | 1.3 |
+| Quorum | After | Yes | 465 / 582 | 295 / 295 / 393 | 2,818 / 11,337 | 3.134 | 0.105 | 0.6 |
+| Quorum | Before | Yes | 457 / 578 | 295 / 295 / 391 | 2,813 / 11,146 | 3.149 | 0.113 | 1.2 |
+| Quorum | After | Yes | 467 / 627 | 297 / 295 / 391 | 2,818 / 11,441 | 3.173 | 0.113 | 1.2 |
+| Quorum | Before | Yes | 469 / 614 | 297 / 295 / 389 | 2,813 / 11,085 | 3.113 | 0.109 | 9.0 |
+| Quorum | After | Yes | 473 / 643 | 295 / 297 / 389 | 2,817 / 11,317 | 3.156 | 0.113 | **64.8** |
+
+With one bucket, the saved p99 is about 60 ms earlier in London and 180 ms earlier in Sydney, with 2% fewer GETs and about the same visible times and cost.
+A quorum sends 2% more GETs and costs about 1% more, and **its visible p99 is worse in each pair,** by 12 to 49 ms.
+Those ranges overlap, and the host kept the last run waiting, so three runs neither show nor rule out a slowdown.

@@ -66,3 +66,17 @@ The body of an `async fn` is compiled where it is polled, even if it is not gene
 With all that, `cargo build --release --bin tidemark` from nothing took 169, 210 and 290 s on 32 cores. In the last two runs the cores waited 47 and 275 s for their host.
 In the first, the dependencies and the lower crates took 62 s, `admin` 64 s, and the program 43 s. Two thirds of `admin`'s time pass on one core, before any code is generated.
 Futures without `Send` might shorten that, but the simulator spawns the commands, and needs it.
+
+## Three bug scripts run last
+
+A cold run of `2f636a04` took about 35 minutes, of which the known bugs took 691 s beside the simulations. Three scripts failed there:
+
+| Script | In that run | On a quiet machine |
+|---|---|---|
+| `far_gatherer_makes_healthy_answers_stale` | 79 of 903 answers were stale | 0 to 8 of about 1,125, in four runs |
+| `queueing_store_gets_writes_refused` | 4 of 400 writes were refused | None, in four runs |
+| `paused_gatherer_passes_its_seals_twin` | It twice could not set up its case | It can in about one try of three, and then passes |
+
+They now run after the other scripts, with the same assertions, and a set-up gets twenty tries for two. Whether format 4 was as sensitive to load was not measured.
+In the third script's failed set-ups, the second claim is refused, apparently because the first has already won. The cause was not traced.
+To pause the successor for 5 s did not help (1 of 6), and nor did another write while the replica reads no tides (0 of 10).

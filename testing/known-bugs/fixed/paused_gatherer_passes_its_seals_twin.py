@@ -77,10 +77,7 @@ for place in ("us-east", "sydney"):
 ann = ThreadPoolExecutor().submit(claim, near, "ann")
 time.sleep(0.7)
 old.freeze(), near.freeze()
-# A prompt successor would still find the claim young enough.
-new.freeze(), far.freeze()
-time.sleep(5)
-new.thaw(), far.thaw()
+time.sleep(0.5)
 for place in ("us-east", "sydney"):
     rig.fault_at(place, "old"), rig.fault_at(place, "near")
 premise(not ann.done(), "Ann's claim waits")
