@@ -4,7 +4,7 @@
 //! Replicas push no more often than a stretched tide gap. So one decision reduces the whole fleet's
 //! requests for tides and segments.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_bucket::format::SendTiming;
@@ -41,8 +41,8 @@ pub(crate) struct Backpressure {
     stretched_gap: Duration,
     stretched_at: Instant,
     relax_at: Instant,
-    /// When replicas were admitted within the last [`START_TIME`].
-    admissions: VecDeque<Instant>,
+    /// The logs that were admitted within the last [`START_TIME`], and when.
+    admissions: BTreeMap<LogId, Instant>,
     /// Whether the gatherer's own requests show a shortage. The replicas' reports come late from a
     /// store that throttles, and replicas that are idle or starting send none.
     pub is_throttled: bool,
@@ -63,7 +63,7 @@ impl Backpressure {
             stretched_gap: Duration::from_millis(last.gap_ms.into()),
             stretched_at: Instant::now(),
             relax_at: Instant::now() + RELAX_INTERVAL,
-            admissions: VecDeque::new(),
+            admissions: BTreeMap::new(),
             is_throttled: false,
             is_queueing: false,
             queue_gap: Duration::ZERO,
@@ -91,12 +91,14 @@ impl Backpressure {
 
     /// Records the report in a segment of `log` that was read at `arrived`.
     pub fn record(&mut self, log: LogId, send_timing: SendTiming, arrived: Instant) {
-        self.reports.insert(log, (send_timing.pressure, arrived));
+        // A new replica is short of CPU while it catches up, and longer gaps would hardly help it.
+        let ignored = if self.admissions.contains_key(&log) { SendTiming::SHORT_OF_CPU } else { 0 };
+        self.reports.insert(log, (send_timing.pressure & !ignored, arrived));
     }
 
-    /// Notes that a replica has been given a log.
-    pub fn note_admission(&mut self) {
-        self.admissions.push_back(Instant::now());
+    /// Notes that a replica has been given `log`.
+    pub fn note_admission(&mut self, log: LogId) {
+        self.admissions.insert(log, Instant::now());
     }
 
     /// Notes that the store rejects a large share of the gatherer's requests.
@@ -138,7 +140,7 @@ impl Backpressure {
         metrics::gauge!("tidemark_gap_doublings").set(doublings);
         // Replicas that start together need the store's reads for the tides that they have missed.
         // Each new tide would be one more for all of them.
-        self.admissions.retain(|&at| now - at < START_TIME);
+        self.admissions.retain(|_, at| now - *at < START_TIME);
         let is_starting =
             self.admissions.len() > (live_logs / STARTING_ONE_IN).max(STARTING_ONE_IN);
         let is_overloaded = self.overloaded_at.is_some_and(|at| now - at < OVERLOAD_TTL);
@@ -198,6 +200,14 @@ mod tests {
             backpressure.record(log, short, Instant::now());
             assert_eq!(backpressure.update(Instant::now(), USUAL, 3), gap);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_returning_region_slows_nobody_while_it_catches_up() {
+        let mut backpressure = Backpressure::new(SendTiming::default());
+        (0..10).for_each(|log| backpressure.note_admission(log));
+        assert_eq!(run(&mut backpressure, 5000, SendTiming::SHORT_OF_CPU, 10).await, USUAL);
+        assert_eq!(run(&mut backpressure, 2000, SendTiming::SHORT_OF_CPU, 10).await, 4 * USUAL);
     }
 
     #[tokio::test(start_paused = true)]

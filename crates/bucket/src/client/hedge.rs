@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{Fuse, FusedFuture};
+use futures::future::FusedFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use metrics::Counter;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -39,6 +40,10 @@ const MAX_HEDGED_SIZE: usize = 1 << 20;
 const MAX_TINY_SIZE: usize = 64 << 10;
 /// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.
 const HEDGED_BYTES_PER_MS: usize = 10_000;
+/// What a new connection sends in its first round trip.
+const FIRST_WINDOW_BYTES: u64 = 14 << 10;
+/// Those of TCP, of TLS and of the request itself, and one to spare.
+const HANDSHAKE_ROUND_TRIPS: u32 = 4;
 /// The time allowed for each megabyte doubles this many times at most, while uploads time out.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 
@@ -202,19 +207,18 @@ impl Sender {
             (monitor.hedge_delay(class) + transfer, is_doubled)
         };
         let mut original = pin!(timed().fuse());
-        // Boxed, since few requests have any. A third hedge replaces the first.
-        let mut hedges = [Fuse::terminated(), Fuse::terminated()];
+        // No hedge replaces another, since the oldest may have taken effect. This allocates nothing
+        // until there is one.
+        let mut hedges = None::<FuturesUnordered<_>>;
         if is_doubled {
-            hedges[0] = Box::pin(timed()).fuse();
+            hedges.get_or_insert_default().push(timed());
         }
         let (mut failures, mut slow_rounds, mut next) = (0, 0, began + delay);
         loop {
-            let [newer, older] = &mut hedges;
             let result = tokio::select! {
                 biased;
                 result = &mut original => result,
-                result = newer => result,
-                result = older => result,
+                Some(result) = async { hedges.as_mut()?.next().await } => result,
                 () = sleep_until(next) => {
                     if slow_rounds >= 2 && failures == 0 && self.is_held_up_by_size(size, began) {
                         return None;
@@ -222,8 +226,7 @@ impl Sender {
                     if original.is_terminated() {
                         original.set(timed().fuse());
                     } else if self.take_hedge(class, began) {
-                        hedges.swap(0, 1);
-                        hedges[0] = Box::pin(timed()).fuse();
+                        hedges.get_or_insert_default().push(timed());
                     }
                     slow_rounds += 1;
                     let wait = if slow_rounds < 2 { delay } else { delay.max(SILENCE_TIMEOUT) };
@@ -238,7 +241,7 @@ impl Sender {
             let Some(pause) = pause.filter(|_| has_time) else {
                 return Some(result);
             };
-            if original.is_terminated() && hedges.iter().all(FusedFuture::is_terminated) {
+            if original.is_terminated() && hedges.iter().all(FuturesUnordered::is_empty) {
                 sleep(pause).await;
                 original.set(timed().fuse());
                 next = Instant::now() + delay;
@@ -246,9 +249,12 @@ impl Sender {
         }
     }
 
-    /// Whether a tiny write has overtaken an upload of `size` bytes that `began` long before it.
+    /// Whether a tiny write has overtaken an upload of `size` bytes that `began` long before it, and
+    /// a new connection would not explain that.
     fn is_held_up_by_size(&self, size: usize, began: Instant) -> bool {
+        let round_trips = HANDSHAKE_ROUND_TRIPS + slow_start_round_trips(size as u64);
         size > MAX_TINY_SIZE
+            && began.elapsed() > self.monitor().min_rtt().unwrap_or_default() * round_trips
             && self.small_writes.lock().tiny_sent > Some(began + SILENCE_TIMEOUT / 2)
     }
 
@@ -348,6 +354,11 @@ impl Sender {
         };
         answer.map_err(|_| Error::Unreachable(format!("no answer in {limit:.0?}")))
     }
+}
+
+/// The further round trips that a new connection needs for a body of `size` bytes.
+fn slow_start_round_trips(size: u64) -> u32 {
+    (size / FIRST_WINDOW_BYTES + 1).ilog2()
 }
 
 pub(super) fn timeout_for(size: usize) -> Duration {

@@ -102,6 +102,13 @@ pub(crate) fn unwrap(key: ObjectKey, kind: Kind, bytes: &[u8]) -> Result<&[u8]> 
     }
 }
 
+/// The envelope at the start of `bytes`, or all of them if there is none. Nothing is checked.
+pub(crate) fn envelope(bytes: &[u8]) -> &[u8] {
+    let head = bytes.first_chunk::<HEADER_SIZE>().filter(|head| head.starts_with(MAGIC));
+    let length = head.map(|&[.., a, b, c, d]| u32::from_le_bytes([a, b, c, d]) as usize);
+    length.and_then(|length| bytes.get(..length + OVERHEAD)).unwrap_or(bytes)
+}
+
 /// Whether the envelope at the start of `bytes` says that it has format 3. Nothing is checked.
 pub(super) fn is_format_3(bytes: &[u8]) -> bool {
     bytes.get(MAGIC.len() + 1) == Some(&FORMAT_3)
