@@ -237,6 +237,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_small_upload_ends_with_its_first_hedge_however_many_follow() {
+        let (sender, attempts) =
+            (Sender::new(Env::system(0), Some(Arc::default())), AtomicU32::new(0));
+        let attempt = || async {
+            if attempts.fetch_add(1, Ordering::Relaxed) != 1 {
+                return std::future::pending().await;
+            }
+            sleep(Duration::from_secs(3)).await;
+            Ok(())
+        };
+        sender.send_hedged(RequestClass::TideWrite, 1000, attempt).await.unwrap();
+        assert!(attempts.into_inner() > 3);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_hedge_that_moves_outlasts_the_timeout_of_its_original() {
         assert_eq!(upload(|number| (number > 0).then_some(7)).await, (9, 2));
     }
