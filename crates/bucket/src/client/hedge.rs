@@ -37,7 +37,7 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A larger request is limited by bandwidth, so it is hedged only if it [stalls](super::upload).
 const MAX_HEDGED_SIZE: usize = 1 << 20;
 /// Even a slow link carries all attempts of a request of this size in time.
-const MAX_TINY_SIZE: usize = 64 << 10;
+pub(super) const MAX_TINY_SIZE: usize = 64 << 10;
 /// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.
 const HEDGED_BYTES_PER_MS: usize = 10_000;
 /// What a new connection sends in its first round trip.
