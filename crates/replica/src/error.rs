@@ -63,6 +63,12 @@ pub enum Error {
     /// throttling and the rows would have to be fetched.
     #[error("this replica has too much work in progress; retry shortly, or use another")]
     Overloaded,
+    /// The replica has taken more writes than the tides carry in a few seconds.
+    #[error(
+        "writes are coming faster than the database can show them everywhere; write fewer or \
+         smaller values, and retry shortly"
+    )]
+    Backlog,
     /// The replica cannot reach the bucket.
     #[error("this replica cannot reach the bucket; use another, or retry later")]
     BucketUnreachable,
@@ -158,7 +164,7 @@ impl ApiError for Error {
             Self::KeyExpired => Code::KeyExpired,
             Self::KeyReused => Code::KeyReused,
             Self::KeyInDoubt => Code::KeyInDoubt,
-            Self::Overloaded => Code::Overloaded,
+            Self::Overloaded | Self::Backlog => Code::Overloaded,
             Self::BucketUnreachable => Code::BucketUnreachable,
             Self::NotReady | Self::ClocksDisagree => Code::NotReady,
             Self::BehindSession => Code::BehindSession,

@@ -54,7 +54,7 @@ impl Gathering {
         pull_age: Duration,
         now: Instant,
     ) {
-        if header.lineage.last().is_some_and(|ended| header.caught_up <= ended.tide) {
+        if header.is_taking_over() {
             return;
         }
         self.unread = Duration::from_millis(announcements.unread_ms.into());

@@ -91,6 +91,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("reloads_total", "Times the process has handled SIGHUP."),
     ("audit_failures_total", "Lines that could not be written to the audit log."),
     ("abandoned_writes_total", "Writes left unstamped because their client had disconnected."),
+    ("backlog_refusals_total", "Writes refused because the tides could not carry them in time."),
     ("throttled_reads_total", "Cold reads refused because the store was throttling."),
     ("resyncs_total", "Times the replica resynced from the snapshot."),
     ("local_copy_failures_total", "Failures to keep the replica's local snapshot on disk."),

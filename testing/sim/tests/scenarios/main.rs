@@ -5,6 +5,7 @@
 
 mod absences;
 mod ages;
+mod backlog;
 mod changing_places;
 mod churn;
 mod clocks;

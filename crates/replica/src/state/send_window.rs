@@ -1,0 +1,138 @@
+//! Flow control for the own log (rule W7d in `docs/protocol.md`): a congestion window, as in TCP, whose
+//! acknowledgements are the tides. No I/O.
+//!
+//! The log may have as many bytes in no tide as the tides have taken from it in the last
+//! [`TARGET_AGE`], and its share of an allowance for the fleet. So the backlog of all logs together is
+//! what the tides carry in that time, and the allowance, whatever limits the tides.
+//!
+//! Unlike TCP, it does not take silence for congestion. The window grows while nobody gathers, so
+//! that writes go on at their rate.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidemark_bucket::RecentSum;
+use tidemark_bucket::format::TideHeader;
+use tidemark_crdt::{Op, Position};
+use tokio::time::Instant;
+
+/// A backlog whose first write has waited longer than this is old. Each further second halves the
+/// log's share, at most so many times.
+const TARGET_AGE: Duration = Duration::from_secs(2);
+const MAX_HALVINGS: u64 = 4;
+/// A write waits for room unless the backlog has been old for this long. One that has piled up in a
+/// short outage is gone by then.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// The live logs share this many bytes, which the tides carry in about a second.
+const FLEET_ALLOWANCE: usize = 64 << 20;
+const MIN_SHARE: usize = 256 << 10;
+const MAX_SHARE: usize = 8 << 20;
+/// Writes of up to this size have so many shares for themselves, which large ones cannot use up.
+const SMALL_WRITE: usize = 1 << 10;
+const SHARES_FOR_SMALL_WRITES: usize = 4;
+/// The bytes that a write adds to a tide besides its operations, mostly for a receipt.
+const WRITE_OVERHEAD: usize = 32;
+
+/// The size of a write with `ops`, as the window counts it.
+pub(crate) fn size_in_window(ops: &[Op]) -> usize {
+    ops.iter().map(Op::size).sum::<usize>() + WRITE_OVERHEAD
+}
+
+/// The writes of one segment that is in no tide.
+struct Ungathered {
+    position: Position,
+    since: Instant,
+    bytes: usize,
+    small_bytes: usize,
+}
+
+pub(crate) struct SendWindow {
+    backlog: VecDeque<Ungathered>,
+    /// The sums over `backlog`.
+    bytes: usize,
+    small_bytes: usize,
+    gathered: RecentSum,
+    share: usize,
+    /// The window that the last tide has set, and when it came.
+    window: (f64, Instant),
+    /// When a tide last took from the backlog, or found none.
+    served_at: Instant,
+    /// Since when every tide has left an old backlog.
+    old_since: Option<Instant>,
+}
+
+impl SendWindow {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            backlog: VecDeque::new(),
+            bytes: 0,
+            small_bytes: 0,
+            gathered: RecentSum::new(TARGET_AGE, now),
+            share: MIN_SHARE,
+            window: (MIN_SHARE as f64, now),
+            served_at: now,
+            old_since: None,
+        }
+    }
+
+    /// Whether a write of `size` bytes may be stamped. It may overfill the window, so that none is
+    /// too large for it.
+    pub fn has_room_for(&self, size: usize, now: Instant) -> bool {
+        let grown = |(bytes, since): (f64, Instant)| {
+            bytes * (1.0 + (now - since).div_duration_f64(TARGET_AGE))
+        };
+        let window = if self.old_since.is_some() { self.window.0 } else { grown(self.window) };
+        let reserve = ((SHARES_FOR_SMALL_WRITES * self.share) as f64, self.served_at);
+        (self.bytes as f64) < window
+            || size <= SMALL_WRITE && (self.small_bytes as f64) < grown(reserve)
+    }
+
+    /// Whether a write that finds no room is refused at once.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.old_since.is_some_and(|since| now - since >= REFUSAL_DELAY)
+    }
+
+    /// Counts a write of `size` bytes in the segment at `position`.
+    pub fn on_stamp(&mut self, position: Position, size: usize, now: Instant) {
+        let small = if size <= SMALL_WRITE { size } else { 0 };
+        (self.bytes, self.small_bytes) = (self.bytes + size, self.small_bytes + small);
+        match self.backlog.back_mut().filter(|last| last.position == position) {
+            Some(last) => {
+                (last.bytes, last.small_bytes) = (last.bytes + size, last.small_bytes + small)
+            }
+            None => {
+                self.backlog.push_back(Ungathered {
+                    position,
+                    since: now,
+                    bytes: size,
+                    small_bytes: small,
+                });
+            }
+        }
+    }
+
+    /// Releases what the tides up to `header` include, and sets the window.
+    pub fn on_tide(&mut self, header: &TideHeader, now: Instant) {
+        while let Some(first) = self.backlog.pop_front_if(|it| header.vector.includes(it.position))
+        {
+            self.bytes -= first.bytes;
+            self.small_bytes -= first.small_bytes;
+            self.gathered.add(first.bytes, now);
+            self.served_at = now;
+        }
+        let age = self.backlog.front().map(|first| now - first.since);
+        if age.is_none() {
+            (self.served_at, self.old_since) = (now, None);
+        }
+        // The first tides of a term do not show what its gatherer can carry.
+        if age.is_some() && header.is_taking_over() {
+            return;
+        }
+        let excess = age.unwrap_or_default().checked_sub(TARGET_AGE);
+        self.old_since = excess.and(self.old_since.or(Some(now)));
+        self.share =
+            (FLEET_ALLOWANCE / header.vector.logs.len().max(1)).clamp(MIN_SHARE, MAX_SHARE);
+        let halvings = excess.unwrap_or_default().as_secs().min(MAX_HALVINGS);
+        self.window = ((self.share >> halvings) as f64 + self.gathered.at(now), now);
+    }
+}
