@@ -34,7 +34,9 @@ const MAX_DOWNLOAD_BATCH_BYTES: u64 = 32 << 20;
 /// Hardly a link could deliver more than this while a resync waits.
 const MAX_RESYNC_DOWNLOAD_BYTES: u64 = 256 << 20;
 const DOWNLOAD_CONCURRENCY: usize = 12;
-const FOLD_INTERVAL: Duration = Duration::from_secs(10);
+/// A fold is far behind if tides of this many bytes wait for it, and of twice their memory.
+const MIN_FAR_BEHIND: usize = 128 << 20;
+pub(super) const FOLD_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The files are listed this often, so that their loss is noticed before a read needs them.
 const LIST_INTERVAL: Duration = Duration::from_secs(5);
@@ -157,16 +159,16 @@ impl LocalSnapshot {
     }
 
     /// Serves reads from the local snapshot that `base` describes, and folds new tides into it.
-    /// Returns when the replica has resynced past it, when it has outgrown the disk, or when it has
-    /// failed.
-    pub async fn maintain(&mut self, mut base: Arc<Manifest>) -> Result<()> {
+    /// Returns when the replica has resynced past it, when it has outgrown the disk, when it has
+    /// failed, or when it is optional and cannot keep up. Returns whether it was the last of these.
+    pub async fn maintain(&mut self, mut base: Arc<Manifest>) -> Result<bool> {
         let shared = self.shared.clone();
         let (header, runs) = (base.header.clone(), base.runs.clone());
         let options = shared.config.compaction;
         let mut tree = Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, options);
         let (mut fits, mut last_fold) = (self.publish(&base, &tree).await?, Instant::now());
         let mut next_check = Instant::now() + CHECK_INTERVAL;
-        let mut last_listing = Instant::now();
+        let (mut last_listing, mut is_outrun) = (Instant::now(), false);
         while fits {
             tokio::select! {
                 biased;
@@ -206,6 +208,12 @@ impl LocalSnapshot {
                 .interval_after(tree.header().tide)
                 .filter(|_| state.layers().snapshot().on_disk);
             let Some(tides) = tides else { break };
+            let is_far_behind = tides.size() as usize > MIN_FAR_BEHIND.max(2 * shared.budget.tides);
+            if shared.config.hold == Hold::Auto && (state.layers().is_fold_late() || is_far_behind)
+            {
+                is_outrun = true;
+                break;
+            }
             let due = last_fold.elapsed() >= FOLD_INTERVAL.min(shared.settings.snapshot_every)
                 || tides.size() as usize > shared.budget.tides / 4
                 || state.layers().awaits_fold(shared.budget.tides);
@@ -221,7 +229,7 @@ impl LocalSnapshot {
         }
         drop(tree);
         self.delete_orphans().await.ok();
-        Ok(())
+        Ok(is_outrun)
     }
 
     /// Downloads the snapshot that a resync is waiting for, if there is one and it may come in time.

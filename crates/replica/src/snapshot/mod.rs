@@ -7,6 +7,8 @@
 //! local snapshot (see `local`). So it never downloads the output of the compactor's merges. If the
 //! local snapshot fails, the replica reads from the bucket while it downloads a new one.
 //!
+//! With [`Hold::Auto`] it also does so for as long as tides come faster than its one thread folds them.
+//!
 //! None of this changes what a read returns, and reads never wait for it unless a file is gone.
 
 mod index_loader;
@@ -27,7 +29,7 @@ use tidemark_lsm::FOLD_SIZE;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::index_loader::IndexLoader;
-use self::local::{Download, LocalSnapshot};
+use self::local::{Download, FOLD_INTERVAL, LocalSnapshot};
 use crate::Hold;
 use crate::cache::{CachedSst, Snapshot};
 use crate::shared::Shared;
@@ -42,6 +44,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The compactor publishes by the size of the tides as well as by the clock. So a replica also
 /// reads the manifest whenever it has received this many bytes of tides.
 const TIDE_BYTES_PER_POLL: u64 = FOLD_SIZE / 2;
+/// One thread folds this many bytes of tides in well under a [`FOLD_INTERVAL`].
+const MAX_CALM_TIDE_BYTES: u64 = 24 << 20;
 /// The first pause after a failure of the disk. See also [`max_disk_backoff`].
 const MIN_DISK_BACKOFF: Duration = Duration::from_secs(1);
 /// The least readahead for the tides that a failed local snapshot had absorbed. Reads fail until
@@ -58,6 +62,8 @@ pub(crate) struct SnapshotManager {
     index_loader: Option<IndexLoader>,
     disk_backoff: Duration,
     disk_backoff_until: Instant,
+    /// While the tides come too fast for a local snapshot: a time, and the bytes received by then.
+    outrun: Option<(Instant, u64)>,
 }
 
 impl SnapshotManager {
@@ -77,6 +83,7 @@ impl SnapshotManager {
             index_loader: None,
             disk_backoff,
             disk_backoff_until,
+            outrun: None,
         }
     }
 
@@ -91,8 +98,15 @@ impl SnapshotManager {
                 if began.elapsed() >= max_disk_backoff(&self.shared) {
                     self.disk_backoff = MIN_DISK_BACKOFF;
                 }
-                if let Err(error) = outcome {
-                    self.on_disk_failure(&error);
+                match outcome {
+                    Ok(false) => {}
+                    Ok(true) => {
+                        tracing::warn!(
+                            "writes come too fast for the local snapshot; reading from the bucket for now"
+                        );
+                        self.outrun = Some(self.received_by_now());
+                    }
+                    Err(error) => self.on_disk_failure(&error),
                 }
             }
             let pause = match self.follow_manifest().await {
@@ -133,6 +147,21 @@ impl SnapshotManager {
         }
     }
 
+    fn received_by_now(&self) -> (Instant, u64) {
+        (Instant::now(), self.shared.lock().layers().bytes_received())
+    }
+
+    /// Whether the tides have outrun the folds, and no [`FOLD_INTERVAL`] since has been calm.
+    fn is_outrun(&mut self) -> bool {
+        if let Some((_, before)) =
+            self.outrun.take_if(|(since, _)| since.elapsed() >= FOLD_INTERVAL)
+        {
+            self.outrun = Some(self.received_by_now())
+                .filter(|it| it.1.abs_diff(before) > MAX_CALM_TIDE_BYTES);
+        }
+        self.outrun.is_some()
+    }
+
     fn on_disk_failure(&mut self, error: &Error) {
         tracing::warn!(%error, "giving up the local snapshot; reading from the bucket for now");
         metrics::counter!("tidemark_local_copy_failures_total").increment(1);
@@ -155,8 +184,9 @@ impl SnapshotManager {
             return Ok(false);
         }
         let size = manifest.files().map(|file| file.size()).sum();
-        let wanted =
-            wants_local_snapshot(&self.shared, size) && Instant::now() >= self.disk_backoff_until;
+        let wanted = wants_local_snapshot(&self.shared, size)
+            && Instant::now() >= self.disk_backoff_until
+            && !self.is_outrun();
         // The disk holds either a local snapshot or a cache, and one is deleted before the other
         // grows.
         if !wanted || self.shared.caches.local_snapshot_is_damaged.load(Ordering::Relaxed) {
