@@ -54,7 +54,7 @@ impl Gathering {
         pull_age: Duration,
         now: Instant,
     ) {
-        if header.is_taking_over() {
+        if header.lineage.last().is_some_and(|ended| header.caught_up <= ended.tide) {
             return;
         }
         self.unread = Duration::from_millis(announcements.unread_ms.into());
@@ -79,6 +79,11 @@ impl Gathering {
     pub fn move_back(&mut self, missed: Duration) {
         self.last_at = self.last_at.checked_sub(missed).unwrap_or(self.last_at);
         self.unacknowledged = None;
+    }
+
+    /// When the last tide would have come without an unusual delay. This stands still in a takeover.
+    pub fn last_at(&self) -> Instant {
+        self.last_at
     }
 
     /// The time since the last tide with the writes of every log.

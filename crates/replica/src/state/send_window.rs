@@ -12,8 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_bucket::RecentSum;
-use tidemark_bucket::format::TideHeader;
-use tidemark_crdt::{Op, Position};
+use tidemark_crdt::{Op, Position, VersionVector};
 use tokio::time::Instant;
 
 /// A backlog whose first write has waited longer than this is old. Each further second halves the
@@ -88,8 +87,8 @@ impl SendWindow {
     }
 
     /// Whether a write that finds no room is refused at once.
-    pub fn is_congested(&self, now: Instant) -> bool {
-        self.old_since.is_some_and(|since| now - since >= REFUSAL_DELAY)
+    pub fn is_congested(&self) -> bool {
+        self.old_since.is_some_and(|since| self.window.1 - since >= REFUSAL_DELAY)
     }
 
     /// Counts a write of `size` bytes in the segment at `position`.
@@ -111,28 +110,72 @@ impl SendWindow {
         }
     }
 
-    /// Releases what the tides up to `header` include, and sets the window.
-    pub fn on_tide(&mut self, header: &TideHeader, now: Instant) {
-        while let Some(first) = self.backlog.pop_front_if(|it| header.vector.includes(it.position))
-        {
+    /// Releases what a tide with `vector` includes, and sets the window. The tide was due `at` that time,
+    /// so that neither a late tide nor a takeover makes the backlog old.
+    pub fn on_tide(&mut self, vector: &VersionVector, at: Instant) {
+        while let Some(first) = self.backlog.pop_front_if(|it| vector.includes(it.position)) {
             self.bytes -= first.bytes;
             self.small_bytes -= first.small_bytes;
-            self.gathered.add(first.bytes, now);
-            self.served_at = now;
+            self.gathered.add(first.bytes, at);
+            self.served_at = at;
         }
-        let age = self.backlog.front().map(|first| now - first.since);
-        if age.is_none() {
-            (self.served_at, self.old_since) = (now, None);
+        if self.backlog.is_empty() {
+            self.served_at = at;
         }
-        // The first tides of a term do not show what its gatherer can carry.
-        if age.is_some() && header.is_taking_over() {
-            return;
-        }
-        let excess = age.unwrap_or_default().checked_sub(TARGET_AGE);
-        self.old_since = excess.and(self.old_since.or(Some(now)));
-        self.share =
-            (FLEET_ALLOWANCE / header.vector.logs.len().max(1)).clamp(MIN_SHARE, MAX_SHARE);
+        let excess = self.backlog.front().and_then(|it| (at - it.since).checked_sub(TARGET_AGE));
+        self.old_since = excess.and(self.old_since.or(Some(at)));
+        self.share = (FLEET_ALLOWANCE / vector.logs.len().max(1)).clamp(MIN_SHARE, MAX_SHARE);
         let halvings = excess.unwrap_or_default().as_secs().min(MAX_HALVINGS);
-        self.window = ((self.share >> halvings) as f64 + self.gathered.at(now), now);
+        self.window = ((self.share >> halvings) as f64 + self.gathered.at(at), at);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of so many `logs` offers any number of writes of 64 KB for a minute, and the tides take
+    /// `rate` bytes a second from them in turn. Returns the longest time that the backlog would have
+    /// needed, and the share of `rate` that was used.
+    fn flood(logs: u32, rate: usize) -> (f64, f64) {
+        const SIZE: usize = 64_000;
+        let (start, mut vector) = (Instant::now(), VersionVector::default());
+        (vector.logs, vector.next_log) = ((1..=logs).map(|log| (log, 0)).collect(), logs + 1);
+        let mut windows = Vec::from_iter((1..=logs).map(|log| (log, 0, SendWindow::new(start))));
+        let (mut turns, mut longest) = ((0..windows.len()).cycle(), 0);
+        for tick in 0..600 {
+            let now = start + Duration::from_millis(100) * tick;
+            let mut room = rate / 10 / SIZE;
+            for turn in turns.by_ref().take(room * windows.len()) {
+                let (log, sent, _) = &windows[turn];
+                let taken = vector.logs.get_mut(log).unwrap();
+                if *taken < *sent {
+                    (*taken, room) = (*taken + 1, room - 1);
+                }
+                if room == 0 {
+                    break;
+                }
+            }
+            for (log, seq, window) in &mut windows {
+                window.on_tide(&vector, now);
+                while window.has_room_for(SIZE, now) {
+                    *seq += 1;
+                    window.on_stamp(Position { log: *log, seq: *seq }, SIZE, now);
+                }
+                assert!(window.has_room_for(100, now), "a small write must pass");
+            }
+            longest = longest.max(windows.iter().map(|it| it.2.bytes).sum());
+        }
+        assert!(windows.iter().all(|it| it.2.is_congested()));
+        let taken = vector.logs.values().sum::<u64>() as usize * SIZE;
+        (longest as f64 / rate as f64, taken as f64 / (60 * rate) as f64)
+    }
+
+    #[test]
+    fn any_number_of_logs_keep_the_tides_full_and_their_backlog_short() {
+        for (logs, mb_a_second) in [(1, 16), (10, 16), (10, 64), (300, 16), (300, 64), (1000, 64)] {
+            let (longest_s, used) = flood(logs, mb_a_second * 1_000_000);
+            assert!(longest_s < 7.5 && used > 0.98, "{logs}, {mb_a_second}: {longest_s}, {used}");
+        }
     }
 }

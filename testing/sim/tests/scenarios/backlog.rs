@@ -50,11 +50,10 @@ async fn write_large(world: &World, replica: &Node, turn: u32) -> Result<(), Wri
     world.client().write(replica, large_write(&row, VALUE_SIZE, world.rng())).await.map(drop)
 }
 
-/// Three replicas offer 36 MB a second to a gatherer whose link carries about a tenth of that.
+/// Three replicas offer 36 MB a second to a gatherer whose link carries 16 MB, and each tide several times.
 fn flood(plan: Plan) {
     run(plan, async |world| {
-        let copies = if world.plan().quorum && world.plan().voters == 1 { 2 } else { 4 };
-        world.compactors.iter().for_each(|it| it.set_bandwidth(Some(copies * 4_000_000)));
+        world.compactors.iter().for_each(|it| it.set_bandwidth(Some(16_000_000)));
         let large =
             async |turn: u32| write_large(world, &world.replicas[turn as usize % 3], turn).await;
         let small = async |turn: u32| {
