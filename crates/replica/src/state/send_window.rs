@@ -51,6 +51,8 @@ pub(crate) struct SendWindow {
     bytes: usize,
     small_bytes: usize,
     gathered: RecentSum,
+    /// What the tides of a takeover have included. It is added to `gathered` at their end.
+    just_gathered: usize,
     share: usize,
     /// The window that the last tide has set, and when it came.
     window: (f64, Instant),
@@ -67,6 +69,7 @@ impl SendWindow {
             bytes: 0,
             small_bytes: 0,
             gathered: RecentSum::new(TARGET_AGE, now),
+            just_gathered: 0,
             share: MIN_SHARE,
             window: (MIN_SHARE as f64, now),
             served_at: now,
@@ -116,17 +119,21 @@ impl SendWindow {
         while let Some(first) = self.backlog.pop_front_if(|it| vector.includes(it.position)) {
             self.bytes -= first.bytes;
             self.small_bytes -= first.small_bytes;
-            self.gathered.add(first.bytes, at);
+            self.just_gathered += first.bytes;
             self.served_at = at;
         }
         if self.backlog.is_empty() {
             self.served_at = at;
         }
+        if at != self.window.1 {
+            self.gathered.add(std::mem::take(&mut self.just_gathered), at);
+        }
         let excess = self.backlog.front().and_then(|it| (at - it.since).checked_sub(TARGET_AGE));
         self.old_since = excess.and(self.old_since.or(Some(at)));
         self.share = (FLEET_ALLOWANCE / vector.logs.len().max(1)).clamp(MIN_SHARE, MAX_SHARE);
         let halvings = excess.unwrap_or_default().as_secs().min(MAX_HALVINGS);
-        self.window = ((self.share >> halvings) as f64 + self.gathered.at(at), at);
+        self.window =
+            (((self.share >> halvings) + self.just_gathered) as f64 + self.gathered.at(at), at);
     }
 }
 
