@@ -50,6 +50,8 @@ pub(crate) struct Backpressure {
     pub is_queueing: bool,
     /// See [`tidemark_bucket::Bucket::queue_gap`].
     pub queue_gap: Duration,
+    /// Whether tides are so large that fewer of them would save no CPU, and only take longer to store.
+    pub are_tides_large: bool,
     /// When the store last rejected a large share of the gatherer's requests.
     overloaded_at: Option<Instant>,
 }
@@ -67,6 +69,7 @@ impl Backpressure {
             is_throttled: false,
             is_queueing: false,
             queue_gap: Duration::ZERO,
+            are_tides_large: false,
             overloaded_at: None,
         }
     }
@@ -125,7 +128,10 @@ impl Backpressure {
         if is_throttled || self.is_queueing {
             self.cause = if is_throttled { SendTiming::THROTTLED } else { SendTiming::QUEUEING };
             (gap, self.relax_at) = (MAX_STRETCHED_GAP, now + RELAX_INTERVAL);
-        } else if count(SendTiming::SHORT_OF_CPU) > max_short_of_cpu && gap <= max_for_cpu {
+        } else if count(SendTiming::SHORT_OF_CPU) > max_short_of_cpu
+            && gap <= max_for_cpu
+            && !self.are_tides_large
+        {
             self.relax_at = now + RELAX_INTERVAL;
             if now - self.stretched_at >= STRETCH_INTERVAL {
                 (self.cause, self.stretched_at) = (SendTiming::SHORT_OF_CPU, now);

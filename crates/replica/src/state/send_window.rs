@@ -27,7 +27,7 @@ const FLEET_ALLOWANCE: usize = 64 << 20;
 const MIN_SHARE: usize = 256 << 10;
 const MAX_SHARE: usize = 8 << 20;
 /// Writes of up to this size have so many shares for themselves, which large ones cannot use up.
-const SMALL_WRITE: usize = 1 << 10;
+pub(crate) const SMALL_WRITE: usize = 1 << 10;
 const SHARES_FOR_SMALL_WRITES: usize = 4;
 /// The bytes that a write adds to a tide besides its operations, mostly for a receipt.
 const WRITE_OVERHEAD: usize = 32;
