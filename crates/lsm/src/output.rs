@@ -93,6 +93,12 @@ impl Output {
             }
             if let Some(encoded) = versions.single_value_only() {
                 self.writer().push_encoded(versions.key(), encoded);
+            } else if !self.span.is_bottom()
+                && versions.size() <= self.options().part_size
+                && let Some(encoded) = versions.single_with_metadata(self.span.after)
+            {
+                // As in a trivial move, the little stable metadata stays until a later join.
+                self.writer().push_with_metadata(versions.key(), encoded);
             } else {
                 let (key, mut joined) = (versions.key(), versions.join(self.span.after)?);
                 if self.needs_own_files(key, versions.size(), &joined) {

@@ -32,8 +32,8 @@ pub struct TideEncoder<W> {
 }
 
 enum Partition {
-    /// A range of rows, and the indexes of the writes that have an operation in it.
-    Rows(KeyRange, Vec<usize>),
+    /// The operations in a range of rows: the index of each one's write, and its index there.
+    Rows(Vec<(u32, u32)>),
     Receipts,
 }
 
@@ -42,22 +42,15 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
     /// them.
     pub fn new(header: Arc<TideHeader>, writes: Vec<(LogId, W)>) -> Self {
         let ranges = split_keys(&writes);
-        // Few of the writes are in the CPU cache, so each range visits only the writes that touch
-        // it.
-        let mut touching = vec![Vec::new(); ranges.len()];
-        if let [all] = &mut touching[..] {
-            all.extend(0..writes.len());
-        } else {
-            for (at, (_, write)) in writes.iter().enumerate() {
-                for op in &write.ops {
-                    let range = ranges.partition_point(|keys| keys.ends_before(op.row.as_bytes()));
-                    if touching[range].last() != Some(&at) {
-                        touching[range].push(at);
-                    }
-                }
+        let mut ops = vec![Vec::new(); ranges.len()];
+        for ((_, write), at) in writes.iter().zip(0..) {
+            for op in write.effective_ops() {
+                let range = ranges.partition_point(|keys| keys.ends_before(op.row.as_bytes()));
+                let index = write.ops.element_offset(op).expect("the write has its operations");
+                ops[range].push((at, index as u32));
             }
         }
-        let rows = ranges.into_iter().zip(touching).map(|(keys, at)| Partition::Rows(keys, at));
+        let rows = ops.into_iter().map(Partition::Rows);
         Self { header, writes, partitions: rows.chain([Partition::Receipts]).collect() }
     }
 
@@ -99,10 +92,12 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
     fn write_to(&self, partition: &Partition, writer: &mut SstWriter) {
         let push = |(key, row): (&RowKey, Row)| writer.push(key.as_bytes(), &row);
         match partition {
-            Partition::Rows(keys, touching) => {
-                let writes = touching.iter().map(|&at| (self.writes[at].0, &*self.writes[at].1));
-                gather_rows(self.header.tide, writes, |key| keys.contains(key.as_bytes()))
-                    .for_each(push);
+            Partition::Rows(ops) => {
+                let op_at = |&(at, index): &(u32, u32)| {
+                    let (log, write) = &self.writes[at as usize];
+                    (&write.ops[index as usize], &**write, *log)
+                };
+                gather_rows(self.header.tide, ops.iter().map(op_at).collect()).for_each(push);
             }
             Partition::Receipts => {
                 let writes = self.writes.iter().map(|(_, write)| &**write).collect();

@@ -7,7 +7,7 @@ use std::collections::binary_heap::PeekMut;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use tidemark_crdt::{Row, RowKey, TideNo};
+use tidemark_crdt::{Number, Row, RowKey, TideNo, visit_cells};
 
 use super::cursor::Cursor;
 use super::{Delta, Joined, KeyRange, Layer, Readahead, Value};
@@ -196,6 +196,23 @@ impl Versions<'_> {
         let is_value_only =
             self.0.current.len() == 1 && self.oldest().source().sst().meta.rows_with_metadata == 0;
         is_value_only.then(|| self.oldest().value()).filter(|value| !Value::is_split(value))
+    }
+
+    /// The encoded row, if only one layer has the key, and a join into a layer that starts after tide
+    /// `after` would drop none of its causal contexts. The row is whole, and has metadata but no tombstone.
+    pub fn single_with_metadata(&self, after: TideNo) -> Option<&[u8]> {
+        if self.0.current.len() > 1 || self.oldest().may_have_tombstone() {
+            return None;
+        }
+        let value = Some(self.oldest().value()).filter(|value| !Value::is_split(value))?;
+        let (mut has_metadata, mut drops_context) = (false, false);
+        let parsed = visit_cells(value, |_, numbers| {
+            for (_, number) in numbers {
+                has_metadata |= matches!(number, Number::Position(_) | Number::Seen(_));
+                drops_context |= matches!(number, Number::Seen(seen) if *seen >= after);
+            }
+        });
+        (parsed.is_ok() && has_metadata && !drops_context).then_some(value)
     }
 
     /// The entry of the newest layer that has the key.

@@ -138,6 +138,13 @@ impl SstWriter {
         self.push_entry(key, encoded);
     }
 
+    /// Adds a row that is already encoded, fits in a part, and has metadata but no tombstone.
+    pub fn push_with_metadata(&mut self, key: &[u8], encoded: &[u8]) {
+        self.meta.rows_with_metadata += 1;
+        self.note_deadlines(possible_deadlines_ms(encoded));
+        self.push_entry(key, encoded);
+    }
+
     /// Adds an entry whose value is not a row. Only a reader of whole entries can use it.
     pub fn push_opaque(&mut self, key: &[u8], value: &[u8]) {
         self.push_entry(key, value);
