@@ -72,6 +72,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 |---|---|
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
+| [express](express.md) | The sessions of S3 Express One Zone. |
 | [unordered-listings](unordered-listings.md) | Stores that list in no order. |
 | [short-gaps](short-gaps.md) | The usual push gap, and the tide gap. |
 | [probe-estimator](probe-estimator.md) | One estimator for when to ask for a log's next slot. |

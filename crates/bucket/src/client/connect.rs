@@ -15,9 +15,10 @@ use url::Url;
 
 use super::counters::Counters;
 use super::credentials::Credentials;
+use super::express::DirectoryBucket;
 use super::hedge::Sender;
 use super::pool::{Connector, Descriptors, PoolContext, UserFileConnector};
-use super::signer::Signer;
+use super::signer::{Scheme, Signer};
 use super::variables::Variables;
 use super::{Shared, urls};
 use crate::format::PlaceInfo;
@@ -135,7 +136,7 @@ impl Bucket {
             sender,
             clock: Some(context.clock),
             is_http: true,
-            lists_only_from_start: false.into(),
+            lists_only_from_start: directory_bucket(url, variables).is_some().into(),
             limits_keys: super::busy_key::is_known_to_limit(url, s3_endpoint(variables)).into(),
             origin: Some((address.clone(), resources)),
             address_hash: Some(variables.hash_with(url)),
@@ -170,27 +171,35 @@ impl Address {
         let (url, variables) = (&self.url, &self.variables());
         check_endpoint(url, variables)?;
         macro_rules! build {
-            ($builder:ident, $key:ident, accepts_gzip: $gzip:literal) => {{
+            ($builder:ident, $key:ident, $connector:expr) => {{
                 let retry = RetryConfig { retry_timeout: Duration::MAX, ..RetryConfig::default() };
                 let builder = $builder(variables).with_url(url).with_retry(retry);
                 let builder = builder.with_config($key::Client(TIMEOUT.0), OBJECT_TIMEOUT);
                 // The source of the credentials is no store, and keeps a client without the check.
                 let credentials = builder.clone().build()?.credentials().clone();
-                let builder = builder.with_credentials(credentials);
-                let connector = UserFileConnector { accepts_gzip: $gzip };
+                let (builder, connector) =
+                    $connector(builder.with_credentials(credentials.clone()), credentials)?;
                 Arc::new(builder.with_http_connector(connector).build()?)
             }};
         }
+        let for_s3 = |builder, role| -> object_store::Result<_> {
+            let Some(bucket) = directory_bucket(url, variables) else {
+                return Ok((builder, UserFileConnector::default()));
+            };
+            let env = &Env::system(0);
+            let signer = Some(bucket.signer(bucket.sessions(role, env)?, env));
+            Ok((bucket.configure(builder), UserFileConnector { signer, ..<_>::default() }))
+        };
         let open = || -> Result<_, Box<dyn std::error::Error>> {
             let (scheme, path) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
             let store: Arc<dyn ObjectStore> = match scheme {
                 _ if path.is_root() || url.ends_with('/') => return Err("it is a folder".into()),
-                ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey, accepts_gzip: false),
+                ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey, for_s3),
                 ObjectStoreScheme::GoogleCloudStorage => {
-                    build!(google, GoogleConfigKey, accepts_gzip: true)
+                    build!(google, GoogleConfigKey, |builder, _| unsigned(builder, true))
                 }
                 ObjectStoreScheme::MicrosoftAzure => {
-                    build!(azure, AzureConfigKey, accepts_gzip: false)
+                    build!(azure, AzureConfigKey, |builder, _| unsigned(builder, false))
                 }
                 _ => return Err("it is in no bucket".into()),
             };
@@ -202,8 +211,24 @@ impl Address {
     }
 }
 
+/// Leaves the signing of a user's file to `object_store`.
+fn unsigned<B>(builder: B, accepts_gzip: bool) -> object_store::Result<(B, UserFileConnector)> {
+    Ok((builder, UserFileConnector { accepts_gzip, signer: None }))
+}
+
 fn s3(variables: &Variables) -> AmazonS3Builder {
-    variables.configure("AWS_", AmazonS3Builder::new(), AmazonS3Builder::with_config)
+    let builder = variables.configure("AWS_", AmazonS3Builder::new(), AmazonS3Builder::with_config);
+    // Each bucket's name says whether it is a directory bucket, and no variable does.
+    builder.with_s3_express(false)
+}
+
+fn directory_bucket(url: &str, variables: &Variables) -> Option<DirectoryBucket> {
+    DirectoryBucket::of(url, &s3(variables), variables)
+}
+
+pub(super) fn is_on(builder: &AmazonS3Builder, key: AmazonS3ConfigKey) -> bool {
+    let is_true = |it: String| ["1", "true", "on", "yes", "y"].contains(&&*it.to_ascii_lowercase());
+    builder.get_config_value(&key).is_some_and(is_true)
 }
 
 fn google(variables: &Variables) -> GoogleCloudStorageBuilder {
@@ -260,11 +285,10 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
 /// With virtual-hosted requests, `object_store` takes the endpoint for the bucket's own address, and
 /// ignores the name in `url`.
 fn is_of_another_bucket(endpoint: &Url, url: &str, variables: &Variables) -> bool {
-    let setting = s3(variables).get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
-    let is_on = |it: String| ["1", "true", "on", "yes", "y"].contains(&&*it.to_ascii_lowercase());
     let bucket = url.strip_prefix("s3://").and_then(|rest| rest.split('/').next());
     let host = format!("{}.", endpoint.host_str().unwrap_or_default());
-    setting.is_some_and(is_on) && bucket.is_some_and(|it| !host.starts_with(&format!("{it}.")))
+    is_on(&s3(variables), AmazonS3ConfigKey::VirtualHostedStyleRequest)
+        && bucket.is_some_and(|it| !host.starts_with(&format!("{it}.")))
 }
 
 /// Moves the signing from `object_store` to a [`Signer`], unless a setting changes how it is done.
@@ -275,15 +299,18 @@ fn with_signer(
     url: &str,
     env: &Env,
 ) -> (AmazonS3Builder, Option<Arc<Signer>>) {
-    use AmazonS3ConfigKey::{Region, RequestPayer, S3Express, SkipSignature, UnsignedPayload};
+    use AmazonS3ConfigKey::{Region, RequestPayer, SkipSignature, UnsignedPayload};
     let is_default =
         |key| builder.get_config_value(key) == AmazonS3Builder::new().get_config_value(key);
-    let settings = [RequestPayer, S3Express, SkipSignature, UnsignedPayload];
+    let settings = [RequestPayer, SkipSignature, UnsignedPayload];
     if !url.starts_with("s3://") || !settings.iter().all(is_default) {
         return (builder, None);
     }
     let region = builder.get_config_value(&Region).unwrap_or("us-east-1".into());
-    (builder.with_skip_signature(true), Some(Signer::new(credentials, region, env.clone()).into()))
+    (
+        builder.with_skip_signature(true),
+        Some(Signer::new(credentials, Scheme::Ordinary, region, env.clone()).into()),
+    )
 }
 
 fn open(
@@ -295,12 +322,16 @@ fn open(
 ) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
-        ($builder:expr, $key:ident, $sign:expr) => {{
+        ($builder:expr, $key:ident, $sign:expr) => {
+            build!($builder, $key, $sign, Ok)
+        };
+        ($builder:expr, $key:ident, $sign:expr, $source:expr) => {{
             let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
             let builder = $builder.with_url(url).with_retry(no_retries);
             // Building a store is the only way to get the source of its credentials.
             let standard = builder.clone().with_http_connector(Connector::Standard);
-            let new_source = move || Ok(standard.clone().build()?.credentials().clone());
+            let source = $source;
+            let new_source = move || source(standard.clone().build()?.credentials().clone());
             let credentials = credentials.provider(Box::new(new_source), env)?;
             let (builder, signer) =
                 $sign(builder.with_credentials(credentials.clone()), credentials);
@@ -312,6 +343,12 @@ fn open(
     }
     let (scheme, prefix) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
     let store: Box<dyn ObjectStore> = match scheme {
+        ObjectStoreScheme::AmazonS3 if let Some(bucket) = directory_bucket(url, variables) => {
+            let sign = |it, sessions| (bucket.configure(it), Some(bucket.signer(sessions, env)));
+            let owned = (bucket.clone(), env.clone());
+            let sessions = move |role| owned.0.sessions(role, &owned.1);
+            build!(s3(variables), AmazonS3ConfigKey, sign, sessions)
+        }
         ObjectStoreScheme::AmazonS3 => {
             build!(s3(variables), AmazonS3ConfigKey, |it, keys| with_signer(it, keys, url, env))
         }

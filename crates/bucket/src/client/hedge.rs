@@ -267,6 +267,9 @@ impl Sender {
         if error.is_throttled() {
             self.monitor().throttled(class, sent);
         }
+        if matches!(class.direction(), Direction::Writes) && class != RequestClass::Delete {
+            self.monitor().write_failure = Some((Instant::now(), error.to_string()));
+        }
     }
 
     /// Counts a failed attempt. Returns the delay before the next one, or `None` to give up.

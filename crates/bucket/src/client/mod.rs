@@ -16,6 +16,7 @@
 //! - `priority` says which requests give way while the store throttles.
 //! - `connect` builds the store at an `address`, from the environment's `variables`, with
 //!   `credentials`, a `signer` and the connection `pool`. `counters` has the metrics.
+//! - `express` has the sessions of S3 Express One Zone.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `published` has the manifest of one place in a quorum, and `damage` says when that is damaged.
@@ -36,6 +37,7 @@ mod damage;
 mod database;
 mod date;
 mod download;
+mod express;
 mod hedge;
 mod identity;
 mod known_places;
@@ -339,6 +341,12 @@ impl Bucket {
     /// When a write was last answered, if only with "it exists already".
     pub fn last_write(&self) -> Option<Instant> {
         self.shared.sender.monitor().last_write()
+    }
+
+    /// When a PUT last failed and why, unless a write has been answered since.
+    pub fn write_failure(&self) -> Option<(Instant, String)> {
+        let monitor = self.shared.sender.monitor();
+        monitor.write_failure.clone().filter(|(at, _)| monitor.last_write() < Some(*at))
     }
 
     /// Whether reads are limited, or an attempt to read a log has just failed.

@@ -65,6 +65,8 @@ pub(super) struct Monitor {
     min_rtt: Option<Duration>,
     /// When an attempt to read a tide or a segment last failed.
     pub log_read_failed_at: Option<Instant>,
+    /// When a PUT last failed, and why.
+    pub write_failure: Option<(Instant, String)>,
     /// When a piece of a long download last came.
     pub long_download_at: Option<Instant>,
     /// Whether the latest bulk delete took longer than one attempt may.
@@ -91,6 +93,7 @@ impl Monitor {
             directions: [direction.clone(), direction],
             min_rtt: None,
             log_read_failed_at: None,
+            write_failure: None,
             long_download_at: None,
             was_delete_slow: false,
             slow_file_puts: 0,

@@ -23,27 +23,49 @@ const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const DATE: HeaderName = HeaderName::from_static("x-amz-date");
 const BODY_HASH: HeaderName = HeaderName::from_static("x-amz-content-sha256");
 const TOKEN: HeaderName = HeaderName::from_static("x-amz-security-token");
+const SESSION_TOKEN: HeaderName = HeaderName::from_static("x-amz-s3session-token");
 const EMPTY_BODY_HASH: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 /// The end of the year 9999, after which a date cannot be written.
 const LAST_SECOND: u64 = 253_402_300_799;
 
+/// What a request is, and whose credentials sign it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scheme {
+    /// A request to an ordinary bucket, by a role.
+    Ordinary,
+    /// A role's request for a session of a directory bucket.
+    CreateSession,
+    /// A request to a directory bucket, by a session.
+    Session,
+}
+
 /// Signs the requests to one bucket.
 pub(super) struct Signer {
     credentials: AwsCredentialProvider,
+    scheme: Scheme,
     region: String,
     env: Env,
     latest: Mutex<Option<Arc<Second>>>,
 }
 
 impl Signer {
-    pub fn new(credentials: AwsCredentialProvider, region: String, env: Env) -> Self {
-        Self { credentials, region, env, latest: Mutex::default() }
+    pub fn new(
+        credentials: AwsCredentialProvider,
+        scheme: Scheme,
+        region: String,
+        env: Env,
+    ) -> Self {
+        Self { credentials, scheme, region, env, latest: Mutex::default() }
     }
 
     pub async fn sign(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
         let credential = self.credentials.get_credential().await;
         let credential = credential.map_err(|it| HttpError::new(HttpErrorKind::Unknown, it))?;
+        if self.scheme == Scheme::Session {
+            // A directory bucket has no MD5. A bulk delete also has a header with its SHA-256.
+            request.headers_mut().remove("content-md5");
+        }
         (self.second(credential).and_then(|second| second.sign(request)))
             .map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))
     }
@@ -52,7 +74,9 @@ impl Signer {
         let (now_s, mut latest) = (self.env.wall_clock_ms() / 1000, self.latest.lock());
         match latest.as_ref().filter(|it| it.unix_s == now_s && it.credential == credential) {
             Some(second) => Ok(second.clone()),
-            None => Ok(latest.insert(Second::new(now_s, credential, &self.region)?.into()).clone()),
+            None => Ok(latest
+                .insert(Second::new(now_s, credential, self.scheme, &self.region)?.into())
+                .clone()),
         }
     }
 }
@@ -63,7 +87,7 @@ struct Second {
     credential: Arc<AwsCredential>,
     key: hmac::Key,
     date: HeaderValue,
-    token: Option<HeaderValue>,
+    token: Option<(HeaderName, HeaderValue)>,
     /// The first lines of the string to sign.
     preamble: String,
     /// The `Authorization` header, up to its list of headers.
@@ -74,11 +98,15 @@ impl Second {
     fn new(
         unix_s: u64,
         credential: Arc<AwsCredential>,
+        scheme: Scheme,
         region: &str,
     ) -> Result<Self, InvalidHeaderValue> {
         let time = UNIX_EPOCH + Duration::from_secs(unix_s.min(LAST_SECOND));
         let date = humantime::format_rfc3339_seconds(time).to_string().replace(['-', ':'], "");
-        let scope = [&date[..8], region, "s3", "aws4_request"];
+        let service = if scheme == Scheme::Ordinary { "s3" } else { "s3express" };
+        let token_header = if scheme == Scheme::Session { SESSION_TOKEN } else { TOKEN };
+        let token = credential.token.as_deref().map(str::parse).transpose()?;
+        let scope = [&date[..8], region, service, "aws4_request"];
         let key_of = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
         let secret = key_of(format!("AWS4{}", credential.secret_key).as_bytes());
         let key =
@@ -88,7 +116,7 @@ impl Second {
             unix_s,
             key,
             date: date.parse()?,
-            token: credential.token.as_deref().map(str::parse).transpose()?,
+            token: token.map(|token| (token_header, token)),
             preamble: format!("{ALGORITHM}\n{date}\n{scope}\n"),
             authorization: format!("{ALGORITHM} Credential={id}/{scope}, SignedHeaders="),
             credential,
@@ -100,7 +128,7 @@ impl Second {
         let headers = request.headers_mut();
         headers.insert(DATE, self.date.clone());
         headers.insert(BODY_HASH, body_hash);
-        headers.extend(self.token.clone().map(|token| (TOKEN, token)));
+        headers.extend(self.token.clone());
 
         let (names, canonical) = canonical_request(request);
         let mut text = Vec::with_capacity(self.authorization.len() + names.len() + 128);
@@ -205,7 +233,9 @@ mod tests {
             authorizer.try_authorize(&mut theirs, None).unwrap();
 
             let now_s = Env::system(0).wall_clock_ms() / 1000;
-            let second = |unix_s| Second::new(unix_s, credential.clone(), "eu-west-2").unwrap();
+            let second = |unix_s| {
+                Second::new(unix_s, credential.clone(), Scheme::Ordinary, "eu-west-2").unwrap()
+            };
             let same = (0..now_s + 1).rev().take(600).map(second);
             let mut ours = request(PutPayload::from(body).into());
             let same = same.into_iter().find(|it| it.date == theirs.headers()[DATE]);
@@ -214,9 +244,24 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_session_signs_for_its_own_service_and_sends_no_md5() {
+        let session = Arc::into_inner(credential(Some("t"))).unwrap();
+        let sessions = Arc::new(object_store::StaticCredentialProvider::new(session));
+        let signer = Signer::new(sessions, Scheme::Session, "r".into(), Env::system(0));
+        let request = http::Request::post("https://b.test?delete").header("Content-MD5", "x");
+        let mut request = request.body(HttpRequestBody::empty()).unwrap();
+        signer.sign(&mut request).await.unwrap();
+        let headers = request.headers();
+        assert!(headers[AUTHORIZATION].to_str().unwrap().contains("/r/s3express/aws4_request"));
+        assert_eq!(headers[SESSION_TOKEN], "t");
+        assert!(!headers.contains_key(TOKEN) && !headers.contains_key("content-md5"));
+    }
+
     #[test]
     fn any_time_can_be_signed() {
-        let date = |unix_s| Second::new(unix_s, credential(None), "r").unwrap().date;
+        let date =
+            |unix_s| Second::new(unix_s, credential(None), Scheme::Ordinary, "r").unwrap().date;
         assert_eq!([0, u64::MAX / 1000].map(date), ["19700101T000000Z", "99991231T235959Z"]);
     }
 }

@@ -4,7 +4,7 @@
 //! store's, takes effect, and travels back. On the way it is counted ([`stats`]), and may meet the
 //! [`faults`] set for its client or a [`throttle`]. The [`tail`] profile adds rare delays and
 //! errors. The [`cloud`], `harsh` and `express` profiles add a service time, and the costs of the
-//! connection ([`link`]).
+//! connection ([`link`]). A directory bucket gives [`sessions`].
 //!
 //! As on a real network, a write that has been sent cannot be cancelled. It takes effect even if
 //! its client disconnects or dies while it is in flight.
@@ -16,12 +16,13 @@ pub mod folders;
 pub mod link;
 mod payload;
 mod refusal;
+mod sessions;
 pub mod stats;
 mod tail;
 mod throttle;
 pub mod upstream;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
@@ -100,7 +101,8 @@ impl Network {
         let (mut head, body) = request.into_parts();
         // Any secret is accepted, so the signature is needed only for the client's name. Without a
         // signature, `s3s` does not hash the request.
-        let client = self.clients.identify(head.headers.remove(header::AUTHORIZATION).as_ref());
+        let authorization = head.headers.remove(header::AUTHORIZATION);
+        let client = self.clients.identify(authorization.as_ref());
         let verb = Verb::of(&head);
         if link.begin_request() {
             client.count_connection();
@@ -129,7 +131,11 @@ impl Network {
         let get = (verb == Verb::Get).then(|| client.folders.count_request(&head));
 
         let plan = self.plan(subject, link, &head, &body);
-        let (answer, due) = self.execute(Request::from_parts(head, body.into()), verb, plan).await;
+        let (answer, due) = match sessions::answer(&head, authorization.as_ref(), SystemTime::now())
+        {
+            Some(response) => (Ok(response), plan.arrival + plan.one_way),
+            None => self.execute(Request::from_parts(head, body.into()), verb, plan).await,
+        };
         if let (Some(get), Ok(response)) = (get, &answer) {
             get.count_outcome(response.status());
         }

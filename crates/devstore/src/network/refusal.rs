@@ -8,6 +8,7 @@ pub enum Refusal {
     InternalError,
     Conflict,
     Denied,
+    ExpiredToken,
     TooLarge,
     Malformed,
 }
@@ -19,6 +20,7 @@ impl Refusal {
             Self::InternalError => (500, "InternalError", "The store failed. Try again."),
             Self::Conflict => (409, "ConditionalRequestConflict", "Another write got in the way."),
             Self::Denied => (403, "AccessDenied", "Access Denied"),
+            Self::ExpiredToken => (400, "ExpiredToken", "The session has ended."),
             Self::TooLarge => (400, "EntityTooLarge", "Upload anything over 1 GiB in parts."),
             Self::Malformed => (400, "IncompleteBody", "The body's chunks are malformed."),
         };

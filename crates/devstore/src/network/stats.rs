@@ -211,7 +211,7 @@ impl Clients {
 }
 
 /// Finds the id in `AWS4-HMAC-SHA256 Credential=<id>/<date>/...`.
-fn access_key_id(authorization: &HeaderValue) -> Option<&str> {
+pub(super) fn access_key_id(authorization: &HeaderValue) -> Option<&str> {
     let (_, credential) = authorization.to_str().ok()?.split_once('=')?;
     credential.split_once('/').map(|(id, _)| id)
 }

@@ -17,10 +17,14 @@ impl Cluster {
 
     /// The URL of the database's place in `region`.
     pub fn bucket_url_in(&self, region: Region) -> &str {
-        let local = match region {
-            Region::UsEast => "s3://lab/db",
-            Region::London => "s3://lab-london/db",
-            Region::Sydney => "s3://lab-sydney/db",
+        // The name of a directory bucket makes its clients use sessions.
+        let local = match (region, self.config.latency == "express") {
+            (Region::UsEast, false) => "s3://lab/db",
+            (Region::London, false) => "s3://lab-london/db",
+            (Region::Sydney, false) => "s3://lab-sydney/db",
+            (Region::UsEast, true) => "s3://lab--use1-az4--x-s3/db",
+            (Region::London, true) => "s3://lab--euw2-az1--x-s3/db",
+            (Region::Sydney, true) => "s3://lab--apse2-az1--x-s3/db",
         };
         self.external_in(region).map_or(local, |bucket| &bucket.url)
     }

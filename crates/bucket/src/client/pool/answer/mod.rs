@@ -19,7 +19,7 @@ use http::response::Parts;
 use http::{HeaderMap, Method, Response, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 
-pub use self::user_file::UserFileConnector;
+pub(in crate::client) use self::user_file::UserFileConnector;
 use super::ExpectsObject;
 use crate::error::{CONFLICT, NO_BUCKET};
 

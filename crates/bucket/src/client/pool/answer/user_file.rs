@@ -3,6 +3,9 @@
 //! An error fails such a transfer, so only the answers that claim a success are judged. `object_store`
 //! repeats no request after a 400 or a 409, so those that ask for a repeat become failed requests.
 
+use std::fmt;
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use http::header::{ACCEPT_ENCODING, CONTENT_TYPE, ETAG};
 use http::response::Parts;
@@ -14,17 +17,26 @@ use object_store::client::{
 };
 
 use super::{Operation, RACES, Verdict, document, error_code, has_request_id, header};
+use crate::client::signer::Signer;
 
 /// The codes with which the stores say that a request's body came too slowly, in part, or damaged.
 const BROKEN_TRANSFERS: [&str; 5] =
     ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "Md5Mismatch"];
 
 /// Makes a client of `object_store` that takes no gateway's page for the store's answer.
-#[derive(Clone, Copy, Debug)]
-pub struct UserFileConnector {
+#[derive(Clone, Default)]
+pub(in crate::client) struct UserFileConnector {
     /// Google unpacks an object that is stored with gzip, and then ignores ranges, unless a request
     /// accepts gzip. Elsewhere that header could make a gateway compress a part.
     pub accepts_gzip: bool,
+    /// Absent if `object_store` signs the requests.
+    pub signer: Option<Arc<Signer>>,
+}
+
+impl fmt::Debug for UserFileConnector {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("UserFileConnector").finish_non_exhaustive()
+    }
 }
 
 #[derive(Debug)]
@@ -32,7 +44,10 @@ struct CheckedClient(HttpClient, UserFileConnector);
 
 impl HttpConnector for UserFileConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckedClient(ReqwestConnector::default().connect(options)?, *self)))
+        Ok(HttpClient::new(CheckedClient(
+            ReqwestConnector::default().connect(options)?,
+            self.clone(),
+        )))
     }
 }
 
@@ -43,6 +58,9 @@ impl HttpService for CheckedClient {
         let operation = Operation::of(&request);
         if operation == Operation::Read && self.1.accepts_gzip {
             request.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        if let Some(signer) = &self.1.signer {
+            signer.sign(&mut request).await?;
         }
         let (head, mut body) = self.0.execute(request).await?.into_parts();
         let is_genuine = if operation == Operation::Read && head.status.is_success() {
