@@ -97,6 +97,16 @@ groups:
         annotations:
           summary: "The mirror {{ $labels.place }} of {{ $labels.database }} does not answer {{ $value }} of its users."
 
+      - alert: TidemarkPlaceLost
+        # A place that some compactor still reaches keeps the quorum its spare.
+        expr: |
+          max by (database, place) (tidemark_place_silent{job="tidemark-compactor"}) == 1
+          and on (database) max by (database) (tidemark_spare_places{mode="quorum"}) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.database }} has lost its place {{ $labels.place }}, and goes on in the other two."
+
       - alert: TidemarkNoSparePlace
         # One compactor that reaches every place is enough.
         expr: max by (database) (avg_over_time(tidemark_spare_places{mode="quorum"}[2m])) < 0.5

@@ -1,5 +1,6 @@
 # For `promtool test rules`: the alerts that depend on something being absent, or on arithmetic.
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 
 tests:
   - name: the compactors die after ten minutes, and a replica gathers
@@ -54,6 +55,24 @@ tests:
         eval_time: 18m
         exp_samples:
           - { labels: '{database="d"}', value: 1 }
+
+  - name: a lost region is named within a minute, and a cut link or one bad moment is not
+    interval: 15s
+    input_series:
+      - series: tidemark_place_silent{job="tidemark-compactor", instance="c", database="d", place="us-east"}
+        values: 0x3 1 0x3 1x7 0x3 1x8
+      - series: tidemark_place_silent{job="tidemark-compactor", instance="c", database="d", place="london"}
+        values: 0x29
+      - series: tidemark_spare_places{instance="c", database="d", mode="quorum"}
+        values: 1x3 0 1x15 0x8
+    alert_rule_test:
+      - { alertname: TidemarkPlaceLost, eval_time: 1m15s, exp_alerts: [] }
+      - { alertname: TidemarkPlaceLost, eval_time: 4m, exp_alerts: [] }
+      - alertname: TidemarkPlaceLost
+        eval_time: 5m45s
+        exp_alerts:
+          - exp_labels: { severity: page, database: d, place: us-east }
+            exp_annotations: { summary: "d has lost its place us-east, and goes on in the other two." }
 
   - name: tides stop after ten minutes
     interval: 15s

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use tidemark_bucket::format::{Manifest, TideHeader};
 use tidemark_bucket::{Error, Listed, ObjectKey, Prefix, Result};
-use tidemark_places::{Place, Quorum, Root, Unfit};
+use tidemark_places::{Place, Quorum, Root};
 use tokio::time::timeout;
 
 use super::PlaceStatus;
@@ -31,10 +31,7 @@ pub(super) async fn look(
     let (mut found, unfit) = futures::join!(reads, timeout(PLACE_TIMEOUT, quorum.unfit_places()));
     let unfit = unfit.ok().and_then(Result::ok);
     for (&index, unfit) in unfit.iter().flatten() {
-        found[index] = Err(Error::Unreachable(match unfit {
-            Unfit::GoneBack => "it has been emptied or rolled back, and has yet to catch up".into(),
-            Unfit::TakesNoWrites => "it does not take the compactor's writes".into(),
-        }));
+        found[index] = Err(Error::Unreachable(unfit.to_string()));
     }
     // The files of an older manifest may have been swept meanwhile.
     let published = found.iter().flatten().filter_map(|it| it.manifest.as_deref());

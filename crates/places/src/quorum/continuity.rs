@@ -6,6 +6,7 @@
 //! returns.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::Mark;
@@ -26,6 +27,15 @@ pub enum Unfit {
     GoneBack,
     /// The compactor has failed to raise its counter several times in a row.
     TakesNoWrites,
+}
+
+impl fmt::Display for Unfit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::GoneBack => "it has been emptied or rolled back, and has yet to catch up",
+            Self::TakesNoWrites => "it does not take the compactor's writes",
+        })
+    }
 }
 
 impl Quorum {

@@ -1,9 +1,10 @@
 //! Each bucket's health and size, as seen from this process.
 //!
-//! A *probe* asks for the manifest's size, and is frequent. A listing of everything costs more, so a
+//! A *probe* asks for the manifest's size, and is frequent. It writes nothing: failing writes are
+//! known from this process's own, and in a quorum from the compactor's. A listing of everything costs more, so a
 //! larger bucket is listed less often.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +14,14 @@ use serde::Serialize;
 use tidemark_bucket::format::{PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result, Task};
 use tidemark_compactor::SparePlaces;
-use tidemark_places::{Places, Quorum};
+use tidemark_places::{Places, Quorum, Unfit};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than an idle replica waits between two writes.
+const WRITE_FAILURE_TTL: Duration = Duration::from_secs(15);
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(10);
 /// So a large bucket gets one LIST in 2 s on average, which costs about $0.20 a day.
 const LISTING_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(2);
@@ -29,6 +32,9 @@ pub(super) struct BucketsReport {
     places: Vec<PlaceReport>,
     /// How many more places can be lost, if the places are a quorum.
     spare_places: Option<usize>,
+    /// The places of a quorum that answer reads, and yet could not stand in for another.
+    #[serde(skip)]
+    unfit: BTreeMap<usize, Unfit>,
 }
 
 #[derive(Clone, Default, Serialize, ToSchema)]
@@ -41,7 +47,7 @@ struct PlaceReport {
     used: bool,
     /// How long the last probe took, if it succeeded.
     round_trip_ms: Option<u64>,
-    /// Why it did not.
+    /// Why it did not, or why the place takes no writes.
     error: Option<String>,
     /// All of the database's objects, if the last listing succeeded.
     objects: Option<u64>,
@@ -69,7 +75,11 @@ impl Buckets {
                 None => self.add_home_and_mirrors(places, list.home, uses_every_mirror),
             }
         }
-        self.report.lock().clone()
+        let mut report = self.report.lock().clone();
+        for (&index, unfit) in &report.unfit {
+            report.places[index].error = Some(unfit.to_string());
+        }
+        report
     }
 
     fn add_quorum(&mut self, places: &Places, quorum: &Quorum, is_moving: bool) {
@@ -83,6 +93,14 @@ impl Buckets {
             loop {
                 let count = spare.count(&all).await;
                 report.lock().spare_places = Some(count);
+                sleep(PROBE_INTERVAL).await;
+            }
+        }));
+        let (quorum, report) = (quorum.clone(), self.report.clone());
+        self.tasks.push(places.env().spawn(async move {
+            loop {
+                let unfit = timeout(PROBE_TIMEOUT, quorum.unfit_places()).await;
+                report.lock().unfit = unfit.ok().and_then(Result::ok).unwrap_or_default();
                 sleep(PROBE_INTERVAL).await;
             }
         }));
@@ -149,6 +167,9 @@ impl ObservedPlace {
                 Err(_) => Some(format!("no answer in {PROBE_TIMEOUT:?}")),
             };
             let round_trip_ms = error.is_none().then(|| sent.elapsed().as_millis() as u64);
+            let failure =
+                self.bucket.write_failure().filter(|it| it.0.elapsed() < WRITE_FAILURE_TTL);
+            let error = error.or(failure.map(|(_, why)| format!("it takes no writes: {why}")));
             self.update(|it| (it.round_trip_ms, it.error) = (round_trip_ms, error));
             sleep(PROBE_INTERVAL).await;
         }
