@@ -123,6 +123,24 @@ impl Plan {
         &Region::ALL[..self.voters]
     }
 
+    /// Whether the database is one voter, with or without mirrors.
+    pub fn has_one_voter(&self) -> bool {
+        self.quorum && self.voters == 1
+    }
+
+    /// Whether the database is a quorum of three places.
+    pub fn has_three_voters(&self) -> bool {
+        self.quorum && self.voters > 1
+    }
+
+    /// This plan, with one voter in place of one bucket if the variable `SCENARIO_VOTERS` is 1.
+    // It shows what one voter still lacks. Off until every scenario passes with it. See
+    // journal/one-protocol.md.
+    pub(crate) fn switched(self) -> Self {
+        let is_on = std::env::var("SCENARIO_VOTERS").is_ok_and(|it| it == "1");
+        if is_on && !self.quorum { Self { quorum: true, voters: 1, ..self } } else { self }
+    }
+
     /// A small cluster, with times short enough for everything to happen within a few seconds.
     pub fn any(rng: &SimRng) -> Self {
         let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));

@@ -56,6 +56,7 @@ pub fn simulate(
         .expect("a runtime without I/O needs nothing from the system");
     let _clock = runtime.enter();
     trace::begin(level);
+    let plan = plan.switched();
     tracing::info!("{plan:?}");
 
     let rng = SimRng::new(seed).fork();

@@ -202,32 +202,13 @@ impl Oracle {
         self.note_file(key, bytes);
         let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
-        let was_lost = self.losses.missing.remove(&key);
-        if was_lost {
-            self.refilled(key, bytes, objects)?;
-        }
-        if let ObjectKey::Segment(at) = key
-            && &*sender.name == OPERATOR
-            && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
-        {
-            let log = self.logs.entry(at.log).or_default();
-            let was_sealed = log.sealed.remove(&at.seq);
-            if log.was_given(at, &segment) {
-                return Ok(());
-            }
-            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
-            let was_free = was_lost || !log.first.contains_key(&at.seq);
-            if segment.writes.is_empty() && (was_sealed || was_free) {
-                return self.skipped(at);
-            }
+        let was_lost = self.losses.missing.contains(&key);
+        if self.note_recovery(key, bytes, sender, objects)? {
+            return Ok(());
         }
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
             ObjectKey::Tide(..) => self.stored_tide(key, bytes),
-            ObjectKey::LossReport(_) => {
-                self.reported(&String::from_utf8_lossy(bytes));
-                Ok(())
-            }
             ObjectKey::Manifest if MirrorManifest::is_kind_of(bytes) => {
                 self.stored_final_manifest(bytes, objects)
             }
@@ -237,6 +218,39 @@ impl Oracle {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Records what a PUT means for the lost objects. Returns whether that is all that it means.
+    pub(super) fn note_recovery(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+        objects: &Objects,
+    ) -> Result<bool, Violation> {
+        let was_lost = self.losses.missing.remove(&key);
+        if was_lost {
+            self.refilled(key, bytes, objects)?;
+        }
+        if let ObjectKey::LossReport(_) = key {
+            self.reported(&String::from_utf8_lossy(bytes));
+        }
+        if let ObjectKey::Segment(at) = key
+            && &*sender.name == OPERATOR
+            && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
+        {
+            let log = self.logs.entry(at.log).or_default();
+            let was_sealed = log.sealed.remove(&at.seq);
+            if log.was_given(at, &segment) {
+                return Ok(true);
+            }
+            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
+            let was_free = was_lost || !log.first.contains_key(&at.seq);
+            if segment.writes.is_empty() && (was_sealed || was_free) {
+                return self.skipped(at).map(|()| true);
+            }
+        }
+        Ok(false)
     }
 
     fn stored_segment(

@@ -98,6 +98,39 @@ impl Oracle {
         key.twin().filter(|&twin| replaces_seal && objects.is_seal(twin)).unwrap_or(key)
     }
 
+    /// As [`Self::stored_in_quorum`], for a sole voter, which now has `objects`. Its losses are followed
+    /// as those of one bucket are.
+    pub fn stored_in_sole_voter(
+        &mut self,
+        place: BucketId,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+        objects: &Objects,
+    ) -> Result<(), Violation> {
+        let counted = self.counts_as(place, key, objects);
+        if counted == key && self.note_recovery(key, bytes, sender, objects)? {
+            return Ok(());
+        }
+        self.stored_in_quorum(place, counted, bytes, sender)
+    }
+
+    /// Records that a sole voter was told to delete `key`. Says whether it is a slot that its owner once
+    /// filled.
+    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> bool {
+        self.losses.missing.remove(&key);
+        let header = &self.manifest().header;
+        let is_folded = match key {
+            ObjectKey::Segment(at) => {
+                header.vector.includes(at)
+                    && self.logs.get(&at.log).is_some_and(|it| at.seq < it.end())
+            }
+            ObjectKey::Tide(_, tide) => tide <= header.tide,
+            _ => false,
+        };
+        is_folded && self.copies.is_stored(key)
+    }
+
     /// Records that `sender` has stored `bytes` in `place`.
     pub fn stored_in_quorum(
         &mut self,

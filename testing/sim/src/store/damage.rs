@@ -14,7 +14,7 @@ impl Network {
             let mut pristine = self.pristine.lock();
             let before = pristine.entry(key).or_insert_with(|| object.clone());
             // A place of a quorum may have got a seal in place of what was damaged earlier.
-            if !self.is_home() && before.tag != object.tag {
+            if (self.in_quorum() || !self.is_home()) && before.tag != object.tag {
                 before.clone_from(object);
             }
             damage.inject(&mut object.bytes, &self.rng);
@@ -53,12 +53,8 @@ impl Network {
         self.lost.lock().insert(key, object);
         if self.is_home() {
             self.oracle.lock().lost(key);
+            self.oracle.lock().place_has_forgotten();
         }
-    }
-
-    /// Whether `key` has been lost at some time, and no operator has put it back.
-    pub fn has_lost(&self, key: ObjectKey) -> bool {
-        self.lost.lock().contains_key(&key)
     }
 
     /// Loses the manifest, and leaves that of `old` in its place.

@@ -7,5 +7,6 @@ use crate::Region;
 pub(crate) struct Roles {
     /// The bucket that has the logs and the tides. In a quorum, it is the first place.
     pub home: Region,
-    pub is_quorum: bool,
+    /// How many places vote. It is 0 under the protocol of one bucket.
+    pub voters: usize,
 }

@@ -154,11 +154,7 @@ impl World {
         if self.is_quorum() {
             self.places_recover_within(limit + CLEANUP_TIME_PER_FILE * self.files()).await?;
             self.newcomer_shows_everything(self.rng().pick(&Region::ALL)).await?;
-            // A sole place reports each twin of a file that it has lost.
-            let mut alarms = trace::alarmed_keys();
-            let is_true = |key| self.plan().voters == 1 && self.context.home().has_lost(key);
-            alarms.retain(|&key| !(matches!(key, ObjectKey::FileTwin(_)) && is_true(key)));
-            return self.context.oracle.lock().check_alarms(&alarms);
+            return self.context.oracle.lock().check_alarms(&trace::alarmed_keys());
         }
 
         // An idle cluster still writes heartbeats, so only what is here by now has to go.
@@ -168,7 +164,10 @@ impl World {
             let garbage = suspects.iter().find(|&&key| !self.may_stay(key));
             garbage.map_or(Ok(()), |key| Err(format!("{key} is still in the bucket")))
         };
-        self.within(limit, Promise::Bounded, is_clean).await?;
+        match self.has_voters() {
+            true => self.places_recover_within(limit).await?,
+            false => self.within(limit, Promise::Bounded, is_clean).await?,
+        }
 
         self.newcomer_shows_everything(self.home()).await?;
         if self.plan().mirrors {

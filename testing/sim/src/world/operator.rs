@@ -85,7 +85,14 @@ impl World {
             puts -= u64::from(matches!(request, Request::Put { .. }));
             puts == 0
         });
-        let run = process.env().spawn(async move { repair(&bucket, true, Arc::new(())).await });
+        let places = match self.has_voters() {
+            true => {
+                let places = self.context.places(bucket, &process, &link);
+                places.in_quorum(&self.manifest(), 0).expect("every place has a bucket")
+            }
+            false => bucket.into(),
+        };
+        let run = process.env().spawn(async move { repair(&places, true, Arc::new(())).await });
         tokio::select! {
             biased;
             _ = has_sent => tracing::info!("FAULT: repair is killed"),
@@ -114,7 +121,7 @@ impl World {
         // Before `repair` puts a manifest back, it asks whether a mirror has been promoted.
         let needs_mirrors =
             self.plan().mirrors && self.needed_losses().contains(&ObjectKey::Manifest);
-        if self.is_quorum() || needs_mirrors {
+        if self.has_voters() || needs_mirrors {
             return self.run_on_places(command).await;
         }
         let (process, _, bucket) = self.start_operator();

@@ -29,13 +29,17 @@ fn layouts(snapshot_every_s: u64) -> [Plan; 3] {
 
 /// The regions whose buckets decide.
 fn deciding(world: &World) -> &'static [Region] {
-    if world.plan().quorum { &Region::ALL } else { &[Region::UsEast] }
+    if world.plan().has_three_voters() { &Region::ALL } else { &[Region::UsEast] }
 }
 
 fn lose_everywhere(world: &World, is_lost: impl Fn(ObjectKey) -> bool) {
     for &region in deciding(world) {
         for key in world.bucket(region).objects().into_iter().filter(|&key| is_lost(key)) {
-            if world.plan().quorum { world.bucket(region).lose(key) } else { world.lose(key) }
+            if world.plan().has_three_voters() {
+                world.bucket(region).lose(key)
+            } else {
+                world.lose(key)
+            }
         }
     }
 }
@@ -103,14 +107,14 @@ fn repair_gives_any_lost_tides_their_own_bytes_back() {
             };
             let lost = Vec::from_iter((0..3).map(any_run));
             // A quorum's seals lead nowhere, and nothing stores them again.
-            let loses_seals = !world.plan().quorum && rng.chance(0.5);
+            let loses_seals = !world.plan().has_three_voters() && rng.chance(0.5);
             let newest = world.newest_tide();
             lose_everywhere(world, |key| match slot_of(key) {
                 Some(slot) => {
                     lost.iter().any(|run| run.contains(&slot.tide))
                         && (newest.descends_from(slot) || loses_seals)
                 }
-                None => matches!(key, ObjectKey::Cuts(..)) && !world.plan().quorum,
+                None => matches!(key, ObjectKey::Cuts(..)) && !world.plan().has_three_voters(),
             });
 
             let findings = world.repair().await.unwrap();
@@ -153,7 +157,7 @@ fn the_last_tides_of_a_dead_gatherer_are_not_sealed_over_while_their_cuts_are_le
             sleep(secs(10)).await;
             assert!(world.has_alarm_about(lost));
             compactor.kill();
-            if world.plan().quorum {
+            if world.plan().has_three_voters() {
                 assert_eq!(world.plan_repair().await.unwrap()[0].remedy, Remedy::Rebuild);
             } else {
                 assert!(before == tides(world, last));
