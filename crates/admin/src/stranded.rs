@@ -50,7 +50,7 @@ pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
     ends.append(later_ends);
     let gathered = |log| walk.decided().vector.is_retired(log).then(|| ends.of(log));
     // In a quorum's listing, a seal in one place hides a segment in another.
-    let may_be_segment = |size| store.quorum().is_some() || !may_be_seal(size);
+    let may_be_segment = |size| !store.has_carriers() || !may_be_seal(size);
     let listed = logs.into_iter().chain(copies).filter(|it| may_be_segment(it.size));
     let mut kept = Vec::new();
     for (log, slots) in Stranded::among(listed.map(|it| it.key), gathered) {
@@ -128,10 +128,7 @@ impl KeptWrites {
         for key in self.0.filled.iter().rev().map(key) {
             for bucket in store.places().deciding_places() {
                 // Another place may have a seal in this slot, which must stay (rule L5).
-                for key in [key.twin().filter(|_| store.quorum().is_some()), Some(key)]
-                    .into_iter()
-                    .flatten()
-                {
+                for key in store.slot_twin(key).into_iter().chain([key]) {
                     if bucket.head(key).await?.is_some_and(|size| !may_be_seal(size)) {
                         bucket.delete(&[key]).await?;
                     }

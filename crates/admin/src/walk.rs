@@ -118,7 +118,10 @@ impl Walk {
         manifest: Arc<Manifest>,
         visitor: &mut impl Visitor,
     ) -> Result<Self> {
-        let mut walk = Self::at(manifest, BTreeSet::new());
+        let mut walk = Self::at(manifest.clone(), BTreeSet::new());
+        if manifest.places.is_quorum() {
+            walk.chain = Chain::Listed(manifest);
+        }
         walk.read_to_end(store, visitor).await?;
         Ok(walk)
     }

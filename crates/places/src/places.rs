@@ -72,7 +72,8 @@ impl Places {
     ) -> Self {
         let (known, subscribers) = Default::default();
         let shared = Arc::new(Shared { connect: Arc::new(connect), known, subscribers });
-        let true_home = home.quorum_version().is_none().then(|| home.clone());
+        let has_home = home.known_manifest().is_none_or(|(known, _)| known.places.has_home());
+        let true_home = has_home.then(|| home.clone());
         let clients = Clients::new(shared.connect.clone(), true_home);
         let first = List::of_home(clients.register_with(home));
         let (unheard, may_be_silent) = (Arc::default(), MayBeSilent::NONE.into());
@@ -97,8 +98,11 @@ impl Places {
     /// The quorum that `manifest` lists, with new clients. If none of its places is in this process's
     /// region, the one at the index `nearest` counts as its own.
     pub fn in_quorum(self, manifest: &Manifest, nearest: usize) -> Result<Self> {
-        let clients = Clients::new(self.shared.connect.clone(), None);
-        clients.connect_all(&manifest.places, |it| self.connect(it))?;
+        let home = manifest.places.has_home().then(|| self.first.home.clone());
+        let clients = Clients::new(self.shared.connect.clone(), home);
+        if !manifest.places.has_home() {
+            clients.connect_all(&manifest.places, |it| self.connect(it))?;
+        }
         let own = self.index_of_region(&manifest.places).unwrap_or(nearest);
         let quorum = Quorum::open(&clients, manifest, own, &self.first.home)?;
         Ok(Self { first: List::with_shared_clocks(quorum), clients, ..self })
@@ -155,9 +159,9 @@ impl Places {
         let list = known.places.at(version)?;
         Some(self.fixed_at(match &list.home {
             _ if now.quorum.as_ref().is_some_and(|it| it.version() == list.version) => now.clone(),
-            None => List::of_quorum(self.quorum_of(list, now)),
-            Some(home) => {
-                let index = known.places.quorum.iter().position(|it| it == home)?;
+            _ if list.is_quorum() => List::of_quorum(self.quorum_of(list, now)),
+            home => {
+                let index = known.places.quorum.iter().position(|it| Some(it) == home.as_ref())?;
                 List::of_home(self.quorum_of(&known.places, now).places()[index].bucket().clone())
             }
         }))
@@ -207,6 +211,11 @@ impl Places {
     /// The index of the quorum's [own](Quorum::own) place, or else 0.
     pub fn own_index(&self) -> usize {
         self.list().own_index()
+    }
+
+    /// Whether one bucket decides alone, and any others are its mirrors.
+    pub fn has_home(&self) -> bool {
+        self.quorum().is_none_or(|it| it.own().is_sole())
     }
 
     /// The quorum, if the places are one.

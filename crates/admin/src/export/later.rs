@@ -53,7 +53,7 @@ impl LaterObjects {
 
     /// Reads the listed objects beyond the tide `head`. Returns whether any were still unread.
     pub async fn read_after(&mut self, store: &Store, head: TideNo) -> Result<bool> {
-        let is_later = |object: &mut Listed| match object.key {
+        let is_later = |object: &mut Listed| match object.key.original() {
             ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > head,
             key => key.last_cut() > Some(head),
         };
@@ -78,6 +78,7 @@ impl LaterObjects {
     /// What is wrong with `manifest`, if an older one has been put over the newest.
     pub fn check(&self, manifest: &Manifest) -> Option<Problem> {
         let why = "it is older than its newest copy";
-        (manifest.generation < self.generation).then(|| Problem::corrupt(ObjectKey::Manifest, why))
+        (manifest.copy_number() < self.generation)
+            .then(|| Problem::corrupt(ObjectKey::Manifest, why))
     }
 }

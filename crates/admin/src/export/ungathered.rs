@@ -152,7 +152,9 @@ impl Listing {
             }
             let weak = store.weak_objects();
             let weak = weak.difference(&made_to_count).filter_map(|key| match *key {
-                ObjectKey::Segment(at) if slots.contains_key(&at) => Some(at),
+                ObjectKey::Segment(at) if slots.contains_key(&at) && !store.has_carriers() => {
+                    Some(at)
+                }
                 _ => None,
             });
             let ends =

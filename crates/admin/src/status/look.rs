@@ -47,14 +47,15 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     let known = bucket.known_manifest().map_or_else(|| manifest.clone(), |(known, _)| known);
     let leaving = known.places.leaving.iter().flat_map(|list| list.iter());
     let listed = places.at(known.places.version);
-    let (places, spare_places) = match listed.as_ref().and_then(Places::quorum) {
-        Some(quorum) => {
-            let pins = tidemark_history::pin::hold_all(places, &known.history).await;
-            let (places, spare) = super::quorum::look(quorum, &known, head).await;
-            (places, Some(if pins.is_ok() { spare } else { 0 }))
-        }
-        None => (super::places::look(places, manifest, head).await, None),
-    };
+    let (places, spare_places) =
+        match listed.as_ref().filter(|it| !it.has_home()).and_then(Places::quorum) {
+            Some(quorum) => {
+                let pins = tidemark_history::pin::hold_all(places, &known.history).await;
+                let (places, spare) = super::quorum::look(quorum, &known, head).await;
+                (places, Some(if pins.is_ok() { spare } else { 0 }))
+            }
+            None => (super::places::look(places, manifest, head).await, None),
+        };
     let compactor = (!manifest.is_vacant()).then(|| CompactorStatus {
         name: manifest.compactor.clone(),
         epoch: manifest.epoch,

@@ -21,7 +21,7 @@ pub(crate) struct FileCopy {
 impl Store {
     /// The keys that a place should have for `file`.
     fn keys_of(&self, file: &File) -> Vec<ObjectKey> {
-        let has_twins = self.quorum().is_none_or(|it| it.own().is_sole());
+        let has_twins = self.places.has_home();
         if has_twins { file.name.keys().into() } else { vec![file.key()] }
     }
 
@@ -30,7 +30,7 @@ impl Store {
         &'a self,
         file: &'a File,
     ) -> impl Stream<Item = Result<FileCopy>> + Unpin + Send + 'a {
-        let Some(quorum) = self.quorum() else {
+        let Some(quorum) = self.quorum().filter(|_| !self.places.has_home()) else {
             let read = move |key| async move {
                 Ok(FileCopy { place: None, key, found: self.home().get_file(file, key).await? })
             };

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::ready;
+use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream};
-use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideId, may_be_seal};
+use tidemark_bucket::format::{
+    Entry, Manifest, PlaceList, Seal, Segment, Slot, Tide, TideId, may_be_seal,
+};
 use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, Witness};
@@ -39,10 +41,15 @@ impl Chain {
     }
 }
 
+/// The key of the second object of the tide's `slot`, in each voter of `list`.
+pub(crate) fn copy_key(list: &PlaceList, slot: TideId) -> ObjectKey {
+    if list.is_quorum() { slot.key().with_twin()[1] } else { slot.copy_key() }
+}
+
 impl Store {
     /// Whether each segment carries the one before it, and a log takes two seals (rule X8).
     pub(crate) fn has_carriers(&self) -> bool {
-        self.quorum().is_none()
+        self.places.has_home()
     }
 
     /// What `seal` shows in this `slot` of a replica's log. In a quorum, the slots before it may have
@@ -160,8 +167,8 @@ impl Store {
                 Slot::Filled(_) => seal.is_none(),
             }));
         };
-        let holders = self.sizes(slot.key()).await?.into_iter().filter(|&it| !may_be_seal(it));
-        if holders.count() >= quorum.majority() {
+        let sizes = try_join_all(self.counted_keys(quorum, slot.key()).map(|key| self.sizes(key)));
+        if sizes.await?.concat().into_iter().filter(|&it| !may_be_seal(it)).count() >= 2 {
             return Ok(Some(true));
         }
         let chain = Chain::Listed(self.manifest().await?);

@@ -128,6 +128,10 @@ async fn read(store: Store, key: ObjectKey) -> Result<Option<Content>, BucketErr
 
 fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> {
     let of_seal = |Seal { successor }| Content::Seal { successor };
+    let key = match key.original() {
+        ObjectKey::Segment(_) => key,
+        original => original,
+    };
     Ok(Some(match key {
         ObjectKey::Segment(position) => match Slot::decode(key, bytes)? {
             Slot::Sealed(seal) => of_seal(seal),

@@ -86,7 +86,7 @@ impl Bucket {
     /// Fails if this client may not use the database of `manifest`, because of its format.
     pub(super) fn check_format(&self, manifest: &Manifest) -> Result<()> {
         // One place alone may lack anything.
-        if manifest.places.is_quorum() && self.register.is_none() {
+        if !manifest.places.has_home() && self.register.is_none() {
             let why =
                 "this database's places are a quorum, which this command does not support yet";
             return Err(Error::Incompatible(why.into()));

@@ -60,7 +60,7 @@ impl Bucket {
         if list.is_quorum() {
             watched.quorum.store(u64::from(list.version) + 1, Ordering::Release);
         }
-        watched.was_home.fetch_or(!list.is_quorum(), Ordering::Relaxed);
+        watched.was_home.fetch_or(list.has_home(), Ordering::Relaxed);
         let wakes = has_changed && list.is_quorum();
         *known = Some((newest, Instant::now()));
         drop(known);

@@ -123,6 +123,7 @@ impl Bucket {
             let chosen = register.swap(self, new).await?;
             return Ok(chosen.map(|value| Versioned { value, revision: Revision::NONE }));
         }
+        assert!(!old.value.places.is_quorum(), "only the votes may change this manifest");
         Box::pin(self.check_copies_before_swap()).await?;
         let revision = self.swap_checked(new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });

@@ -76,17 +76,15 @@ impl Clients {
     }
 
     fn place(&self, list: &PlaceList, index: usize, model: &Bucket) -> Place {
-        let (info, mut known) = (&list.quorum[index], self.places.lock());
+        let (info, mut known) = (list.voter(index), self.places.lock());
         if let Some((_, place)) = known.iter().find(|it| it.0 == *info && it.1.index() == index) {
             return place.with_view(self.view(list, index));
         }
         let was_home = list.leaving.as_ref().is_some_and(|old| old.home.as_ref() == Some(info));
         let connect = || {
             PlaceList::check_voters(&list.quorum).map_err(Error::Misconfigured)?;
-            self.home
-                .clone()
-                .filter(|home| was_home && home.has_known_home())
-                .map_or_else(|| (self.connect)(info), Ok)
+            let is_home = |home: &Bucket| list.has_home() || was_home && home.has_known_home();
+            self.home.clone().filter(is_home).map_or_else(|| (self.connect)(info), Ok)
         };
         // A running process goes on with the other two.
         let client = connect().unwrap_or_else(|error| {

@@ -60,7 +60,7 @@ pub use self::continuity::Unfit;
 pub use self::decide::Purpose;
 pub use self::lease::Moment;
 pub use self::place::{Kind, Place};
-pub use self::register::{Promise, Votes};
+pub use self::register::{Promise, Votes, stop_votes};
 pub use self::replace::Upkeep;
 pub use self::slots::{Filled, Verdict};
 

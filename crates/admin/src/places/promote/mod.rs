@@ -116,7 +116,7 @@ pub async fn promote(
         given.check(place, database, &list)?;
     }
     match &root {
-        Root::Home(manifest) if manifest.places.is_quorum() => {
+        Root::Home(manifest) if !manifest.places.has_home() => {
             return last_place::promote(places, manifest, &target, consent, progress).await;
         }
         Root::Home(manifest) if manifest.places.home.as_ref() == Some(place) => {
@@ -167,7 +167,7 @@ pub async fn promote(
             .filter(|it| it.list.iter().any(|it| it == place))
             .max_by_key(|it| it.list.version)
         {
-            Some(Survivor { list, snapshots, .. }) if list.is_quorum() => {
+            Some(Survivor { list, snapshots, .. }) if !list.has_home() => {
                 let manifest = snapshots.last().expect("a place of a quorum has a manifest");
                 return last_place::promote(places, manifest, &target, consent, progress).await;
             }

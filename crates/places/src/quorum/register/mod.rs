@@ -32,6 +32,7 @@ use tidemark_bucket::format::{Ballot, Manifest, Vote};
 use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result};
 use tokio::time::{Instant, timeout};
 
+pub use self::moves::stop_votes;
 use self::rules::Request;
 use self::votes::Held;
 use super::fence::FENCE_DELAY;
