@@ -19,9 +19,6 @@ use tokio::time::Instant;
 /// log's share, at most so many times.
 const TARGET_AGE: Duration = Duration::from_secs(2);
 const MAX_HALVINGS: u64 = 4;
-/// A write waits for room unless the backlog has been old for this long. One that has piled up in a
-/// short outage is gone by then.
-const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// The live logs share this many bytes, which the tides carry in about a second.
 const FLEET_ALLOWANCE: usize = 64 << 20;
 const MIN_SHARE: usize = 256 << 10;
@@ -58,8 +55,8 @@ pub(crate) struct SendWindow {
     window: (f64, Instant),
     /// When a tide last took from the backlog, or found none.
     served_at: Instant,
-    /// Since when every tide has left an old backlog.
-    old_since: Option<Instant>,
+    /// Whether the last tide has left an old backlog. The window then does not grow without tides.
+    was_old: bool,
 }
 
 impl SendWindow {
@@ -73,7 +70,7 @@ impl SendWindow {
             share: MIN_SHARE,
             window: (MIN_SHARE as f64, now),
             served_at: now,
-            old_since: None,
+            was_old: false,
         }
     }
 
@@ -83,15 +80,15 @@ impl SendWindow {
         let grown = |(bytes, since): (f64, Instant)| {
             bytes * (1.0 + (now - since).div_duration_f64(TARGET_AGE))
         };
-        let window = if self.old_since.is_some() { self.window.0 } else { grown(self.window) };
+        let window = if self.was_old { self.window.0 } else { grown(self.window) };
         let reserve = ((SHARES_FOR_SMALL_WRITES * self.share) as f64, self.served_at);
         (self.bytes as f64) < window
             || size <= SMALL_WRITE && (self.small_bytes as f64) < grown(reserve)
     }
 
-    /// Whether a write that finds no room is refused at once.
-    pub fn is_congested(&self) -> bool {
-        self.old_since.is_some_and(|since| self.window.1 - since >= REFUSAL_DELAY)
+    /// Whether the backlog is old, so that a write which finds no room should not wait for any.
+    pub fn is_old(&self, now: Instant) -> bool {
+        self.backlog.front().is_some_and(|first| now - first.since > TARGET_AGE)
     }
 
     /// Counts a write of `size` bytes in the segment at `position`.
@@ -129,7 +126,7 @@ impl SendWindow {
             self.gathered.add(std::mem::take(&mut self.just_gathered), at);
         }
         let excess = self.backlog.front().and_then(|it| (at - it.since).checked_sub(TARGET_AGE));
-        self.old_since = excess.and(self.old_since.or(Some(at)));
+        self.was_old = excess.is_some();
         self.share = (FLEET_ALLOWANCE / vector.logs.len().max(1)).clamp(MIN_SHARE, MAX_SHARE);
         let halvings = excess.unwrap_or_default().as_secs().min(MAX_HALVINGS);
         self.window =
@@ -173,7 +170,7 @@ mod tests {
             }
             longest = longest.max(windows.iter().map(|it| it.2.bytes).sum());
         }
-        assert!(windows.iter().all(|it| it.2.is_congested()));
+        assert!(windows.iter().all(|it| it.2.is_old(start + Duration::from_secs(60))));
         let taken = vector.logs.values().sum::<u64>() as usize * SIZE;
         (longest as f64 / rate as f64, taken as f64 / (60 * rate) as f64)
     }
