@@ -86,9 +86,9 @@ impl SendWindow {
             || size <= SMALL_WRITE && (self.small_bytes as f64) < grown(reserve)
     }
 
-    /// Whether the backlog is old, so that a write which finds no room should not wait for any.
-    pub fn is_old(&self, now: Instant) -> bool {
-        self.backlog.front().is_some_and(|first| now - first.since > TARGET_AGE)
+    /// Whether the backlog was old `at` that time. A write that came then does not wait for room.
+    pub fn is_old(&self, at: Instant) -> bool {
+        self.backlog.front().is_some_and(|first| at - first.since > TARGET_AGE)
     }
 
     /// Counts a write of `size` bytes in the segment at `position`.

@@ -27,15 +27,13 @@ pub(super) async fn run_segment_repair(
     slots: &LogPlaces,
     first_uncovered: impl Fn(Seq) -> Option<StoredSegment>,
 ) {
-    let (mut just_restored, mut oldest) = (None, None);
+    let mut just_restored = None;
     loop {
         if just_restored.is_none() {
             sleep(CHECK_SEGMENT_AFTER / 2).await;
         }
         let after = just_restored.take().unwrap_or(0);
         if let Some(StoredSegment { position, sent_at, bytes }) = first_uncovered(after)
-            // While the tides move on in this log they are only late, and a check would add to the load.
-            && (oldest.replace(position) == Some(position) || after > 0)
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
             let places = slots.of(position.seq);

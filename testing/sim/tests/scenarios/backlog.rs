@@ -70,7 +70,8 @@ fn flood(plan: Plan) {
         assert!(large.iter().all(|(failure, _)| *failure == refusal), "{large:?}");
         assert!((1000..6700).contains(&large.len()), "{} are refused", large.len());
         let (_, latest) = large.split_at(large.len() - 500);
-        assert!(latest.iter().all(|&(_, took)| took < millis(100)), "{latest:?}");
+        let at_once = latest.iter().filter(|(_, took)| took.is_zero()).count();
+        assert!(at_once > 400, "only {at_once} of the last 500 refusals came at once");
         world.converge().await
     });
 }
