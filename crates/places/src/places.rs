@@ -214,6 +214,11 @@ impl Places {
         self.list().quorum.as_ref()
     }
 
+    /// The quorum, if it has several voters. Otherwise the database has a home, and perhaps mirrors.
+    pub fn several_voters(&self) -> Option<&Quorum> {
+        self.quorum().filter(|it| it.can_miss() > 0)
+    }
+
     /// The client of the home. In a quorum it is that of the process's [own](Quorum::own) place, which
     /// may be down.
     pub fn home(&self) -> &Bucket {
@@ -286,11 +291,11 @@ impl Places {
     /// Stores a new snapshot file, so that a manifest may name it. It is copied to the mirrors
     /// afterwards, and nothing waits for that (rule M2 in `docs/protocol.md`).
     pub async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
-        let list = self.list();
-        if let Some(quorum) = &list.quorum {
+        let places = self.fixed();
+        if let Some(quorum) = places.several_voters() {
             return quorum.put_file(file, bytes).await;
         }
-        list.home.put_file(file, bytes).await?;
+        places.home().put_file(file, bytes).await?;
         self.shared.subscribers.lock().retain(|subscriber| subscriber.send(file.clone()).is_ok());
         Ok(())
     }

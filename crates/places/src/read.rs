@@ -67,7 +67,8 @@ impl SstStore for Places {
         decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
     ) -> Result<T> {
         let (range, decode) = (&range, &decode);
-        if let Some(quorum) = self.quorum() {
+        let is_file = matches!(sst.key, ObjectKey::File(_));
+        if let Some(quorum) = if is_file { self.several_voters() } else { self.quorum() } {
             let result = Box::pin(quorum.fetch_range(sst.key, range, decode)).await;
             // Until a move has ended, a place that leaves may have one of the only two copies.
             let leaving = result.is_err().then(|| self.leaving()).flatten();
@@ -93,7 +94,7 @@ impl Places {
     /// The readers of a throttled mirror keep to its limit, and add only their share of a fixed
     /// rate at the home. If they all moved there, they could throttle every region.
     pub fn read_limits(&self, key: Option<ObjectKey>) -> ReadLimits {
-        if let Some(quorum) = self.quorum() {
+        if let Some(quorum) = self.several_voters() {
             return quorum.read_limits();
         }
         let of_mirror = |mirror: Arc<Mirror>| {

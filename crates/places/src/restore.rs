@@ -29,7 +29,7 @@ impl Places {
 
     /// Stores the file or twin `key` again if it is bad: from its twin, or from another place of a quorum.
     pub async fn restore_file(&self, key: ObjectKey) -> Result<()> {
-        match (self.quorum().filter(|it| !it.own().is_sole()), self.named_file(key)) {
+        match (self.several_voters(), self.named_file(key)) {
             (Some(quorum), Some(file)) => quorum.restore_file(&file).await,
             (Some(_), None) => Ok(()),
             (None, _) => self.restore_at_home(key).await,

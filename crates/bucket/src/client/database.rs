@@ -28,6 +28,8 @@ pub(super) struct Database {
     pub id: OnceLock<Nonce>,
     /// The newest manifest known, and when the manifest was last read.
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
+    /// The newest manifest that has been seen under the home's manifest key. A later one may be chosen.
+    pub published: Mutex<Option<Versioned<Arc<Manifest>>>>,
     /// Whether a swap of the manifest has failed since it was last read in full.
     pub has_swap_failed: AtomicBool,
     /// Whether the latest tide said that the store is throttling the fleet.

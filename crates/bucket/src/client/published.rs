@@ -2,8 +2,11 @@
 //!
 //! A [`Register`] chooses each manifest, and then *publishes* it under every place's manifest key.
 //! Whatever a place has there is true, but it may be old.
+//!
+//! A sole voter has missed none. If its manifest goes back or is lost, its processes halt (rule X5).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -23,11 +26,12 @@ const MAX_ATTEMPTS: usize = 8;
 pub trait Register: Send + Sync {
     /// Learns of every swap that has returned.
     fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>>;
-    /// See [`Bucket::swap_manifest`]. `new` replaces the generation before its own.
+    /// See [`Bucket::swap_manifest_if`]. `new` replaces the generation before its own.
     fn swap<'a>(
         &'a self,
         caller: &'a Bucket,
         new: Manifest,
+        check: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<Option<Arc<Manifest>>>>;
 }
 
@@ -53,11 +57,17 @@ impl Bucket {
 
     /// The manifest that this one place has, unless it is missing or damaged.
     pub async fn published_manifest(&self) -> Result<Option<Arc<Manifest>>> {
+        if self.has_one_voter() {
+            return Ok(Some(self.manifest().await?.value));
+        }
         Ok(self.read_published().await?.and_then(|held| held.value))
     }
 
     /// Makes this place have the chosen `manifest`, or a later one.
     pub async fn publish_manifest(&self, manifest: &Arc<Manifest>) -> Result<()> {
+        if self.has_one_voter() {
+            return Box::pin(self.publish_at_home(manifest)).await;
+        }
         let is_behind = |it: &Held| it.value.as_ref().is_none_or(|it| it.rank() < manifest.rank());
         for _ in 0..MAX_ATTEMPTS {
             let last_seen = self.shared.published.0.lock().clone().filter(is_behind);
@@ -76,7 +86,27 @@ impl Bucket {
                 return Ok(());
             }
         }
-        Err(Error::Unreachable("the manifest changes each time that it is read".into()))
+        Err(changes_too_often())
+    }
+
+    /// Replaces only an intact, earlier manifest. Sends no request if a later one has been seen.
+    pub(super) async fn publish_at_home(&self, manifest: &Manifest) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let last_seen = self.database.published.lock().clone();
+            if let Some(Versioned { value: old, revision }) = last_seen {
+                if old.rank() >= manifest.rank() {
+                    return Ok(());
+                }
+                let stored = self.swap(ObjectKey::Manifest, manifest.encode(), &revision).await?;
+                if let Some(revision) = stored {
+                    let value = Arc::new(manifest.clone());
+                    return self.remember_manifest(&Versioned { value, revision });
+                }
+                self.database.has_swap_failed.store(true, Relaxed);
+            }
+            self.read_manifest().await?;
+        }
+        Err(changes_too_often())
     }
 
     /// Fails if this place has been promoted by force since `manifest`, and has lost its new manifest.
@@ -123,6 +153,10 @@ impl Bucket {
         register: &dyn Register,
     ) -> Result<Versioned<Arc<Manifest>>> {
         register.read(self).await?;
+        self.newest_known()
+    }
+
+    pub(super) fn newest_known(&self) -> Result<Versioned<Arc<Manifest>>> {
         let (known, _) = self.database.manifest.lock().clone().ok_or(Error::NoDatabase)?;
         // Only the newest counts, since one place may have missed the upgrade.
         self.check_format(&known.value).map(|()| known)
@@ -158,4 +192,8 @@ impl Bucket {
         let held = self.decode_or_confirm_damage(ObjectKey::Manifest, found, decode).await?;
         Ok(held.map(|Versioned { value, revision }| Held { value: value.flatten(), revision }))
     }
+}
+
+fn changes_too_often() -> Error {
+    Error::Unreachable("the manifest changes each time that it is read".into())
 }

@@ -75,6 +75,11 @@ impl Manifest {
         (self.generation, self.terms.takeovers)
     }
 
+    /// The number in the key of this manifest's copy. It rises with the rank.
+    pub fn copy_number(&self) -> u64 {
+        self.generation + self.terms.takeovers
+    }
+
     /// This manifest after a takeover by `term`, whose first slot is sealed in the term `old`. It is
     /// `None` if another takeover came first, or the seal may be false (rule Q8).
     pub fn with_term(&self, old: Nonce, term: Term) -> Option<Self> {

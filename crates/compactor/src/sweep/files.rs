@@ -44,8 +44,7 @@ impl SweepTask {
             self.bucket.named_files(&manifest).into_iter().map(|file| file.name),
         );
         let damaged = named.iter().filter(is_damaged).filter(|it| still_named.contains(&it.name));
-        // A sole place restores a file from its twin, as a home does.
-        let healer = self.place_healer.as_ref().filter(|it| !it.place().is_sole());
+        let healer = self.place_healer.as_ref();
         let mut missing: Vec<_> = match healer {
             Some(healer) => {
                 if !earlier.files().any(lacks_original) {
@@ -86,7 +85,7 @@ impl SweepTask {
         let (key, size) = (file.key(), file.size());
         let has_it =
             move |bucket: Result<Bucket>| async move { Ok(bucket?.head(key).await? == Some(size)) };
-        let Some(quorum) = self.places.quorum() else {
+        let Some(quorum) = self.places.several_voters() else {
             let mirrors = self.places.mirrors();
             let answers = join_all(mirrors.iter().map(|it| has_it(it.bucket().cloned()))).await;
             return answers.into_iter().any(|it| it.unwrap_or(false));

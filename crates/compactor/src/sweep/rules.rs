@@ -55,7 +55,8 @@ impl<'a> SweepRules<'a> {
     }
 
     pub fn verdict(&self, object: Listed) -> Verdict {
-        let Manifest { header, epoch, generation, .. } = self.manifest;
+        let (Manifest { header, epoch, .. }, copy_number) =
+            (self.manifest, self.manifest.copy_number());
         let may_be_seal = may_be_seal(object.size);
         let places = &self.manifest.places;
         let are_files_in_several_places = places.quorum.len() > 1 && !places.is_moving();
@@ -82,7 +83,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Tide(..) => Verdict::Superseded,
             // If the bucket loses a seal, only its copy keeps the paused gatherer out of the slot.
             ObjectKey::TideCopy(tide, _) if may_be_seal || tide > header.tide => Verdict::Needed,
-            ObjectKey::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
+            ObjectKey::ManifestCopy(copied) if copied >= copy_number => Verdict::Needed,
             ObjectKey::TideCopy(..) | ObjectKey::ManifestCopy(_) => Verdict::Garbage,
             ObjectKey::Cuts(tide, _) | ObjectKey::CutsTwin(tide, _) if tide > header.tide => {
                 Verdict::Needed
@@ -95,7 +96,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
             ObjectKey::SavedMark(log) if header.vector.is_retired(log) => Verdict::Garbage,
             ObjectKey::SavedMark(_) => Verdict::Needed,
-            ObjectKey::GenerationMark(mark) if generation_marks::is_needed(mark, *generation) => {
+            ObjectKey::GenerationMark(mark) if generation_marks::is_needed(mark, copy_number) => {
                 Verdict::Needed
             }
             ObjectKey::GenerationMark(_) => Verdict::Garbage,

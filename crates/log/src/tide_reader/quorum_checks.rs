@@ -12,8 +12,14 @@ use super::checks::Finding;
 use super::cursor::Miss;
 use crate::tide_source::{Held, probe_anywhere};
 
-/// Finds out why a reader whose next slot is `head` has had a `miss`.
-pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Result<Finding> {
+/// Finds out why a reader whose next slot is `head` has had a `miss`. It `was_current` at some time,
+/// unless it has just started.
+pub(super) async fn explain_miss(
+    quorum: Quorum,
+    head: TideId,
+    miss: Miss,
+    was_current: bool,
+) -> Result<Finding> {
     let asking = quorum.env().spawn(ask(quorum.clone(), miss.slot));
     let explains = |it: &Manifest| it.header.tide >= head.tide || !is_last_term(it, head);
     let manifest = quorum.read_manifests(explains).await?;
@@ -29,6 +35,14 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     }
     // The miss may have left out the one place that has the tide, and another may have forgotten it.
     let held = asking.await?;
+    if quorum.can_miss() == 0 && held.contains(&Held::Seal) {
+        quorum.learn_unpublished().await?;
+    }
+    // After an old manifest, a swept slot looks like the end. A process that has just started
+    // answers nothing before a tide has admitted it.
+    if was_current {
+        quorum.own().bucket().confirm_manifest().await?;
+    }
     let holders = held.iter().filter(|it| matches!(it, Held::Tide(_))).count();
     let is_in_minority = (1..quorum.majority()).contains(&holders);
     let is_in_doubt = held.len() == quorum.places().len() && is_in_minority;

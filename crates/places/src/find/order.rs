@@ -106,7 +106,7 @@ impl Baseline<'_> {
         let copies = home.list(Prefix::Copies, usize::MAX).await?;
         let Some(now) = self.read_again().await? else { return Ok(false) };
         // With a newer copy only the manifest has gone back, which stops every process (rule X5).
-        let is_newer = |key| matches!(key, ObjectKey::ManifestCopy(it) if it > now.generation);
+        let is_newer = |key| matches!(key, ObjectKey::ManifestCopy(it) if it > now.copy_number());
         Ok(!copies.iter().any(|it| is_newer(it.key) || explains(it.key))
             && lacking.iter().any(|&id| now.header.rules_out(id)))
     }

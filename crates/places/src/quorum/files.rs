@@ -1,7 +1,7 @@
 //! Snapshot files in a quorum (rule Q12 in `docs/protocol.md`).
 //!
 //! A file has no twin, since a second place has it. It never changes and has checksums, so a reader
-//! asks the nearest place, and hedges with the next. A sole place has twins instead.
+//! asks the nearest place, and hedges with the next. A sole place has twins instead, and is read as a home.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,13 +26,8 @@ impl Quorum {
     pub(crate) async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
         let put = |place: Place| {
             place.note_upload(bytes.len());
-            let (file, bytes) = (file.clone(), bytes.clone());
-            async move {
-                match place.is_sole() {
-                    true => place.bucket().put_file(&file, bytes).await,
-                    false => place.bucket().put(file.key(), bytes).await,
-                }
-            }
+            let (key, bytes) = (file.key(), bytes.clone());
+            async move { place.bucket().put(key, bytes).await }
         };
         self.store_in_two(Kind::FileWrite, put).await
     }
@@ -101,16 +96,9 @@ impl Quorum {
             Err(error @ (Error::Gone(_) | Error::Corrupt { .. })) if self.own().is_sole() => error,
             result => return result,
         };
-        let twin = match key {
-            ObjectKey::File(name) => ObjectKey::FileTwin(name),
-            _ => key.with_twin()[1],
-        };
+        let Some(twin) = key.twin() else { return Err(error) };
         match Box::pin(self.fetch_from_nearest(twin, range, decode)).await {
             Err(Error::Gone(_)) => Err(error),
-            Ok(found) if matches!(key, ObjectKey::File(_)) => {
-                self.own().bucket().report_bad_file(key);
-                Ok(found)
-            }
             result => result,
         }
     }

@@ -130,7 +130,9 @@ impl Quorum {
 
     /// Step 1 of a swap. It disturbs nobody, and may be done early.
     pub async fn read_votes(&self) -> Result<Votes> {
-        self.read_votes_to(Purpose::Prepare).await
+        let check = self.own().bucket().check_before_promise();
+        let (votes, _) = futures::join!(self.read_votes_to(Purpose::Prepare), check);
+        votes
     }
 
     async fn read_votes_to(&self, purpose: Purpose) -> Result<Votes> {
@@ -165,6 +167,13 @@ impl Quorum {
             Some(chosen) => self.learn_and_publish(chosen).await,
             None => Ok(()),
         }
+    }
+
+    /// Learns of a manifest that is chosen, and that nobody has been able to publish (rule X6d).
+    pub async fn learn_unpublished(&self) -> Result<()> {
+        let votes = self.read_votes_to(Purpose::Observe).await?;
+        let chosen = self.chosen_if(&votes, |it| it.rank() > votes.known.rank()).await;
+        chosen.map_or(Ok(()), |it| self.own().bucket().learn_manifest(it))
     }
 
     /// When to give up on the swap of at least this `priority` that `votes` show between its steps.
@@ -241,6 +250,7 @@ impl Quorum {
         can_follow: impl Fn(&Manifest) -> bool,
         on_turn: impl FnOnce(),
     ) -> Result<Option<Promise>> {
+        self.own().bucket().check_before_promise().await?;
         if votes.intact().all(|vote| vote.accepted.is_none()) {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
@@ -387,13 +397,19 @@ impl Quorum {
         None
     }
 
-    /// All four steps, for a manifest that replaces the generation before its own.
-    async fn swap(&self, new: Manifest) -> Result<Option<Arc<Manifest>>> {
+    /// All four steps, for a manifest that replaces the generation before its own. `check` comes after
+    /// the promise.
+    async fn swap(
+        &self,
+        new: Manifest,
+        check: BoxFuture<'_, Result<()>>,
+    ) -> Result<Option<Arc<Manifest>>> {
         let votes = self.read_votes().await?;
         let can_follow = |chosen: &Manifest| chosen.generation < new.generation;
         let Some(promise) = self.promise(votes, USUAL_PRIORITY, can_follow).await? else {
             return Ok(None);
         };
+        check.await?;
         let mut is_ours = false;
         let change =
             |found: &Manifest| rules::next_generation(found, new).inspect(|_| is_ours = true);
@@ -422,7 +438,8 @@ impl Register for QuorumRegister {
         &'a self,
         caller: &'a Bucket,
         new: Manifest,
+        check: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<Option<Arc<Manifest>>>> {
-        async move { self.of(caller).swap(new).await }.boxed()
+        async move { self.of(caller).swap(new, check).await }.boxed()
     }
 }
