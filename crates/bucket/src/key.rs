@@ -10,8 +10,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
-/// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide.
-const TIDE_PREFIX_SHARDS: u64 = 4;
+/// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide and its twin.
+pub const TIDE_PREFIX_SHARDS: u64 = 4;
 
 /// A random id, used once: for a database, a gatherer's term, a join request or a file.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -140,6 +140,8 @@ pub enum ObjectKey {
     /// A second object in the same place of a quorum, so that the loss of one changes no answer of
     /// that place. It is stored among the copies, and is encoded as its original is.
     Twin(Original),
+    /// Where a quorum of format 4 had the twin of a tide's slot. Only the upgrade reads it.
+    OldTideTwin(Nonce, TideNo),
 }
 
 /// The [`ObjectKey`] of an object that has an [`ObjectKey::Twin`].
@@ -222,6 +224,10 @@ impl ObjectKey {
                 Self::Segment(Position { log: log.parse().ok()?, seq: seq.parse().ok()? })
             }
             ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
+            ["copies", "twins", _, name] => {
+                let (tide, term) = name.strip_prefix("tide-")?.split_once('-')?;
+                Self::Twin(Original::Tide(Nonce::parse(term)?, tide.parse().ok()?))
+            }
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["cuts", tide, term] => Self::Cuts(tide.parse().ok()?, Nonce::parse(term)?),
@@ -244,7 +250,7 @@ impl ObjectKey {
                     Self::Twin(Original::Segment(position))
                 }
                 ["twin", "term", term, tide] => {
-                    Self::Twin(Original::Tide(Nonce::parse(term)?, tide.parse().ok()?))
+                    Self::OldTideTwin(Nonce::parse(term)?, tide.parse().ok()?)
                 }
                 ["twin", "adopted", term, tide] => {
                     Self::Twin(Original::TideCopy(tide.parse().ok()?, Nonce::parse(term)?))
@@ -334,13 +340,16 @@ impl fmt::Display for ObjectKey {
                 Original::Segment(Position { log, seq }) => {
                     write!(f, "copies/twin-log-{log}-{seq:012}")
                 }
-                Original::Tide(term, tide) => write!(f, "copies/twin-term-{term}-{tide:012}"),
+                Original::Tide(term, tide) => {
+                    write!(f, "copies/twins/{}/tide-{tide:012}-{term}", tide % TIDE_PREFIX_SHARDS)
+                }
                 Original::TideCopy(tide, term) => {
                     write!(f, "copies/twin-adopted-{term}-{tide:012}")
                 }
                 Original::Vote(version) => write!(f, "copies/twin-ballot-{version}"),
                 Original::Continuity(_) | Original::Mark(_) => write!(f, "{}-twin", original.key()),
             },
+            Self::OldTideTwin(term, tide) => write!(f, "copies/twin-term-{term}-{tide:012}"),
             Self::TurnRequest => write!(f, "copies/turn"),
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),

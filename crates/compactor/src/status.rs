@@ -154,6 +154,7 @@ impl StatusTracker {
                 | ObjectKey::Cuts(..)
                 | ObjectKey::CutsTwin(..)
                 | ObjectKey::Twin(_)
+                | ObjectKey::OldTideTwin(..)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::RolledBack(_)

@@ -15,7 +15,8 @@ use futures::future::try_join_all;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result, read_confirmed};
 
-use super::{FreeSlot, PUT_BACKOFF, PutOutcome, put_slot_reporting};
+use super::restore::{read_copy, read_intact};
+use super::{PUT_BACKOFF, PutOutcome, put_slot_reporting};
 
 /// Tries to put a tide or a seal in `slot`, and retries until the slot is filled. Returns `true`
 /// only if it holds `bytes`. Calls `on_failure` before each retry.
@@ -114,29 +115,12 @@ async fn rewrite_damaged_copy(bucket: &Bucket, slot: TideId) -> Result<Option<By
     Ok(None)
 }
 
-/// The contents and bytes of the copy of `slot`, if there is an intact one.
-pub async fn read_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Slot<Tide>, Bytes)>> {
-    read_intact(bucket, slot.copy_key(), |bytes| Slot::decode(slot.key(), bytes)).await
-}
-
 /// The header and bytes of the copy of the slot `id`, if that is an intact tide.
 pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(TideHeader, Bytes)>> {
     Ok(match read_copy(bucket, id).await? {
         Some((Slot::Filled(tide), bytes)) => Some((TideHeader::clone(&tide.header), bytes)),
         _ => None,
     })
-}
-
-/// The decoded object at `key` and its bytes, unless it is missing or is damaged in the bucket.
-pub(super) async fn read_intact<T>(
-    bucket: &Bucket,
-    key: ObjectKey,
-    decode: impl Fn(Bytes) -> Result<T>,
-) -> Result<Option<(T, Bytes)>> {
-    match read_confirmed(bucket, key, decode).await {
-        Err(Error::Corrupt { .. }) => Ok(None),
-        result => result,
-    }
 }
 
 /// Stores the copies of `slots` in those that are free, and returns what each holds now, if that is
@@ -156,49 +140,6 @@ pub async fn store_from_copies(
         }
     };
     try_join_all(slots.iter().map(store)).await
-}
-
-/// Puts a copy into `slot`, which is known to have been filled, if it is missing or damaged now.
-///
-/// A seal's copy is not used if the caller has evidence that the slot `held_tide`. The result is
-/// [`FreeSlot::Lost`] if no copy can be used.
-pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Result<FreeSlot> {
-    restore_slot_by(bucket, slot, std::future::ready(Ok(held_tide))).await
-}
-
-/// As [`restore_slot`]. It reads the slot and its copy while that `evidence` is still being sought.
-pub(super) async fn restore_slot_by(
-    bucket: &Bucket,
-    slot: TideId,
-    evidence: impl Future<Output = Result<bool>>,
-) -> Result<FreeSlot> {
-    let key = slot.key();
-    let read_unless_intact = async {
-        let old = bucket.get_versioned(key).await?;
-        match old.as_ref().map(|old| Slot::<Tide>::decode(key, old.value.clone())) {
-            None | Some(Err(Error::Corrupt { .. })) => {}
-            Some(intact) => return intact.map(|_| None),
-        }
-        Ok(Some((old, read_copy(bucket, slot).await?)))
-    };
-    let (held_tide, read) = futures::try_join!(evidence, read_unless_intact)?;
-    let Some((old, copy)) = read else { return Ok(FreeSlot::Filled) };
-    let copy = copy.filter(|(it, _)| !held_tide || matches!(it, Slot::Filled(_))).map(|it| it.1);
-    // The manifest is read last, because the slot and its copy may have been swept meanwhile.
-    let manifest = bucket.manifest().await?.value;
-    if manifest.header.tide >= slot.tide {
-        return Ok(FreeSlot::Covered(manifest));
-    }
-    if old.is_none() {
-        Error::lost(key).raise_alarm();
-    }
-    let Some(bytes) = copy else { return Ok(FreeSlot::Lost) };
-    tracing::warn!(%key, "putting a copy into a slot that is missing or damaged");
-    let is_restored = match old {
-        Some(old) => bucket.swap(key, bytes, &old.revision).await?.is_some(),
-        None => bucket.create_or_get(key, &bytes).await? == bytes,
-    };
-    Ok(if is_restored { FreeSlot::Restored } else { FreeSlot::Filled })
 }
 
 #[cfg(test)]

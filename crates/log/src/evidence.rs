@@ -8,14 +8,18 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tidemark_bucket::format::{Seal, Segment, Slot, Tide, may_be_seal};
+use tidemark_bucket::format::{Seal, Segment, Slot, Tide, TideId, may_be_seal};
 use tidemark_bucket::timing::EVIDENCE_WINDOW;
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 
-use super::copies::read_intact;
+use super::restore::read_intact;
 
 /// The header of a tide with a few thousand logs lies within this many bytes of its start.
 const HEADER_READ_SIZE: u64 = 128 << 10;
+
+/// Which slots after a free slot of the tides are probed. Every reader probes them whenever no tide
+/// comes, so they are few. The far probes find a log that continues after a long hole.
+const TIDE_PROBE_DISTANCES: [u64; 4] = [1, 4, 16, 64];
 
 /// What an object shows about the slots of one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,6 +148,15 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
         let earlier = try_join_all(Vec::from_iter(earlier.into_iter().map(read))).await?;
         Ok(last_stored(earlier.into_iter().flatten().chain(last)))
     }
+}
+
+/// Probes a few of the slots after `slot`, in the same term.
+pub(super) async fn later_slots(
+    bucket: &Bucket,
+    slot: TideId,
+) -> Result<LaterObjects<'_, impl Fn(u64) -> ObjectKey>> {
+    let key_of = move |tide| ObjectKey::Tide(slot.term, tide);
+    LaterObjects::probe(bucket, key_of, slot.tide, TIDE_PROBE_DISTANCES.into()).await
 }
 
 /// What the object of `size` bytes at `key` shows, if it is intact. `key` is `slot` or its copy.

@@ -15,31 +15,10 @@ use tidemark_bucket::format::{Manifest, Slot, Terms, Tide, TideHeader, TideId, m
 use tidemark_bucket::timing::EVIDENCE_WINDOW;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
-use super::copies::{read_copy, restore_slot, restore_slot_by};
-use super::evidence::LaterObjects;
+use super::evidence::{LaterObjects, later_slots};
 use super::read_slot;
-
-/// Which slots after a free slot of the tides are probed. Every reader probes them whenever no tide
-/// comes, so they are few. The far probes find a log that continues after a long hole.
-const TIDE_PROBE_DISTANCES: [u64; 4] = [1, 4, 16, 64];
-
-/// What is known about a slot of the tide log that was found free or damaged.
-#[derive(Clone, Debug)]
-pub enum FreeSlot {
-    /// The log ends here, so the slot may be sealed.
-    End,
-    /// The slot has been filled since.
-    Filled,
-    /// The slot has just been given the tide or the seal that it had lost, or may have lost.
-    Restored,
-    /// These slots have copies, and the first is this slot. Nothing shows that it was ever filled.
-    /// Whoever wants to seal the term must first [fill them](super::store_from_copies).
-    Unconfirmed(Vec<TideId>),
-    /// This manifest covers the slot, so it may have been swept.
-    Covered(Arc<Manifest>),
-    /// The slot was filled, and no copy can replace what it held.
-    Lost,
-}
+use super::restore::{FreeSlot, read_copy, restore_slot, restore_slot_by};
+use super::rollback::check_same_chain;
 
 /// Examines the slot that follows the tide `last` in the log of `term`, which was found free before
 /// this call, and fills it if the copies show that it has lost its tide or seal.
@@ -112,15 +91,6 @@ pub async fn restore_next_tide(
         return restore_slot(bucket, slot, newest.descends_from(slot)).await.map(drop);
     }
     Ok(())
-}
-
-/// Probes a few of the slots after `slot`, in the same term.
-pub(super) async fn later_slots(
-    bucket: &Bucket,
-    slot: TideId,
-) -> Result<LaterObjects<'_, impl Fn(u64) -> ObjectKey>> {
-    let key_of = move |tide| ObjectKey::Tide(slot.term, tide);
-    LaterObjects::probe(bucket, key_of, slot.tide, TIDE_PROBE_DISTANCES.into()).await
 }
 
 /// Puts the copy back into the free `slot`, if a later object shows that the slot was filled.
@@ -253,15 +223,6 @@ impl<'a> FreeSlotCheck<'a> {
         let manifest = self.bucket.manifest().await?.value;
         check_same_chain(self.last, &manifest.header).map(|()| manifest)
     }
-}
-
-/// Fails if the tide `known` and the last tide of the bucket's snapshot are in different chains.
-pub(super) fn check_same_chain(known: &TideHeader, snapshot: &TideHeader) -> Result<()> {
-    if !known.diverges_from(snapshot) {
-        return Ok(());
-    }
-    let (known, snapshot) = (known.id().key(), snapshot.id().key());
-    Err(Error::Diverged(format!("its snapshot ends at {snapshot}, in another chain than {known}")))
 }
 
 #[cfg(test)]

@@ -27,7 +27,9 @@ mod passed_tides;
 mod prefetch;
 mod quorum_segments;
 mod rebuild;
+mod restore;
 mod rollback;
+mod seal_repair;
 mod saved_mark;
 mod schedule;
 mod seal;
@@ -49,19 +51,18 @@ use tidemark_bucket::format::Seal;
 use tidemark_bucket::{Backoff, Bucket, ObjectKey};
 
 pub use self::chain::{slots_from, tides_after, tides_after_within};
-pub use self::copies::{
-    claim_copy, claim_slot, read_copy, read_tide_copy, restore_slot, store_from_copies,
-};
+pub use self::copies::{claim_copy, claim_slot, read_tide_copy, store_from_copies};
 pub use self::evidence::{Witness, last_stored};
-pub use self::holes::{FreeSlot, examine_busy_slot, examine_free_slot, restore_next_tide};
+pub use self::holes::{examine_busy_slot, examine_free_slot, restore_next_tide};
 pub use self::log_end::{LogEnd, NoSegment, Search, examine_log_end};
 pub use self::log_places::LogPlaces;
-pub use self::lost_tides::{confirm_loss, last_acknowledged_after};
-pub use self::old_seals::restore_old_seals;
-pub use self::overlap::{Carried, read_carried, read_segment};
+pub use self::lost_tides::{check_last_tide, confirm_loss, last_acknowledged_after};
+pub use self::seal_repair::restore_old_seals;
+pub use self::overlap::{Carried, read_carried, read_segment, read_segment_in};
 pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rebuild::KnownCuts;
+pub use self::restore::{FreeSlot, read_copy, restore_slot};
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{raise_saved_mark, read_saved_mark, store_saved_mark};
 pub use self::seal::{is_exactly_seal, seal_term, seal_watched_term};

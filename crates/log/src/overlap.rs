@@ -8,6 +8,7 @@
 use tidemark_bucket::format::{Seal, Segment, Slot};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 use tidemark_crdt::Position;
+use tidemark_places::{Places, Verdict};
 
 use super::read_slot;
 
@@ -37,4 +38,14 @@ pub async fn read_segment(bucket: &Bucket, position: Position) -> Result<Option<
         }
     }
     held
+}
+
+/// As [`read_segment`], from whichever of `places` has it.
+pub async fn read_segment_in(places: &Places, position: Position) -> Result<Option<Slot<Segment>>> {
+    let Some(quorum) = places.several() else { return read_segment(places.home(), position).await };
+    match quorum.read_slot(ObjectKey::Segment(position)).await? {
+        Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
+        Verdict::Damaged(error) => Err(error),
+        Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => Ok(None),
+    }
 }

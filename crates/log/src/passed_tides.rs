@@ -9,7 +9,7 @@ use tidemark_bucket::format::{Tide, TideHeader, TideId, invariants};
 use tidemark_bucket::{Error, Result};
 use tidemark_places::{Kind, Places, Quorum};
 
-use crate::tide_source::{download, download_anywhere, settled_term};
+use crate::tide_source::{download, download_and_restore, settled_term};
 use crate::tides_after_within;
 
 const MAX_READS: u64 = 32;
@@ -66,6 +66,6 @@ pub fn passed_tides(
 pub async fn read_passed_tide(quorum: Quorum, id: TideId) -> Result<Tide> {
     match download(quorum.nearest(Kind::TideRead)[0], id).await {
         Some((_, tide)) => Ok(tide),
-        None => download_anywhere(&quorum, id).await?.ok_or(Error::Gone(id.key())),
+        None => download_and_restore(&quorum, id).await?.ok_or(Error::Gone(id.key())),
     }
 }

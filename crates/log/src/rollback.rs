@@ -19,13 +19,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId, may_be_seal};
-use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, read_confirmed};
+use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId, may_be_seal};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, TIDE_PREFIX_SHARDS, read_confirmed};
 use tidemark_crdt::{LogId, Position, VersionVector};
 use tokio::time::{Instant, timeout_at};
 
-use super::copies::{read_copy, read_intact};
-use super::holes::later_slots;
+use super::evidence::later_slots;
+use super::restore::{read_copy, read_intact, second_keys};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A store that throttles would need seconds for the probes, so it is asked to list this often.
@@ -41,6 +41,15 @@ const MAX_UNLISTED_SLOTS: usize = 32;
 /// A far replica may have to probe many hundreds of slots before it can start.
 const PROBE_CONCURRENCY: usize = 128;
 const THROTTLED_PROBE_CONCURRENCY: usize = 32;
+
+/// Fails if the tide `known` and the last tide of the bucket's snapshot are in different chains.
+pub(super) fn check_same_chain(known: &TideHeader, snapshot: &TideHeader) -> Result<()> {
+    if !known.diverges_from(snapshot) {
+        return Ok(());
+    }
+    let (known, snapshot) = (known.id().key(), snapshot.id().key());
+    Err(Error::Diverged(format!("its snapshot ends at {snapshot}, in another chain than {known}")))
+}
 
 /// Fails with [`Error::Diverged`] if a reader who starts after the tide `snapshot` would come to
 /// the end of the log, or to another chain, before it comes to the tide `last`. It also fails if that
@@ -58,7 +67,7 @@ pub async fn check_reachable(
     let check_slot = |tide| {
         let (previous, term) = (last.term_of(tide - 1)?, last.term_of(tide)?);
         let expected = TideId { term, tide };
-        let needs_probe = previous != term || !copies.contains(&ObjectKey::TideCopy(tide, term));
+        let needs_probe = previous != term || !copies.contains(&second_keys(bucket, expected)[0]);
         needs_probe.then(|| find_next(bucket, previous, expected).map_ok(move |it| (expected, it)))
     };
     let checks: Vec<_> = (snapshot.tide + 1..=last.tide).filter_map(check_slot).collect();
@@ -137,7 +146,7 @@ async fn are_segments_gone(
 
 /// The vector of the tide `id`, if its slot or its copy is intact.
 async fn read_vector(bucket: &Bucket, id: TideId) -> Result<Option<VersionVector>> {
-    for key in [id.key(), id.copy_key()] {
+    for key in [id.key()].into_iter().chain(second_keys(bucket, id)) {
         let held = read_intact(bucket, key, |bytes| Slot::<Tide>::decode(id.key(), bytes)).await?;
         if let Some((Slot::Filled(tide), _)) = held {
             return Ok(Some(tide.header.vector.clone()));
@@ -157,18 +166,22 @@ async fn list_copies(
     if slots <= MAX_UNLISTED_SLOTS {
         return None;
     }
-    let (before, limit) =
-        (ObjectKey::TideCopy(snapshot.tide, Nonce(u64::MAX)), slots + MAX_OTHER_COPIES);
+    let shards = if bucket.quorum_version().is_some() { TIDE_PREFIX_SHARDS } else { 1 };
+    let list_shard = |back| {
+        let folded = TideId { term: Nonce(u64::MAX), tide: snapshot.tide.saturating_sub(back) };
+        let limit = (slots + MAX_OTHER_COPIES) / shards as usize;
+        bucket.list_after(Prefix::Copies, second_keys(bucket, folded)[0], limit)
+    };
     for _ in 0..MAX_THROTTLED_LISTINGS {
         let deadline = Instant::now() + LIST_TIMEOUT;
-        let listed = timeout_at(deadline, bucket.list_after(Prefix::Copies, before, limit)).await;
+        let listed = timeout_at(deadline, try_join_all((0..shards).map(list_shard))).await;
         let listed = listed.ok().filter(|it| !it.as_ref().is_err_and(Error::is_throttled));
         if listed.is_none() && bucket.limits(Priority::Background) {
             continue;
         }
         // If this process was paused, the listing may be from before a rollback.
         let listed = listed?.ok().filter(|_| Instant::now() <= deadline)?;
-        let copies = listed.into_iter().filter(|copy| !may_be_seal(copy.size));
+        let copies = listed.into_iter().flatten().filter(|copy| !may_be_seal(copy.size));
         return Some(copies.map(|copy| copy.key).collect());
     }
     None
@@ -187,8 +200,44 @@ enum Next {
     Other,
 }
 
+/// Looks for the tide `expected`, as a reader would whose last tide is of the term `previous`.
+async fn find_next(bucket: &Bucket, previous: Nonce, expected: TideId) -> Result<Next> {
+    let manifest = bucket.known_manifest().filter(|it| it.0.places.is_quorum());
+    let Some((manifest, _)) = manifest else {
+        return find_next_by_seals(bucket, previous, expected).await;
+    };
+    if is_cut_off(&manifest, expected) {
+        return Ok(Next::Other);
+    }
+    let mut is_damaged = false;
+    for key in [expected.key()].into_iter().chain(second_keys(bucket, expected)) {
+        match bucket.head(key).await? {
+            Some(size) if !may_be_seal(size) => return Ok(Next::Expected),
+            // The size alone does not tell a seal from a truncated tide.
+            Some(_) => match read_confirmed(bucket, key, |it| Slot::<Tide>::decode(expected.key(), it)).await {
+                Ok(Some((Slot::Filled(_), _))) => return Ok(Next::Expected),
+                Ok(_) => {}
+                Err(Error::Corrupt { .. }) => is_damaged = true,
+                Err(error) => return Err(error),
+            },
+            None => {}
+        }
+    }
+    if is_damaged {
+        return Ok(Next::Blocked);
+    }
+    let is_known_lost = manifest.terms.last_id() != expected.term
+        || later_slots(bucket, expected).await?.last_acknowledged().await? >= expected.tide;
+    Ok(if is_known_lost { Next::Lost } else { Next::Other })
+}
+
+/// Whether `manifest` has a takeover that ended the term of `id` before that tide.
+pub(super) fn is_cut_off(manifest: &Manifest, id: TideId) -> bool {
+    manifest.terms.holding(id.tide).is_some_and(|term| term.id != id.term)
+}
+
 /// Follows the seals from the slot of `term` that has the number of the tide `expected`.
-async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result<Next> {
+async fn find_next_by_seals(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result<Next> {
     let mut visited = BTreeSet::new();
     while term != expected.term {
         if !visited.insert(term) {

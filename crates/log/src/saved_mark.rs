@@ -12,7 +12,7 @@ use tidemark_bucket::format::SavedMark;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::copies::read_intact;
+use super::restore::read_intact;
 
 /// Records that the log of `owner` is saved up to `last`, and keeps the mark of any other owner.
 pub async fn store_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {

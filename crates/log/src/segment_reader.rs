@@ -34,7 +34,7 @@ pub struct SegmentReader {
 impl SegmentReader {
     /// For the log that was given to `owner`.
     pub fn new(places: &Places, owner: Nonce) -> Self {
-        let quorum = places.quorum().map(|it| Arc::new(QuorumSegments::new(it.clone())));
+        let quorum = places.several().map(|it| Arc::new(QuorumSegments::new(it.clone())));
         Self { bucket: places.home().clone(), owner, quorum }
     }
 

@@ -52,13 +52,13 @@ impl SegmentWriter {
 
     /// Whether a segment is saved only once the next one, which carries it, is stored too (rule X8).
     pub fn has_carriers(&self) -> bool {
-        self.places.quorum().is_none()
+        self.places.several().is_none()
     }
 
     /// Chooses where the next segments go, given the `last` tide: to the gatherer's place if it
     /// answers, and to the nearest others.
     pub fn choose_places(&mut self, last: &TideHeader) {
-        let Some(quorum) = self.places.quorum() else { return };
+        let Some(quorum) = self.places.several() else { return };
         let mut order = quorum.nearest(Kind::SegmentWrite);
         order.sort_by_key(|it| {
             (
@@ -78,8 +78,7 @@ impl SegmentWriter {
 
     /// In a quorum of several places, whether this process is beside the place of the gatherer of the `last` tide.
     pub fn is_beside_gatherer(&self, last: &TideHeader) -> Option<bool> {
-        let own = self.places.quorum()?.own();
-        (!own.is_sole()).then_some(own.index() == last.placement.home)
+        Some(self.places.several()?.own().index() == last.placement.home)
     }
 
     /// What the next segment must have as [`Segment::next_places`].
@@ -92,12 +91,12 @@ impl SegmentWriter {
         let key = ObjectKey::Segment(position);
         let [before, places] = [position.seq - 1, position.seq].map(|seq| self.slots.of(seq));
         // The first segment in a quorum is also the carrier of the last one at home.
-        let home = before.quorum().is_none().then(|| (before.home().clone(), bytes.clone()));
+        let home = before.several().is_none().then(|| (before.home().clone(), bytes.clone()));
         let at_home = async move {
             let Some((home, bytes)) = home else { return PutOutcome::Ours };
             put_slot(&home, key, bytes).await
         };
-        let Some(quorum) = places.quorum().cloned() else { return at_home.boxed() };
+        let Some(quorum) = places.several().cloned() else { return at_home.boxed() };
         // The gatherer looks where the last segment has told it to.
         let first = self.chosen.union(std::mem::replace(&mut self.announced, self.chosen));
         let store = async move {
@@ -112,7 +111,7 @@ impl SegmentWriter {
 
     /// Ends the log at its first free slot, `end`, once all its segments are stored.
     pub async fn seal(&self, end: Position) {
-        let Some(quorum) = self.places.quorum() else {
+        let Some(quorum) = self.places.several() else {
             let put = |key| put_slot(self.places.home(), key, Seal::BY_OWNER.encode(key));
             join_all([end, end.next()].map(ObjectKey::Segment).map(put)).await;
             return;
@@ -132,7 +131,7 @@ impl SegmentWriter {
     /// and has seen a tide that retires the log. `end` is the log's last segment according to the
     /// tides, if that is known.
     pub async fn delete_seals(&self, last_saved: Position, end: Option<Seq>) {
-        let Some(quorum) = self.places.quorum() else {
+        let Some(quorum) = self.places.several() else {
             return delete_seals(self.places.home(), last_saved, end).await;
         };
         if end.is_some_and(|end| end < last_saved.seq) {

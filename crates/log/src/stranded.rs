@@ -82,7 +82,7 @@ impl Stranded {
             rows: BTreeSet::new(),
             is_complete,
             acknowledged: 0,
-            has_carriers: places.quorum().is_none(),
+            has_carriers: places.several().is_none(),
             is_given_up: false,
         };
         let slots = listings.into_iter().flatten().filter_map(|object| match object.key {
@@ -184,7 +184,7 @@ impl Stranded {
 impl Held {
     async fn read(places: &Places, at: Position) -> Result<Self> {
         let key = ObjectKey::Segment(at);
-        let keys = if places.quorum().is_some() { key.with_twin().into() } else { vec![key] };
+        let keys = if places.several().is_some() { key.with_twin().into() } else { vec![key] };
         let read_object = move |bucket: Bucket, object| async move {
             match read_confirmed(&bucket, object, |it| Slot::<Segment>::decode(key, it)).await {
                 Err(damage @ Error::Corrupt { .. }) => Ok(Some(Err(damage))),
@@ -217,7 +217,7 @@ async fn ask_each<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'sta
     kind: Kind,
     request: impl Fn(Bucket) -> F,
 ) -> Result<(Vec<T>, bool)> {
-    let Some(quorum) = places.quorum() else {
+    let Some(quorum) = places.several() else {
         return Ok((vec![request(places.home().clone()).await?], true));
     };
     let answers = quorum.ask_all(kind, |place| request(place.bucket().clone())).await?;

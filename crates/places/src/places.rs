@@ -214,6 +214,16 @@ impl Places {
         self.list().quorum.as_ref()
     }
 
+    /// The quorum, if it has more than one voter.
+    pub fn several(&self) -> Option<&Quorum> {
+        self.quorum().filter(|it| it.can_miss() > 0)
+    }
+
+    /// Whether a segment's second object is the next segment, and not a twin.
+    pub fn has_carriers(&self) -> bool {
+        self.several().is_none()
+    }
+
     /// The client of the home. In a quorum it is that of the process's [own](Quorum::own) place, which
     /// may be down.
     pub fn home(&self) -> &Bucket {

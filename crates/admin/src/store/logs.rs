@@ -42,7 +42,7 @@ impl Chain {
 impl Store {
     /// Whether each segment carries the one before it, and a log takes two seals (rule X8).
     pub(crate) fn has_carriers(&self) -> bool {
-        self.quorum().is_none()
+        self.quorum().is_none_or(|it| it.can_miss() == 0)
     }
 
     /// What `seal` shows in this `slot` of a replica's log. In a quorum, the slots before it may have

@@ -115,6 +115,8 @@ impl<'a> SweepRules<'a> {
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
             ObjectKey::Mark(list) if self.manifest.places.may_use(list) => Verdict::Needed,
             ObjectKey::Mark(_) | ObjectKey::Continuity(_) => Verdict::Garbage,
+            ObjectKey::OldTideTwin(_, tide) if tide > header.tide => Verdict::Needed,
+            ObjectKey::OldTideTwin(..) => Verdict::Garbage,
             // The sweeper remembers it, and a reader that still needs it stores it again.
             ObjectKey::Lease => Verdict::Garbage,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,

@@ -11,7 +11,7 @@ use tidemark_bucket::timing::SLOW_READ;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, read_confirmed};
 use tidemark_crdt::TideNo;
 use tidemark_log::{
-    FreeSlot, KnownCuts, Progress, claim_slot, confirm_loss, read_segment, restore_slot,
+    FreeSlot, KnownCuts, Progress, TideWriter, confirm_loss, read_segment_in, restore_slot,
 };
 use tidemark_places::{Answers, Kind, Place, Places};
 use tokio::time::timeout;
@@ -42,7 +42,7 @@ pub(super) async fn find_later_cuts(places: &Places, at: &Progress) -> Vec<Bucke
 
 /// Whether the term may be sealed after `at`, although these `holders` have later cuts.
 ///
-/// If the cuts show that the next slot was filled, its tides are stored again at a single home, unless
+/// If the cuts show that the next slot was filled, its tides are stored again, unless
 /// they lack a segment or a seal. Otherwise there is an alarm, and they wait for `repair`.
 pub(super) async fn may_seal(places: &Places, at: &Progress, holders: &[Bucket]) -> Result<bool> {
     let next = TideId { term: at.term, tide: at.header.tide + 1 };
@@ -50,8 +50,9 @@ pub(super) async fn may_seal(places: &Places, at: &Progress, holders: &[Bucket])
     for holder in holders {
         for batch in read_batches(holder).await? {
             let Some(header) = batch.last().map(Cut::header).transpose()? else { continue };
-            let follows_lost_seal =
-                at.term == at.header.term && header.descends_from(at.header.id());
+            let follows_lost_seal = places.quorum().is_none()
+                && at.term == at.header.term
+                && header.descends_from(at.header.id());
             if header.descends_from(next) || follows_lost_seal {
                 last_stored = last_stored.max(header.tide);
             }
@@ -61,14 +62,17 @@ pub(super) async fn may_seal(places: &Places, at: &Progress, holders: &[Bucket])
     if last_stored < next.tide {
         return Ok(true);
     }
-    match places.quorum() {
-        Some(quorum) => drop(confirm_loss(quorum, next).await?),
-        None => {
-            if matches!(restore_slot(places.home(), next, true).await?, FreeSlot::Lost) {
-                known.extend(at.cuts.unpack(at.header.id().key())?);
-                rebuild(places.home(), at, &known, last_stored).await?;
-            }
+    let is_lost = match places.quorum() {
+        // A silent place may have the tides, whose bytes can differ from the new ones.
+        Some(quorum) => {
+            confirm_loss(quorum, next).await?
+                && quorum.places().iter().all(|it| !it.is_silent(Kind::TideRead))
         }
+        None => matches!(restore_slot(places.home(), next, true).await?, FreeSlot::Lost),
+    };
+    if is_lost {
+        known.extend(at.cuts.unpack(at.header.id().key())?);
+        rebuild(places, at, &known, last_stored).await?;
     }
     Ok(false)
 }
@@ -88,11 +92,11 @@ async fn read_batches(bucket: &Bucket) -> Result<Vec<Vec<Cut>>> {
 }
 
 /// Stores all the tides after `at` up to `last` again, or none.
-async fn rebuild(home: &Bucket, at: &Progress, known: &KnownCuts, last: TideNo) -> Result<()> {
+async fn rebuild(places: &Places, at: &Progress, known: &KnownCuts, last: TideNo) -> Result<()> {
     let (mut before, mut tides) = (at.header.clone(), Vec::new());
     for tide in at.header.tide + 1..=last {
         let id = TideId { term: at.term, tide };
-        let rebuilt = known.rebuild(&before, id, |slot| read_segment(home, slot)).await?;
+        let rebuilt = known.rebuild(&before, id, |slot| read_segment_in(places, slot)).await?;
         let Some((header, bytes)) = rebuilt else { return Ok(()) };
         tides.push((id, bytes));
         before = header;
@@ -100,7 +104,8 @@ async fn rebuild(home: &Bucket, at: &Progress, known: &KnownCuts, last: TideNo) 
     tracing::warn!(first = at.header.tide + 1, last, "storing lost tides again from their cuts");
     // The first comes last, or another standby could follow it and seal one of the other slots.
     let (first, bytes) = tides.remove(0);
-    let store = |(id, bytes)| claim_slot(home, id, bytes, || ()).map(drop);
+    let writer = &TideWriter::new(places.clone());
+    let store = |(id, bytes)| writer.store(id, bytes, || ()).map(drop);
     stream::iter(tides).for_each_concurrent(MAX_CONCURRENT_REQUESTS, store).await;
     store((first, bytes)).await;
     Ok(())

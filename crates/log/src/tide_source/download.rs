@@ -9,6 +9,7 @@ use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Verdict, until_late
 use tokio::time::sleep;
 
 use super::Held;
+use crate::restore_slot;
 
 /// A download is late if no byte comes for this long, besides the place's round trip.
 const LATE_MARGIN: Duration = Duration::from_millis(300);
@@ -42,12 +43,34 @@ pub(crate) async fn download(place: &Place, id: TideId) -> Option<(Held, Tide)> 
 /// The tide `id`, from its slot in any place, or else from the copy of a takeover that adopted it.
 /// Damage that may hide it is an error, since it may have happened in transit.
 pub(crate) async fn download_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
-    search(quorum, id, true).await
+    Ok(search(quorum, id, true).await?.map(|found| found.tide))
 }
 
 /// As [`download_anywhere`], but waits for no slow place. So it shows no absence.
 pub(crate) async fn probe_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
-    search(quorum, id, false).await
+    Ok(search(quorum, id, false).await?.map(|found| found.tide))
+}
+
+/// The tide `id`, which is known to count. It is put back if no place has it in its slot.
+pub(crate) async fn download_and_restore(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
+    let found = search(quorum, id, true).await?;
+    if found.as_ref().is_some_and(|it| !it.is_in_slot) {
+        put_back(quorum, id);
+    }
+    Ok(found.map(|found| found.tide))
+}
+
+/// Puts the tide `id`, which counts, into its slot in the nearest place. Nothing waits for that.
+pub(super) fn put_back(quorum: &Quorum, id: TideId) {
+    let bucket = quorum.nearest(Kind::TideWrite)[0].bucket().persistent();
+    quorum.env().spawn_detached(async move { drop(restore_slot(&bucket, id, true).await) });
+}
+
+/// A tide that some place has.
+pub(super) struct Found {
+    pub tide: Tide,
+    /// Otherwise it has come from a twin or a copy.
+    pub is_in_slot: bool,
 }
 
 /// As [`probe_anywhere`], but goes on asking `near`, to which the tide may still be on its way. A far
@@ -56,7 +79,7 @@ pub(super) async fn probe_beyond(
     quorum: &Quorum,
     near: &Place,
     id: TideId,
-) -> (Result<Option<Tide>>, bool) {
+) -> (Result<Option<Found>>, bool) {
     let arrival = async {
         loop {
             sleep(ARRIVAL_INTERVAL).await;
@@ -68,18 +91,18 @@ pub(super) async fn probe_beyond(
     };
     tokio::select! {
         biased;
-        found = probe_anywhere(quorum, id) => (found, false),
-        tide = Box::pin(arrival), if !near.bucket().is_far() => (Ok(Some(tide)), true),
+        found = search(quorum, id, false) => (found, false),
+        tide = Box::pin(arrival), if !near.bucket().is_far() => (Ok(Some(Found { tide, is_in_slot: true })), true),
     }
 }
 
-async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Tide>> {
+async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Found>> {
     let verdict = match decides {
         true => quorum.read_slot(id.key()).await,
         false => quorum.probe_slot(id.key()).await,
     };
     let mut damage = match verdict? {
-        Verdict::Entry(_, tide, _) => return Ok(Some(tide)),
+        Verdict::Entry(slot, tide, _) => return Ok(Some(Found { tide, is_in_slot: slot.is_some() })),
         Verdict::Damaged(error) => Some(error),
         Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => None,
     };
@@ -96,7 +119,7 @@ async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Tid
     };
     for (_, copy) in copies?.into_pairs() {
         match copy {
-            Ok(Some(tide)) => return Ok(Some(tide)),
+            Ok(Some(tide)) => return Ok(Some(Found { tide, is_in_slot: false })),
             Ok(None) => {}
             Err(error) => damage = Some(error),
         }

@@ -12,6 +12,7 @@
 //!
 //! `sightings` has the rules. This file decides whom to ask, and `requests` how. Both affect only time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,7 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
-use super::download::{download_settled, probe_beyond, unless_late};
+use super::download::{download_settled, probe_beyond, put_back, unless_late};
 use super::requests::{Answer, Expected, Lease, Request};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -67,6 +68,8 @@ pub(super) struct QuorumTides {
     /// Whether the last probe was slow. Connections then run short, so the far places get few requests.
     is_slow: AtomicBool,
     absences: Absences,
+    /// The tides that no slot had. Each is put back once it is known to count.
+    out_of_slot: Mutex<BTreeSet<TideNo>>,
 }
 
 impl QuorumTides {
@@ -92,6 +95,7 @@ impl QuorumTides {
             witness_read,
             is_slow: false.into(),
             absences,
+            out_of_slot: Mutex::default(),
         }
     }
 
@@ -298,7 +302,7 @@ impl QuorumTides {
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
             // An adopted tide may be left only as its copy.
-            return if counts { probe_beyond(&self.quorum, near, id).await.0 } else { Ok(None) };
+            return if counts { self.probe_beyond(near, id).await.0 } else { Ok(None) };
         };
         let is_coming = !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
@@ -313,7 +317,7 @@ impl QuorumTides {
             (None, Some(Held::Tide(_) | Held::Nothing)) => {
                 self.wait_for(near, id, Duration::ZERO).await
             }
-            (None, _) => probe_beyond(&self.quorum, near, id).await.0,
+            (None, _) => self.probe_beyond(near, id).await.0,
         }
     }
 
@@ -326,12 +330,21 @@ impl QuorumTides {
             }
             if began.elapsed() >= patience {
                 count_fallback(near);
-                let (tide, has_arrived) = probe_beyond(&self.quorum, near, id).await;
+                let (tide, has_arrived) = self.probe_beyond(near, id).await;
                 self.detours[near.index()].record(has_arrived);
                 return tide;
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// See [`probe_beyond`].
+    async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
+        let (found, has_arrived) = probe_beyond(&self.quorum, near, id).await;
+        if matches!(&found, Ok(Some(found)) if !found.is_in_slot) {
+            self.out_of_slot.lock().insert(id.tide);
+        }
+        (found.map(|found| Some(found?.tide)), has_arrived)
     }
 
     /// The tide `id`, if `place` has it in its slot and is not late.
@@ -460,6 +473,9 @@ impl TermSource for QuorumTides {
 
     fn on_returned(&self, tide: &Tide) {
         self.sightings.lock().passed(tide.header.tide);
+        if self.out_of_slot.lock().remove(&tide.header.tide) {
+            put_back(&self.quorum, tide.header.id());
+        }
         for (place, detour) in self.quorum.places().iter().zip(&*self.detours) {
             detour.try_again(place.bucket(), tide.header.id().key(), place.distance() + MAX_LAG);
         }

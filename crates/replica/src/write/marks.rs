@@ -34,7 +34,7 @@ pub(super) async fn run_marks(
             it.position.seq <= last.seq && it.sent_at.elapsed() > CHECK_SEGMENT_AFTER
         });
         let is_due = has_backlog || marked == 0 && first_save.is_terminated();
-        if !is_due || last.seq <= marked || slots.of(last.seq).quorum().is_some() {
+        if !is_due || last.seq <= marked || slots.of(last.seq).several().is_some() {
             continue;
         }
         let bucket = &slots.of(last.seq).home().periodic();

@@ -34,7 +34,7 @@ impl PoolClass {
         let name = path.rsplit('/').next().unwrap_or_default();
         // Each tide waits for the PUT of its copy.
         let is_copy = name.starts_with("tide-") && request.method() == http::Method::PUT;
-        if is_copy || name.starts_with("twin-term-") {
+        if is_copy || path.rsplit('/').nth(2) == Some("twins") {
             return Self::Tide;
         }
         if name.starts_with("twin-log-") {
