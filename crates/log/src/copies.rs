@@ -13,7 +13,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::{Bucket, Error, ObjectKey, Result, read_confirmed};
+use tidemark_bucket::{Bucket, Error, Result, read_confirmed};
 
 use super::restore::{read_copy, read_intact};
 use super::{PUT_BACKOFF, PutOutcome, put_slot_reporting};
