@@ -8,8 +8,8 @@ use tidemark_places::{Kind, Place, Purpose, Quorum};
 
 use crate::evidence::later_slots;
 use crate::rollback::is_cut_off;
-use crate::{FreeSlot, restore_slot};
 use crate::tide_source::download_anywhere;
+use crate::{FreeSlot, restore_slot};
 
 /// The last tide that one of those after `slot` says was stored, or 0. It takes one round trip if
 /// there are none.
@@ -58,7 +58,8 @@ pub async fn check_last_tide(quorum: &Quorum, last: TideId) -> Result<()> {
     {
         return Ok(());
     }
-    let error = Error::Diverged(format!("the tide {} is gone, and no snapshot covers it", last.key()));
+    let error =
+        Error::Diverged(format!("the tide {} is gone, and no snapshot covers it", last.key()));
     bucket.halt_if_fatal(&error);
     Err(error)
 }

@@ -48,4 +48,3 @@ async fn restore_seals(bucket: &Bucket, mut slot: TideId, successor: Nonce) -> R
     }
     Ok(())
 }
-

@@ -103,4 +103,3 @@ pub(super) async fn restore_slot_by(
     };
     Ok(if is_restored { FreeSlot::Restored } else { FreeSlot::Filled })
 }
-

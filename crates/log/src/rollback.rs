@@ -20,7 +20,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId, may_be_seal};
-use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, TIDE_PREFIX_SHARDS, read_confirmed};
+use tidemark_bucket::{
+    Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, TIDE_PREFIX_SHARDS, read_confirmed,
+};
 use tidemark_crdt::{LogId, Position, VersionVector};
 use tokio::time::{Instant, timeout_at};
 
@@ -214,12 +216,16 @@ async fn find_next(bucket: &Bucket, previous: Nonce, expected: TideId) -> Result
         match bucket.head(key).await? {
             Some(size) if !may_be_seal(size) => return Ok(Next::Expected),
             // The size alone does not tell a seal from a truncated tide.
-            Some(_) => match read_confirmed(bucket, key, |it| Slot::<Tide>::decode(expected.key(), it)).await {
-                Ok(Some((Slot::Filled(_), _))) => return Ok(Next::Expected),
-                Ok(_) => {}
-                Err(Error::Corrupt { .. }) => is_damaged = true,
-                Err(error) => return Err(error),
-            },
+            Some(_) => {
+                match read_confirmed(bucket, key, |it| Slot::<Tide>::decode(expected.key(), it))
+                    .await
+                {
+                    Ok(Some((Slot::Filled(_), _))) => return Ok(Next::Expected),
+                    Ok(_) => {}
+                    Err(Error::Corrupt { .. }) => is_damaged = true,
+                    Err(error) => return Err(error),
+                }
+            }
             None => {}
         }
     }

@@ -8,31 +8,23 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_bucket::format::{Seal, Slot, Tide};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
-use tidemark_places::Places;
 
 use super::old_seals::restore_seals_and_copies;
 use super::restore::read_intact;
 
-/// In each place that has only one of such a seal and its twin, stores the other again.
-pub async fn restore_old_seals(places: &Places) -> Result<()> {
-    if places.quorum().is_none() {
-        return restore_seals_and_copies(places.home()).await;
+/// If a sole place has only one of such a seal and its twin, stores the other again. Several places
+/// heal each other's seals.
+pub async fn restore_old_seals(bucket: &Bucket) -> Result<()> {
+    let Some((manifest, _)) = bucket.known_manifest() else { return Ok(()) };
+    if !manifest.places.is_quorum() {
+        return restore_seals_and_copies(bucket).await;
     }
-    let Some((manifest, _)) = places.home().known_manifest() else { return Ok(()) };
     let in_lineage = manifest.header.lineage.iter().map(|end| (end.term, end.tide + 1));
     let listed = manifest.terms.list.windows(2).map(|pair| (pair[0].id, pair[1].first));
-    let ends = BTreeSet::from_iter(in_lineage.chain(listed));
-    let mut outcome = Ok(());
-    for bucket in places.deciding_places() {
-        let restore_all = async {
-            for &(term, tide) in &ends {
-                restore_pair(bucket, ObjectKey::Tide(term, tide)).await?;
-            }
-            Ok(())
-        };
-        outcome = outcome.and(restore_all.await);
+    for (term, tide) in BTreeSet::from_iter(in_lineage.chain(listed)) {
+        restore_pair(bucket, ObjectKey::Tide(term, tide)).await?;
     }
-    outcome
+    Ok(())
 }
 
 async fn restore_pair(bucket: &Bucket, slot: ObjectKey) -> Result<()> {
@@ -50,14 +42,11 @@ async fn restore_pair(bucket: &Bucket, slot: ObjectKey) -> Result<()> {
 pub(super) async fn restore_seal(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
     let old = bucket.get_versioned(key).await?;
     // This fails if the bucket has been rolled back, perhaps to before the seal.
-    let voters = bucket.manifest().await?.value.places.quorum.len();
+    bucket.manifest().await?;
     if old.as_ref().is_some_and(|old| old.value == bytes) {
         return Ok(());
     }
-    // One of several places may have missed a PUT.
-    if voters <= 1 || old.is_some() {
-        Error::corrupt(key, "this seal is lost or damaged, and is being put back").raise_alarm();
-    }
+    Error::corrupt(key, "this seal is lost or damaged, and is being put back").raise_alarm();
     match old {
         Some(old) => bucket.swap(key, bytes, &old.revision).await.map(drop),
         None => bucket.create(key, bytes).await.map(drop),

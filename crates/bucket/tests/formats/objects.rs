@@ -122,7 +122,9 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
             Slot::Sealed(seal) => format!("{seal:?}"),
             Slot::Filled(tide) => read_tide(&tide)?,
         },
-        ObjectKey::TideCopy(tide, term) | ObjectKey::OldTideTwin(term, tide) => read(ObjectKey::Tide(term, tide), &bytes)?,
+        ObjectKey::TideCopy(tide, term) | ObjectKey::OldTideTwin(term, tide) => {
+            read(ObjectKey::Tide(term, tide), &bytes)?
+        }
         ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
             let manifest = Manifest::decode(manifest)?;
             let listed = manifest.all_files().find(|file| file.name.id == name.id);

@@ -21,10 +21,10 @@ const QUORUM_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// Checks the seals of the terms before the snapshot's, and their copies, for ever.
-pub(super) async fn scrub_seals(places: Places) {
+pub(super) async fn scrub_seals(bucket: Bucket) {
     loop {
-        pause(places.home(), ROUND_PAUSE).await;
-        restore_old_seals(&places).await.unwrap_or_else(report_failure);
+        pause(&bucket, ROUND_PAUSE).await;
+        restore_old_seals(&bucket).await.unwrap_or_else(report_failure);
     }
 }
 

@@ -1,4 +1,4 @@
-//! The checks of a reader of a quorum (rule Q11 in `docs/protocol.md`). 
+//! The checks of a reader of a quorum (rule Q11 in `docs/protocol.md`).
 //!
 //! A 404 is verified by the manifests of every place that is not silent, read after it. A place is
 //! swept only under a manifest that two places have, so one of those shows it.
@@ -14,7 +14,12 @@ use crate::tide_source::{Held, probe_anywhere, settled_term};
 use crate::{check_last_tide, confirm_loss, last_acknowledged_after};
 
 /// Finds out why a reader that has the tide `last`, and whose next slot is `head`, has had a `miss`.
-pub(super) async fn explain_miss(quorum: Quorum, last: TideId, head: TideId, miss: Miss) -> Result<Finding> {
+pub(super) async fn explain_miss(
+    quorum: Quorum,
+    last: TideId,
+    head: TideId,
+    miss: Miss,
+) -> Result<Finding> {
     let is_lost = quorum.env().spawn(is_lost(quorum.clone(), last, head));
     let asking = quorum.env().spawn(ask(quorum.clone(), miss.slot));
     let explains = |it: &Manifest| it.header.tide >= head.tide || !is_last_term(it, head);

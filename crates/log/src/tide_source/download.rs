@@ -102,7 +102,9 @@ async fn search(quorum: &Quorum, id: TideId, decides: bool) -> Result<Option<Fou
         false => quorum.probe_slot(id.key()).await,
     };
     let mut damage = match verdict? {
-        Verdict::Entry(slot, tide, _) => return Ok(Some(Found { tide, is_in_slot: slot.is_some() })),
+        Verdict::Entry(slot, tide, _) => {
+            return Ok(Some(Found { tide, is_in_slot: slot.is_some() }));
+        }
         Verdict::Damaged(error) => Some(error),
         Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => None,
     };

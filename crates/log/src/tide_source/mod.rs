@@ -27,7 +27,9 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use self::detour::Detour;
-pub(crate) use self::download::{download, download_and_restore, download_anywhere, probe_anywhere};
+pub(crate) use self::download::{
+    download, download_and_restore, download_anywhere, probe_anywhere,
+};
 use self::home::HomeTides;
 use self::quorum::QuorumTides;
 pub(crate) use self::sightings::{Held, settled_term};

@@ -187,7 +187,7 @@ impl Oracle {
         let Some(end) = log.retired_at.map(|seq| Position { seq, ..position }) else {
             return false;
         };
-        let has_carrier = !self.is_quorum() && has(end.next());
+        let has_carrier = self.manifest().places.quorum.len() <= 1 && has(end.next());
         position >= end && (log.next_slot() > end.seq || has(end) || has_carrier)
     }
 

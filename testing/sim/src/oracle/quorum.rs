@@ -3,7 +3,7 @@
 //! An entry counts once it and all before it have been in two places. One that has been in only one
 //! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
 //!
-//! In a quorum of one, an entry counts once it has been in its slot and in the slot's twin.
+//! In a quorum of one, a tide counts once it has been in its slot and in the slot's twin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -108,27 +108,42 @@ impl Oracle {
         sender: &Arc<Process>,
         objects: &Objects,
     ) -> Result<(), Violation> {
-        let counted = self.counts_as(place, key, objects);
-        if counted == key && self.note_recovery(key, bytes, sender, objects)? {
+        if let ObjectKey::Segment(_) = key {
+            return self.stored(key, bytes, sender, objects);
+        }
+        let (counted, slot) = (self.counts_as(place, key, objects), key.original());
+        let is_seal = Seal::decode(slot, bytes).is_ok();
+        // `repair` may give a tide other bytes, once both its objects are lost.
+        if self.has_lost_both(slot) && !is_seal {
+            self.refilled(slot, bytes, objects)?;
+            self.copies.holders.entry(slot).and_modify(|(hash, _)| *hash = xxh3_64(bytes));
+        }
+        // A seal ends no term, and a takeover that cuts off a stored tide is caught at its swap.
+        if matches!(slot, ObjectKey::Tide(..)) {
+            self.losses.missing.remove(&key);
+        } else if self.note_recovery(key, bytes, sender, objects)? {
             return Ok(());
         }
         self.stored_in_quorum(place, counted, bytes, sender)
     }
 
+    /// Whether `seal` is one of the two at which a listed term has ended.
+    fn ends_term(&self, seal: ObjectKey) -> bool {
+        let mut ends = self.manifest().terms.list.windows(2);
+        ends.any(|pair| seal.original() == ObjectKey::Tide(pair[0].id, pair[1].first))
+    }
+
     /// Records that a sole voter was told to delete `key`. Says whether it is a slot that its owner once
     /// filled.
-    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> bool {
+    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> Result<bool, Violation> {
+        if let ObjectKey::Segment(_) = key {
+            return self.deleted(key);
+        }
         self.losses.missing.remove(&key);
-        let header = &self.manifest().header;
-        let is_folded = match key {
-            ObjectKey::Segment(at) => {
-                header.vector.includes(at)
-                    && self.logs.get(&at.log).is_some_and(|it| at.seq < it.end())
-            }
-            ObjectKey::Tide(_, tide) => tide <= header.tide,
-            _ => false,
-        };
-        is_folded && self.copies.is_stored(key)
+        let slot = key.original();
+        let is_folded =
+            matches!(slot, ObjectKey::Tide(_, tide) if tide <= self.manifest().header.tide);
+        Ok(is_folded && self.copies.is_stored(slot))
     }
 
     /// Records that `sender` has stored `bytes` in `place`.
@@ -228,16 +243,13 @@ impl Oracle {
             return Ok(());
         }
         self.copies.twinned.insert(twin.original());
-        match twin.original() {
-            ObjectKey::Segment(at) => self.count_stored_segments(Position { seq: 0, ..at }),
-            _ => self.count_stored_tides(),
-        }
+        self.count_stored_tides()
     }
 
     fn note_tide(&mut self, slot: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
         if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
-            self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
+            self.tide_slots.entry(slot).or_insert(TideSlot::Filled(header, announcements.dropped));
         }
         Ok(())
     }
@@ -259,6 +271,9 @@ impl Oracle {
 
     /// Counts the segments that the tide with `header` takes.
     fn count_gathered_segments(&mut self, header: &TideHeader) -> Result<(), Violation> {
+        if self.copies.is_sole {
+            return Ok(());
+        }
         let mut taken = header.vector.logs.iter().map(|(&log, &seq)| Position { log, seq });
         taken.try_for_each(|taken| self.count_stored_segments(taken))
     }
@@ -315,7 +330,8 @@ impl Oracle {
         self.check_history(&new)?;
         self.manifest = Some(Arc::new(new));
         self.count_stored_tides()?;
-        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
+        let is_true =
+            self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| *it == header));
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
         Ok(())
     }
@@ -327,12 +343,16 @@ impl Oracle {
         key: ObjectKey,
         was_seal: bool,
     ) -> Result<(), Violation> {
+        if self.copies.is_sole && matches!(key, ObjectKey::Segment(_)) {
+            return Ok(());
+        }
         let is_repeated = !self.swept.insert(key);
         let manifest = self.manifest();
         // A reader trusts a place's 404 by that place's manifest.
         let covered_here = self.copies.published.get(&place).map_or(0, |it| it.header.tide);
         let covered_here = covered_here.max(self.last_folded_at_home());
         let is_needed = match key {
+            _ if was_seal && self.copies.is_sole && self.ends_term(key) => true,
             ObjectKey::Twin(Original::Segment(at)) => !manifest.header.vector.includes(at),
             ObjectKey::Twin(Original::Tide(_, tide) | Original::TideCopy(tide, _)) => {
                 tide > manifest.header.tide

@@ -46,12 +46,16 @@ async fn keep_pausing_gatherers(world: World) {
 }
 
 /// Loses segments, tides, seals, votes and files, at any time. Of an object and its twin, only ever the
-/// same one is lost. The published manifest has no twin yet.
+/// same one is lost, and of a log only every other slot. The published manifest has no twin yet.
 async fn lose_one_of_each_pair(world: World) {
     let (rng, bucket, salt) = (world.rng(), world.bucket(Region::UsEast), world.rng().bits());
     let is_doomed = |key: ObjectKey| {
         let pair = match key.original() {
             ObjectKey::File(name) | ObjectKey::FileTwin(name) => name.keys(),
+            ObjectKey::Segment(at) => {
+                let side = xxh3_64(&at.log.to_le_bytes()) ^ salt;
+                return (at.seq ^ side).is_multiple_of(2);
+            }
             original if original.twin().is_some() => original.with_twin(),
             _ => return false,
         };

@@ -256,7 +256,7 @@ impl World {
         }
     }
 
-    fn may_stay(&self, key: ObjectKey) -> bool {
+    pub(super) fn may_stay(&self, key: ObjectKey) -> bool {
         let is_seal = self.context.home().objects.lock().size_of(key) == Some(Seal::SIZE);
         let oracle = self.context.oracle.lock();
         match key {

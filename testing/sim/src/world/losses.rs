@@ -20,6 +20,11 @@ impl World {
         self.context.home().lose(key);
     }
 
+    /// The second object of a `slot` of the tides.
+    pub fn copy_of(&self, slot: ObjectKey) -> ObjectKey {
+        self.context.oracle.lock().copy_of(slot)
+    }
+
     /// Damages `key` until a process stores it again.
     pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
         self.context.oracle.lock().damaged_object(key);

@@ -58,6 +58,7 @@ impl World {
             }
             ObjectKey::File(_) => self.context.oracle.lock().keeps(key),
             ObjectKey::FileTwin(_) if !self.is_quorum() => self.context.oracle.lock().keeps(key),
+            ObjectKey::Segment(_) if !self.is_quorum() => self.may_stay(key),
             // The owner does not wait for a silent place when it deletes its seals.
             ObjectKey::Segment(at) if is_seal => self.newest_tide().vector.is_retired(at.log),
             ObjectKey::Segment(at) => {

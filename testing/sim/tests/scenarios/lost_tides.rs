@@ -123,7 +123,7 @@ fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
         sleep(secs(3)).await;
         world.nodes().for_each(Node::kill);
         world.lose(lost);
-        world.lose(ObjectKey::TideCopy(tide, term));
+        world.lose(world.copy_of(ObjectKey::Tide(term, tide)));
 
         world.nodes().for_each(Node::start);
         sleep(secs(20)).await;
@@ -145,7 +145,7 @@ fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
     const LOST: u64 = 20;
     fn is_from<const FIRST: u64>(request: &Request) -> bool {
         let (Request::Get { key, .. } | Request::Put { key, .. }) = request else { return false };
-        matches!(*key, ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) if tide >= FIRST)
+        matches!(*key, ObjectKey::Tide(_, tide) | copies!(tide) if tide >= FIRST)
     }
     let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::All); 3];
     run_scenario(
@@ -176,7 +176,7 @@ fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
             assert_eq!(lost.tide, LOST);
             first.kill();
             world.lose(lost.key());
-            world.lose(lost.copy_key());
+            world.lose(world.copy_of(lost.key()));
             world.repair().await.unwrap();
 
             second.lose_requests(is_from::<{ LOST + 1 }>);
@@ -226,7 +226,7 @@ fn a_tide_that_waited_behind_a_free_slot_does_not_restart_the_wait_for_a_takeove
             let last = world.newest_tide();
             assert!(last.acknowledged < last.tide - 1);
             world.lose(ObjectKey::Tide(last.term, last.tide - 1));
-            world.lose(ObjectKey::TideCopy(last.tide, last.term));
+            world.lose(world.copy_of(ObjectKey::Tide(last.term, last.tide)));
             drop(clients);
 
             world.heal();
@@ -366,10 +366,7 @@ fn a_gatherer_that_resumes_at_a_lost_seal_does_not_fork_the_history() {
             all_ready(world).await?;
             let (old_gatherer, old_term) = (gatherer(world), world.newest_tide().term);
             let puts_tide = |it: &Request| {
-                matches!(
-                    it,
-                    Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), .. }
-                )
+                matches!(it, Request::Put { key: ObjectKey::Tide(..) | copies!(), .. })
             };
             old_gatherer.pause_at(false, puts_tide).await;
             let is_replaced = || world.newest_tide().term != old_term;
@@ -417,8 +414,7 @@ fn a_standby_that_resumes_at_a_lost_tide_does_not_seal_it() {
 fn no_tide_counts_before_it_has_a_copy() {
     run_scenario(Plan { compactors: 1, ..rare_snapshots() }, async |world| {
         all_ready(world).await?;
-        world.compactors[0]
-            .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. }));
+        world.compactors[0].lose_requests(|it| matches!(it, Request::Put { key: copies!(), .. }));
         applied_tide(world).await.ok();
         world.nodes().for_each(Node::kill);
         sleep(secs(1)).await;
@@ -490,7 +486,7 @@ fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
         first.pause();
         second.pause_at(false, Request::is_seal).await;
         let last = world.newest_tide();
-        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
+        let copy = world.copy_of(ObjectKey::Tide(last.term, last.tide + 1));
         first.resume();
         applied_tide(world).await?;
         world.lose(copy);
@@ -520,7 +516,7 @@ fn a_standby_that_wins_the_lost_copy_of_another_seal_begins_no_term() {
         winner.pause_at(true, seals_term).await;
         sleep(millis(300)).await;
         let last = world.newest_tide();
-        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
+        let copy = world.copy_of(ObjectKey::Tide(last.term, last.tide + 1));
         world.lose(copy);
 
         loser.resume();
@@ -541,7 +537,7 @@ fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_t
         second.pause_at(false, seals_term).await;
         let last = world.newest_tide();
         let slot = ObjectKey::Tide(last.term, last.tide + 1);
-        world.lose(ObjectKey::TideCopy(last.tide + 1, last.term));
+        world.lose(world.copy_of(ObjectKey::Tide(last.term, last.tide + 1)));
         first.resume();
         let is_swept =
             || world.manifest().header.tide > last.tide && !world.objects().contains(&slot);
@@ -591,7 +587,7 @@ fn a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh() {
         let is_covered = || world.manifest().header.tide >= lost.tide;
         expect(world, secs(10), "the snapshot has it", is_covered).await?;
         // An earlier release sweeps the copy now.
-        world.lose(lost.id().copy_key());
+        world.lose(world.copy_of(lost.id().key()));
         sydney.resume();
         tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
     });
@@ -703,7 +699,7 @@ fn verify_names_a_lost_copy_and_no_other_while_tides_are_stored_and_swept() {
         all_ready(world).await?;
         let clients = Workload::default().start(world);
         let first = world.newest_tide().lineage[0];
-        let copy_of_seal = ObjectKey::TideCopy(first.tide + 1, first.term);
+        let copy_of_seal = world.copy_of(ObjectKey::Tide(first.term, first.tide + 1));
         for _ in 0..10 {
             assert_eq!(world.verify().await.unwrap(), []);
         }

@@ -3,6 +3,17 @@
 //! The oracle checks every answer in every scenario, so a scenario asserts only what is particular
 //! to it.
 
+/// Matches the second object of a slot of the tides, and may bind its number.
+macro_rules! copies {
+    () => {
+        copies!(_)
+    };
+    ($tide:pat) => {
+        tidemark_bucket::ObjectKey::TideCopy($tide, _)
+            | tidemark_bucket::ObjectKey::Twin(tidemark_bucket::Original::Tide(_, $tide))
+    };
+}
+
 mod absences;
 mod ages;
 mod changing_places;

@@ -122,11 +122,12 @@ fn a_saved_write_outlives_either_object_of_its_segment_and_its_replica() {
             settle(world).await?;
             let [writer, london, sydney] = regions(world);
             world.compactors.iter().chain([london, sydney]).for_each(Node::pause);
-            world.client().write(writer, set("a", "booked")).await.unwrap();
+            sleep(secs(1) / 5).await;
+            let saved = world.client().write(writer, set("a", "booked")).await.unwrap().position;
             writer.kill();
             writer.wipe_disk();
-            let gathered = world.newest_tide().vector.clone();
-            lose_all(world, side, |it| matches!(*it, Segment(at) if !gathered.includes(at)));
+            assert!(!world.newest_tide().vector.includes(saved));
+            world.lose(Segment([saved, saved.next()][side]));
             world.heal();
             world.converge().await?;
             all_show(world, "a").await;
@@ -181,12 +182,16 @@ fn no_takeover_cuts_off_a_tide_of_which_only_a_damaged_twin_is_left() {
     });
 }
 
+fn is_put_of_segment(request: &Request, parity: u64) -> bool {
+    matches!(request, Request::Put { key: Segment(at), .. } if at.seq % 2 == parity)
+}
+
 #[test]
 fn a_write_is_not_saved_by_one_object() {
     // A tide that took the segment would save the write too.
     let halves: [fn(&Request) -> bool; 2] = [
-        |it| matches!(it, Request::Put { key: Tide(..) | Segment(_), .. }),
-        |it| matches!(it, Request::Put { key: Tide(..) | Twin(Original::Segment(_)), .. }),
+        |it| matches!(it, Request::Put { key: Tide(..), .. }) || is_put_of_segment(it, 0),
+        |it| matches!(it, Request::Put { key: Tide(..), .. }) || is_put_of_segment(it, 1),
     ];
     for half in halves {
         run_scenario(one_voter(), async |world| {
@@ -261,7 +266,7 @@ fn random_runs_break_no_promise() {
 
 #[test]
 fn random_runs_that_lose_one_object_of_each_pair_lose_no_write() {
-    for kind in [Kind::Loss, Kind::QuorumTakeovers] {
+    for kind in [Kind::QuorumLosses, Kind::QuorumTakeovers] {
         let total @ Tally { saved, terms, .. } = tally_of(kind, 12);
         assert!(saved > 300 && terms > 20, "{kind:?}: {total:?}");
     }

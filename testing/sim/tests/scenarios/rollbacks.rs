@@ -130,7 +130,7 @@ fn lost_tides_that_retired_a_log_are_not_taken_for_a_rollback() {
         sleep(secs(1)).await;
         for id in (first.tide + 1..=last).map(|tide| TideId { tide, ..first }) {
             world.lose(id.key());
-            world.lose(id.copy_key());
+            world.lose(world.copy_of(id.key()));
         }
         expect(world, secs(20), "it folds them", || world.manifest().header.tide > last).await?;
         assert!(world.replicas[1..].iter().all(Node::is_ready));
@@ -202,7 +202,7 @@ fn one_object_that_is_lost_just_before_a_swap_is_not_taken_for_a_rollback() {
                 _ => None,
             });
             let ([file, twin], tide) = (new_file.unwrap().keys(), world.newest_tide().id());
-            world.lose([file, twin, tide.key(), tide.copy_key()][lost]);
+            world.lose([file, twin, tide.key(), world.copy_of(tide.key())][lost]);
             world.compactors[0].resume();
             for _ in 0..2 {
                 next_snapshot(world).await?;
@@ -393,7 +393,7 @@ fn tides_that_are_lost_with_their_copies_are_not_taken_for_a_rollback() {
         sleep(secs(1)).await;
         for id in (first.tide..=last).map(|tide| TideId { tide, ..first }) {
             world.lose(id.key());
-            world.lose(id.copy_key());
+            world.lose(world.copy_of(id.key()));
         }
         expect(world, secs(20), "it folds them", || world.manifest().header.tide > last).await?;
         assert!(world.replicas.iter().all(Node::is_ready));

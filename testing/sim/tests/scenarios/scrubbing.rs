@@ -27,7 +27,7 @@ fn the_seal_of_an_old_term_and_its_copy_are_put_back() {
         assert_eq!(world.alarms(), 0);
 
         let is_seal = |key: &ObjectKey| {
-            matches!(*key, ObjectKey::Tide(_, it) | ObjectKey::TideCopy(it, _) if it == slot)
+            matches!(*key, ObjectKey::Tide(_, it) | copies!(it) if it == slot)
                 && world.is_seal(*key)
         };
         let seals = Vec::from_iter(world.objects().into_iter().filter(is_seal));
