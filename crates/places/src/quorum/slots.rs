@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
-use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
+use tidemark_bucket::{Backoff, Error, ObjectKey, Result, read_confirmed};
 
 use super::{Answers, Kind, Moment, Place, Purpose, Quorum, Subset};
 
@@ -184,10 +184,18 @@ impl<T: Entry> Held<T> {
             (Self::Seal, Some(size)) if may_be_seal(size) => Self::Seal,
             (slot, Some(size)) => {
                 place.note_progress();
-                match Self::read_object(&place, twin).await? {
+                match (slot, Self::read_object(&place, twin).await?) {
+                    // A tide counts only with both objects (rule X8d).
+                    (Self::Seal, Self::Damaged(..)) | (Self::Damaged(..), Self::Seal)
+                        if place.is_sole() =>
+                    {
+                        Self::Seal
+                    }
                     // No other place could show whether this is all that is left of an entry.
-                    damage @ Self::Damaged(..) if place.is_sole() && !may_be_seal(size) => damage,
-                    twin => Self::of_both((slot, twin)),
+                    (_, damage @ Self::Damaged(..)) if place.is_sole() && !may_be_seal(size) => {
+                        damage
+                    }
+                    both => Self::of_both(both),
                 }
             }
         })
@@ -224,18 +232,17 @@ impl<T: Entry> Held<T> {
     /// Reads a slot or a twin in `place`. Bytes that fail their checksum are fetched again.
     async fn read_object(place: &Place, key: ObjectKey) -> Result<Self> {
         let (bucket, size) = (place.bucket(), AtomicU64::new(0));
-        let attempt = || async {
-            let Some(bytes) = bucket.get(key).await? else { return Ok(Self::Free) };
+        let decode = |bytes: Bytes| {
             place.note_progress();
             size.store(bytes.len() as u64, Relaxed);
-            Ok(match Slot::decode(key.original(), bytes.clone())? {
-                Slot::Filled(entry) => Self::Entry(entry, bytes),
-                Slot::Sealed(_) => Self::Seal,
-            })
+            Slot::decode(key.original(), bytes)
         };
-        match twice_if_corrupt(attempt).await {
+        match read_confirmed(bucket, key, decode).await.inspect_err(|it| bucket.halt_if_fatal(it)) {
+            Ok(Some((Slot::Filled(entry), bytes))) => Ok(Self::Entry(entry, bytes)),
+            Ok(Some((Slot::Sealed(_), _))) => Ok(Self::Seal),
+            Ok(None) => Ok(Self::Free),
             Err(error @ Error::Corrupt { .. }) => Ok(Self::Damaged(error, size.load(Relaxed))),
-            held => held.inspect_err(|error| bucket.halt_if_fatal(error)),
+            Err(error) => Err(error),
         }
     }
 }
