@@ -128,13 +128,8 @@ impl KeptWrites {
         for key in self.0.filled.iter().rev().map(key) {
             for bucket in store.places().deciding_places() {
                 // Another place may have a seal in this slot, which must stay (rule L5).
-                for key in [key.twin().filter(|_| store.quorum().is_some()), Some(key)]
-                    .into_iter()
-                    .flatten()
-                {
-                    if bucket.head(key).await?.is_some_and(|size| !may_be_seal(size)) {
-                        bucket.delete(&[key]).await?;
-                    }
+                if bucket.head(key).await?.is_some_and(|size| !may_be_seal(size)) {
+                    bucket.delete(&[key]).await?;
                 }
             }
         }

@@ -142,13 +142,14 @@ pub enum ObjectKey {
     Twin(Original),
     /// Where a quorum of format 4 had the twin of a tide's slot. Only the upgrade reads it.
     OldTideTwin(Nonce, TideNo),
+    /// The twin that such a quorum had of a segment. Only the upgrade reads it.
+    OldSegmentTwin(Position),
 }
 
 /// The [`ObjectKey`] of an object that has an [`ObjectKey::Twin`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[allow(missing_docs, reason = "each is the key of the same name")]
 pub enum Original {
-    Segment(Position),
     Tide(Nonce, TideNo),
     TideCopy(TideNo, Nonce),
     Vote(u32),
@@ -160,7 +161,6 @@ impl Original {
     /// The object's key.
     pub fn key(self) -> ObjectKey {
         match self {
-            Self::Segment(position) => ObjectKey::Segment(position),
             Self::Tide(term, tide) => ObjectKey::Tide(term, tide),
             Self::TideCopy(tide, term) => ObjectKey::TideCopy(tide, term),
             Self::Vote(version) => ObjectKey::Vote(version),
@@ -174,7 +174,6 @@ impl ObjectKey {
     /// The key of this object's twin in a quorum, if it has one.
     pub fn twin(self) -> Option<Self> {
         Some(Self::Twin(match self {
-            Self::Segment(position) => Original::Segment(position),
             Self::Tide(term, tide) => Original::Tide(term, tide),
             Self::TideCopy(tide, term) => Original::TideCopy(tide, term),
             Self::Vote(version) => Original::Vote(version),
@@ -187,6 +186,11 @@ impl ObjectKey {
     /// This key and its twin's. Panics if it has none.
     pub fn with_twin(self) -> [Self; 2] {
         [self, self.twin().expect("this kind of object has a twin")]
+    }
+
+    /// This key, and its twin's if it has one.
+    pub fn and_any_twin(self) -> impl Iterator<Item = Self> {
+        std::iter::once(self).chain(self.twin())
     }
 
     /// The key of the object whose twin this is, or else this key.
@@ -247,7 +251,7 @@ impl ObjectKey {
                 ["unbroken", "continuity", version] => Self::Continuity(version.parse().ok()?),
                 ["twin", "log", log, seq] => {
                     let position = Position { log: log.parse().ok()?, seq: seq.parse().ok()? };
-                    Self::Twin(Original::Segment(position))
+                    Self::OldSegmentTwin(position)
                 }
                 ["twin", "term", term, tide] => {
                     Self::OldTideTwin(Nonce::parse(term)?, tide.parse().ok()?)
@@ -337,9 +341,6 @@ impl fmt::Display for ObjectKey {
                 write!(f, "copies/0-continuity-{version}-{nonce}")
             }
             Self::Twin(original) => match original {
-                Original::Segment(Position { log, seq }) => {
-                    write!(f, "copies/twin-log-{log}-{seq:012}")
-                }
                 Original::Tide(term, tide) => {
                     write!(f, "copies/twins/{}/tide-{tide:012}-{term}", tide % TIDE_PREFIX_SHARDS)
                 }
@@ -350,6 +351,9 @@ impl fmt::Display for ObjectKey {
                 Original::Continuity(_) | Original::Mark(_) => write!(f, "{}-twin", original.key()),
             },
             Self::OldTideTwin(term, tide) => write!(f, "copies/twin-term-{term}-{tide:012}"),
+            Self::OldSegmentTwin(Position { log, seq }) => {
+                write!(f, "copies/twin-log-{log}-{seq:012}")
+            }
             Self::TurnRequest => write!(f, "copies/turn"),
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),

@@ -155,6 +155,7 @@ impl StatusTracker {
                 | ObjectKey::CutsTwin(..)
                 | ObjectKey::Twin(_)
                 | ObjectKey::OldTideTwin(..)
+                | ObjectKey::OldSegmentTwin(_)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::RolledBack(_)

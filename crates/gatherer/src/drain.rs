@@ -4,7 +4,7 @@
 //! have lost that segment. So the next slot, which would carry it, is probed too. The same holds
 //! for a sealed or damaged slot. A strong read needs more, in case both are lost: see `end_listing`.
 //!
-//! In a quorum the other places are probed, in place of the next slot (rule Q4). A far one nearly
+//! In a quorum both slots are probed in every place (rule Q4). A far one nearly
 //! always has a newer segment of a busy log, so there the drain also looks for an absent slot ahead.
 //! Both wait for a slow place. So a strong read's drain that is late asks the owner for its floor.
 
@@ -96,7 +96,7 @@ impl LogDrain {
             self.search_at = self.search_at.max(Some(Instant::now()));
         }
         // A store that throttles has no room for further segments.
-        let may_ask_owner = is_strong && !is_throttled && !self.log.has_carriers();
+        let may_ask_owner = is_strong && !is_throttled && !self.log.has_one_place();
         self.late_at = may_ask_owner.then(|| Instant::now() + LATE_AFTER);
     }
 
@@ -154,7 +154,7 @@ impl LogDrain {
     /// Notes that the tail has found the slot after `slot` free, by a probe that was sent at `asked`.
     /// It does when it reads a backlog. The drain then need not wait for its own probe of that slot.
     pub fn found_next_free(&mut self, slot: Position, asked: Instant) {
-        if self.log.has_carriers()
+        if self.log.has_one_place()
             && self.since.is_some_and(|since| since <= asked)
             && let Some(examination) = self.examination.as_mut().filter(|it| it.seq == slot.seq)
         {

@@ -39,10 +39,10 @@ impl QuietCheck {
 
     /// Notes that `slot` was found free, and looks behind it if that is due.
     pub fn found_free(&mut self, slot: Position) {
-        let may_check = !self.log.has_carriers() || !self.log.home().limits(Priority::ColdRead);
+        let may_check = !self.log.has_one_place() || !self.log.home().limits(Priority::ColdRead);
         if self.check.is_none() && Instant::now() >= self.due && may_check {
             self.due = Instant::now() + self.log.quiet_check_times().1;
-            if !self.log.has_carriers() {
+            if !self.log.has_one_place() {
                 self.unanswered_since.get_or_insert_with(Instant::now);
             }
             let log = self.log.clone();
@@ -63,7 +63,7 @@ impl QuietCheck {
             }
             match examined {
                 Ok(found @ LogEnd::Carried(_)) => return (seq, found),
-                Ok(found) if !self.log.has_carriers() => return (seq, found),
+                Ok(found) if !self.log.has_one_place() => return (seq, found),
                 _ => {}
             }
         }

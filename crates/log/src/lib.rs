@@ -57,13 +57,15 @@ pub use self::holes::{examine_busy_slot, examine_free_slot, restore_next_tide};
 pub use self::log_end::{LogEnd, NoSegment, Search, examine_log_end};
 pub use self::log_places::LogPlaces;
 pub use self::lost_tides::{check_last_tide, confirm_loss, last_acknowledged_after};
-pub use self::overlap::{Carried, read_carried, read_segment, read_segment_in};
+pub use self::overlap::{
+    Carried, carried_by, or_carried, read_carried, read_segment, read_segment_in,
+};
 pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rebuild::KnownCuts;
 pub use self::restore::{FreeSlot, read_copy, restore_slot};
 pub use self::rollback::check_reachable;
-pub use self::saved_mark::{raise_saved_mark, read_saved_mark, store_saved_mark};
+pub use self::saved_mark::{mark_saved, read_saved_mark, store_saved_mark};
 pub use self::seal::{is_exactly_seal, seal_term, seal_watched_term};
 pub use self::seal_log::seal_log_at;
 pub use self::seal_repair::restore_old_seals;

@@ -17,21 +17,31 @@ pub type Carried = [Segment; 2];
 
 /// The segment at `position`, if the next slot carries it.
 pub async fn read_carried(bucket: &Bucket, position: Position) -> Result<Option<Carried>> {
-    let next = position.next();
-    match read_slot::<Segment>(bucket, ObjectKey::Segment(next)).await? {
-        Some(Slot::Filled(carrier)) => Ok(carrier.previous(next)?.map(|it| [it, carrier])),
-        Some(Slot::Sealed(_)) | None => Ok(None),
-    }
+    carried_by(read_slot(bucket, ObjectKey::Segment(position.next())).await?, position)
+}
+
+/// The segment at `position`, if what the `next` slot holds carries it.
+pub fn carried_by(next: Option<Slot<Segment>>, position: Position) -> Result<Option<Carried>> {
+    let Some(Slot::Filled(carrier)) = next else { return Ok(None) };
+    Ok(carrier.previous(position.next())?.map(|it| [it, carrier]))
 }
 
 /// What the slot at `position` holds. If it is free, damaged or sealed, and the next slot carries
 /// its segment, this returns that segment.
 pub async fn read_segment(bucket: &Bucket, position: Position) -> Result<Option<Slot<Segment>>> {
     let held = read_slot(bucket, ObjectKey::Segment(position)).await;
+    or_carried(held, read_carried(bucket, position)).await
+}
+
+/// As [`read_segment`], given what the slot has `held`. The next slot is read only if that is needed.
+pub async fn or_carried(
+    held: Result<Option<Slot<Segment>>>,
+    carried: impl Future<Output = Result<Option<Carried>>>,
+) -> Result<Option<Slot<Segment>>> {
     if let Ok(None | Some(Slot::Sealed(Seal::FINAL | Seal::BY_OWNER)))
     | Err(Error::Corrupt { .. }) = held
     {
-        match read_carried(bucket, position).await {
+        match carried.await {
             Ok(Some([segment, _])) => return Ok(Some(Slot::Filled(segment))),
             Ok(None) | Err(Error::Corrupt { .. }) => {}
             Err(error) => return Err(error),
@@ -40,12 +50,16 @@ pub async fn read_segment(bucket: &Bucket, position: Position) -> Result<Option<
     held
 }
 
-/// As [`read_segment`], from whichever of `places` has it.
+/// As [`read_segment`], from whichever of `places` has it. Of several places, it reports only segments.
 pub async fn read_segment_in(places: &Places, position: Position) -> Result<Option<Slot<Segment>>> {
     let Some(quorum) = places.several() else { return read_segment(places.home(), position).await };
-    match quorum.read_slot(ObjectKey::Segment(position)).await? {
-        Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
-        Verdict::Damaged(error) => Err(error),
-        Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => Ok(None),
-    }
+    let read = |at| quorum.read_slot::<Segment>(ObjectKey::Segment(at));
+    let held = match read(position).await? {
+        Verdict::Entry(_, segment, _) => Some(segment),
+        _ => match read(position.next()).await? {
+            Verdict::Entry(_, carrier, _) => carrier.previous(position.next())?,
+            _ => None,
+        },
+    };
+    Ok(held.map(Slot::Filled))
 }

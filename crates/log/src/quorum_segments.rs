@@ -4,23 +4,26 @@
 //! normally goes to one place, the nearest of those. It goes to all while that is not known or does
 //! not answer, and for a while after a segment was found elsewhere.
 //!
-//! One place's 404 or seal decides nothing. The end of the log takes the answers of Q2.
+//! One place's 404 or seal decides nothing. The end of the log takes the answers of Q2 about two slots,
+//! since the second carries the first (rule X8).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Seal, Segment, Slot, Writer, may_be_seal};
-use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Subset, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::log_end::MAX_LISTED;
+use super::saved_mark::read_own_mark;
 use super::source::SlotSource;
-use super::{LogEnd, Search, read_slot};
+use super::{Carried, LogEnd, Search, read_slot};
 
 /// The other places are asked once a probe has taken this much longer than a round trip.
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
@@ -32,12 +35,13 @@ const AVOID_FOR: Duration = Duration::from_secs(5);
 const ASK_ALL_FOR: Duration = Duration::from_secs(2);
 /// While a slow place is waited for, the segment may reach another. It is looked for this often.
 const REPROBE_INTERVAL: Duration = Duration::from_millis(600);
-/// A busy log fills fewer slots than this in a round trip to the farthest place.
-const SLOTS_AHEAD: Seq = 5;
+/// A busy log fills at least two slots fewer than this in a round trip to the farthest place.
+const SLOTS_AHEAD: Seq = 6;
 
 /// One reader's view of one log.
 pub(crate) struct QuorumSegments {
     quorum: Quorum,
+    owner: Nonce,
     known: Mutex<Known>,
 }
 
@@ -57,8 +61,8 @@ struct Known {
 }
 
 impl QuorumSegments {
-    pub fn new(quorum: Quorum) -> Self {
-        Self { quorum, known: Mutex::default() }
+    pub fn new(quorum: Quorum, owner: Nonce) -> Self {
+        Self { quorum, owner, known: Mutex::default() }
     }
 
     pub fn has_begun_to_seal(&self) -> bool {
@@ -143,8 +147,8 @@ impl QuorumSegments {
         Ok(size)
     }
 
-    /// The first of the few slots after `head` from which on all are absent. One before a segment may
-    /// be a hole.
+    /// The first of the few slots after `head` from which on all are absent, and at least two. One
+    /// before a segment may be a hole.
     pub async fn first_absent_after(&self, head: Position) -> Option<Seq> {
         let probe = |seq| async move {
             let head = |place: Place| place.slot_size(ObjectKey::Segment(Position { seq, ..head }));
@@ -156,7 +160,7 @@ impl QuorumSegments {
         };
         let slots = head.seq + 1..=head.seq + SLOTS_AHEAD;
         let first = join_all(slots.map(probe)).await.into_iter().rev().map_while(|it| it).last();
-        first.filter(|&seq| seq > self.known.lock().acknowledged)
+        first.filter(|&seq| seq < head.seq + SLOTS_AHEAD && seq > self.known.lock().acknowledged)
     }
 
     fn note_segment(&self, seq: Seq, segment: &Segment) {
@@ -167,7 +171,7 @@ impl QuorumSegments {
         }
     }
 
-    /// Notes that the place at `index` has the segment for which the probes wait, or else that a twin has.
+    /// Notes that the place at `index` has the segment for which the probes wait.
     fn note_found_in(&self, index: Option<usize>) -> LogEnd {
         if self.expected_place().is_none_or(|expected| Some(expected.index()) != index) {
             self.known.lock().ask_all_until = Some(Instant::now() + ASK_ALL_FOR);
@@ -178,9 +182,15 @@ impl QuorumSegments {
     /// Looks in every place for the segment of `slot`. Only a loss makes it wait for a slow one.
     pub async fn check_quiet(&self, slot: Position) -> Result<LogEnd> {
         let was_stored = self.known.lock().acknowledged >= slot.seq;
-        match self.quorum.probe_slot::<Segment>(ObjectKey::Segment(slot)).await? {
+        let probe = |at| self.quorum.probe_slot::<Segment>(ObjectKey::Segment(at));
+        let mut verdicts = FuturesOrdered::from_iter([slot, slot.next()].map(probe));
+        match verdicts.next().await.expect("two slots are probed")? {
             Verdict::Entry(index, ..) => Ok(self.note_found_in(index)),
-            Verdict::Free if !was_stored => Ok(LogEnd::Open),
+            Verdict::Free
+                if !was_stored && matches!(verdicts.next().await, Some(Ok(Verdict::Free))) =>
+            {
+                Ok(LogEnd::Open)
+            }
             _ => self.examine(slot, Search::NextSlot).await,
         }
     }
@@ -188,34 +198,105 @@ impl QuorumSegments {
     /// Examines `slot`, at which the log seems to end.
     pub async fn examine(&self, slot: Position, search: Search) -> Result<LogEnd> {
         // The evidence must be older than the answers about the slot.
-        let was_stored = self.known.lock().acknowledged >= slot.seq
-            || search == Search::Listing && self.is_acknowledged_later(slot).await?;
-        let key = ObjectKey::Segment(slot);
+        let mut stored = self.known.lock().acknowledged;
+        if search == Search::Listing {
+            let (listed, marked) =
+                futures::try_join!(self.last_acknowledged_after(slot), self.last_marked(slot.log))?;
+            stored = stored.max(listed).max(marked.map_or(0, |saved| saved + 1));
+        }
         let arrival = async {
             loop {
                 sleep(REPROBE_INTERVAL).await;
-                if let Ok(Verdict::Entry(index, ..)) = self.quorum.probe_slot::<Segment>(key).await
-                {
+                let probe = self.quorum.probe_slot::<Segment>(ObjectKey::Segment(slot));
+                if let Ok(Verdict::Entry(index, ..)) = probe.await {
                     return index;
                 }
             }
         };
-        let verdict = tokio::select! {
+        tokio::select! {
             biased;
-            verdict = self.quorum.read_slot::<Segment>(key) => verdict?,
-            index = Box::pin(arrival) => return Ok(self.note_found_in(index)),
+            found = Box::pin(self.judge(slot, stored, |key| self.quorum.read_slot(key))) => found,
+            index = Box::pin(arrival) => Ok(self.note_found_in(index)),
+        }
+    }
+
+    /// What the verdicts of `ask` on `slot` and on the next show. The slots up to `stored` were stored.
+    async fn judge<F: Future<Output = Result<Verdict<Segment>>>>(
+        &self,
+        slot: Position,
+        stored: Seq,
+        ask: impl Fn(ObjectKey) -> F,
+    ) -> Result<LogEnd> {
+        use Verdict::{Damaged, Entry, Free, PartlySealed, Sealed};
+        let keys @ [key, _] = [slot, slot.next()].map(ObjectKey::Segment);
+        let mut verdicts = FuturesOrdered::from_iter(keys.map(ask));
+        let this = match verdicts.next().await.expect("two slots are asked for")? {
+            Entry(index, ..) => return Ok(self.note_found_in(index)),
+            verdict => verdict,
         };
-        let has_seal = matches!(verdict, Verdict::Sealed | Verdict::PartlySealed);
-        let was_stored = was_stored && !(has_seal && self.is_ended_by_repair(key).await?);
-        let loss = match verdict {
-            Verdict::Entry(index, ..) => return Ok(self.note_found_in(index)),
-            Verdict::Damaged(error) => error,
-            _ if was_stored => Error::lost(key),
-            Verdict::Sealed => return Ok(LogEnd::Closed),
-            Verdict::Free | Verdict::PartlySealed => return Ok(LogEnd::Open),
+        let next = verdicts.next().await.expect("two slots are asked for")?;
+        let is_plain = stored < slot.seq && !matches!(next, Entry(..));
+        if !is_plain
+            && matches!(this, Sealed | PartlySealed)
+            && self.is_ended_by_repair(key).await?
+        {
+            return Ok(if matches!(this, Sealed) { LogEnd::Closed } else { LogEnd::Open });
+        }
+        if let Entry(index, carrier, _) = &next
+            && let Some(segment) = carrier.previous(slot.next())?
+        {
+            self.note_found_in(*index);
+            return self.carried(slot, [segment, carrier.clone()]).await;
+        }
+        // A segment without its carrier was not saved. One lost object and a silent place can hide it.
+        let hears_all = !self.quorum.places().iter().any(|it| it.is_silent(Kind::SegmentRead));
+        let loss = match (this, next) {
+            _ if stored > slot.seq => Error::lost(key),
+            (Free, Free) if stored == slot.seq && hears_all => Error::lost(key),
+            // A segment that carries nothing is from `repair`, and keeps the owner out as a seal does.
+            (Sealed, Sealed | Entry(..) | Damaged(_)) | (Damaged(_), Sealed) => {
+                return Ok(LogEnd::Closed);
+            }
+            (Damaged(error), Free | Entry(..) | Damaged(_)) | (Free, Damaged(error)) => error,
+            _ => return Ok(LogEnd::Open),
         };
-        let manifest = self.quorum.own().bucket().manifest().await?.value;
-        Ok(if manifest.header.vector.includes(slot) { LogEnd::Filled } else { LogEnd::Lost(loss) })
+        Ok(if self.is_swept(slot).await? { LogEnd::Filled } else { LogEnd::Lost(loss) })
+    }
+
+    async fn is_swept(&self, slot: Position) -> Result<bool> {
+        Ok(self.quorum.own().bucket().manifest().await?.value.header.vector.includes(slot))
+    }
+
+    /// Raises an alarm if the carrier shows that the places have lost the segment of `slot`.
+    async fn carried(&self, slot: Position, both: Carried) -> Result<LogEnd> {
+        let key = ObjectKey::Segment(slot);
+        if both[1].acknowledged >= slot.seq
+            && !matches!(self.quorum.probe_slot::<Segment>(key).await?, Verdict::Entry(..))
+            && !self.is_swept(slot).await?
+        {
+            Error::lost(key).raise_alarm();
+        }
+        self.note_segment(slot.seq + 1, &both[1]);
+        Ok(LogEnd::Carried(both.into()))
+    }
+
+    /// The segment of `slot`, if some place has the next, and that carries it.
+    pub async fn read_carried(&self, slot: Position) -> Result<Option<Carried>> {
+        match self.quorum.probe_slot::<Segment>(ObjectKey::Segment(slot.next())).await? {
+            Verdict::Entry(_, carrier, _) => {
+                Ok(carrier.previous(slot.next())?.map(|it| [it, carrier]))
+            }
+            Verdict::Damaged(error) => Err(error),
+            Verdict::Free | Verdict::PartlySealed | Verdict::Sealed => Ok(None),
+        }
+    }
+
+    /// The last slot that the owner has marked as saved in any place (rule X2c).
+    async fn last_marked(&self, log: LogId) -> Result<Option<Seq>> {
+        let owner = self.owner;
+        let read = |place: Place| async move { read_own_mark(place.bucket(), log, owner).await };
+        let marks = self.quorum.ask_all(Kind::read_of(ObjectKey::SavedMark(log)), read).await?;
+        Ok(marks.into_pairs().filter_map(|(_, saved)| saved).max())
     }
 
     /// Whether `repair` has sealed the slot `key`. It has then reported all that lies behind as lost.
@@ -227,9 +308,9 @@ impl QuorumSegments {
         Ok(has_seal(&held.await?))
     }
 
-    /// Whether a later segment shows that `slot` was stored (rule X2). A seal shows nothing, since
+    /// The last slot that a segment after `slot` says was stored, or 0 (rule X2). A seal shows nothing, since
     /// the slot before it may have been read in a place that is gone.
-    async fn is_acknowledged_later(&self, slot: Position) -> Result<bool> {
+    async fn last_acknowledged_after(&self, slot: Position) -> Result<Seq> {
         let list = |place: Place| async move {
             let (log, key) = (Prefix::Log(slot.log), ObjectKey::Segment(slot));
             place.bucket().list_after(log, key, MAX_LISTED).await
@@ -238,9 +319,9 @@ impl QuorumSegments {
             self.quorum.ask_for_absence(Kind::List, Purpose::Observe, list, |_| false).await?;
         let later = listed.into_pairs().flat_map(|(_, objects)| objects);
         let last = later.filter(|it| !may_be_seal(it.size)).map(|it| it.key).max();
-        let Some(last) = last else { return Ok(false) };
+        let Some(last) = last else { return Ok(0) };
         let verdict = self.quorum.read_slot::<Segment>(last).await?;
-        Ok(matches!(verdict, Verdict::Entry(_, last, _) if last.acknowledged >= slot.seq))
+        Ok(if let Verdict::Entry(_, last, _) = verdict { last.acknowledged } else { 0 })
     }
 
     /// Lets the wait for the owner's leases begin before the log's turn to be sealed.
@@ -248,24 +329,17 @@ impl QuorumSegments {
         self.known.lock().has_begun_to_seal |= self.quorum.begin_fence(Writer::Log(log));
     }
 
-    /// Seals the log at `slot` if it may end there. After [`LogEnd::Filled`], it must be sealed later.
+    /// Seals `slot` and the next if the log may end there. If it goes on, it must be sealed later.
     pub async fn seal(&self, slot: Position) -> Result<LogEnd> {
         let found = self.examine(slot, Search::Listing).await?;
         if !matches!(found, LogEnd::Open | LogEnd::Closed) {
             return Ok(found);
         }
         self.known.lock().has_begun_to_seal = true;
-        let key = ObjectKey::Segment(slot);
-        let verdict = match found {
+        match found {
             // Whoever has stored these seals may have died before it fenced the owner.
-            LogEnd::Closed => self.quorum.read_end::<Segment>(key).await?,
-            _ => self.quorum.seal_slot(key, Seal::FINAL).await?,
-        };
-        match verdict {
-            Verdict::Entry(index, ..) => Ok(self.note_found_in(index)),
-            Verdict::Sealed => Ok(LogEnd::Closed),
-            Verdict::Free | Verdict::PartlySealed => Ok(LogEnd::Open),
-            Verdict::Damaged(error) => Err(error),
+            LogEnd::Closed => self.judge(slot, 0, |key| self.quorum.read_end(key)).await,
+            _ => self.judge(slot, 0, |key| self.quorum.seal_slot(key, Seal::FINAL)).await,
         }
     }
 }

@@ -11,8 +11,34 @@
 use tidemark_bucket::format::SavedMark;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position, Seq};
+use tidemark_places::{Kind, Place, Places};
 
 use super::restore::read_intact;
+
+/// Records in a majority of `places` that the log of `owner` is saved up to `last`. This `is_first` until
+/// it has once succeeded.
+pub async fn mark_saved(
+    places: &Places,
+    last: Position,
+    owner: Nonce,
+    is_first: bool,
+) -> Result<()> {
+    let Some(quorum) = places.several() else {
+        let bucket = &places.home().periodic();
+        return match is_first {
+            true => store_saved_mark(bucket, last, owner).await,
+            false => raise_saved_mark(bucket, last, owner).await,
+        };
+    };
+    // One place may have missed the first mark, but two have been checked for another owner's.
+    let store = |place: Place| async move {
+        match is_first {
+            true => store_saved_mark(place.bucket(), last, owner).await,
+            false => raise_saved_mark(place.bucket(), last, owner).await,
+        }
+    };
+    quorum.store_in_two(Kind::write_of(ObjectKey::SavedMark(last.log)), store).await
+}
 
 /// Records that the log of `owner` is saved up to `last`, and keeps the mark of any other owner.
 pub async fn store_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {
@@ -27,7 +53,7 @@ pub async fn store_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> 
 
 /// As [`store_saved_mark`], once that has succeeded for `owner`. A late PUT may lower the mark, which
 /// stays true.
-pub async fn raise_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {
+async fn raise_saved_mark(bucket: &Bucket, last: Position, owner: Nonce) -> Result<()> {
     let key = ObjectKey::SavedMark(last.log);
     bucket.put(key, SavedMark { owner, saved: last.seq }.encode(key)).await.map(drop)
 }

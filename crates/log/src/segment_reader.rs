@@ -1,7 +1,6 @@
 //! What a gatherer does with a replica's log, wherever that is stored.
 //!
-//! One bucket keeps a segment twice by `overlap`, and a quorum keeps it in two places. This module
-//! and `segment_writer` are all that tells the two apart.
+//! Each segment is carried by the next (see `overlap`). With several voters, both are in two places.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +33,7 @@ pub struct SegmentReader {
 impl SegmentReader {
     /// For the log that was given to `owner`.
     pub fn new(places: &Places, owner: Nonce) -> Self {
-        let quorum = places.several().map(|it| Arc::new(QuorumSegments::new(it.clone())));
+        let quorum = places.several().map(|it| Arc::new(QuorumSegments::new(it.clone(), owner)));
         Self { bucket: places.home().clone(), owner, quorum }
     }
 
@@ -57,9 +56,9 @@ impl SegmentReader {
         }
     }
 
-    /// Whether a segment's second copy is in the next slot. Only then do two free slots show the end
+    /// Whether the log is in one place. Only then do two of the tail's 404s show the end
     /// of the log, and does a strong read need a listing (rule X2 in `docs/protocol.md`).
-    pub fn has_carriers(&self) -> bool {
+    pub fn has_one_place(&self) -> bool {
         self.quorum.is_none()
     }
 
@@ -118,6 +117,9 @@ impl SegmentReader {
 
     /// The segment of the damaged `slot`, if the next slot carries it.
     pub async fn read_carried(&self, slot: Position) -> Result<Option<Carried>> {
-        if self.has_carriers() { read_carried(&self.bucket, slot).await } else { Ok(None) }
+        match &self.quorum {
+            Some(quorum) => quorum.read_carried(slot).await,
+            None => read_carried(&self.bucket, slot).await,
+        }
     }
 }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join};
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
 use tidemark_bucket::{Bucket, Error, ObjectKey};
 use tidemark_crdt::{Position, Seq, TideNo};
@@ -50,11 +50,6 @@ impl SegmentWriter {
         }
     }
 
-    /// Whether a segment is saved only once the next one, which carries it, is stored too (rule X8).
-    pub fn has_carriers(&self) -> bool {
-        self.places.several().is_none()
-    }
-
     /// Chooses where the next segments go, given the `last` tide: to the gatherer's place if it
     /// answers, and to the nearest others.
     pub fn choose_places(&mut self, last: &TideHeader) {
@@ -90,39 +85,29 @@ impl SegmentWriter {
     pub fn put(&mut self, position: Position, bytes: Bytes) -> BoxFuture<'static, PutOutcome> {
         let key = ObjectKey::Segment(position);
         let [before, places] = [position.seq - 1, position.seq].map(|seq| self.slots.of(seq));
-        // The first segment in a quorum is also the carrier of the last one at home.
-        let home = before.several().is_none().then(|| (before.home().clone(), bytes.clone()));
-        let at_home = async move {
-            let Some((home, bytes)) = home else { return PutOutcome::Ours };
-            put_slot(&home, key, bytes).await
-        };
-        let Some(quorum) = places.several().cloned() else { return at_home.boxed() };
         // The gatherer looks where the last segment has told it to.
         let first = self.chosen.union(std::mem::replace(&mut self.announced, self.chosen));
-        let store = async move {
-            match futures::join!(quorum.fill_slot(key, bytes, first, || ()), at_home) {
-                (Filled::Stored, at_home) => at_home,
-                (Filled::Sealed(seal), _) => PutOutcome::Sealed(seal),
-                (Filled::Damaged, _) => PutOutcome::Other,
-            }
-        };
-        store.boxed()
+        if before.version() == places.version() {
+            return store(places, key, bytes, first).boxed();
+        }
+        // The first segment in new places is also the carrier of the last one in the old.
+        let carrier = store(before, key, bytes.clone(), Subset::ALL);
+        let both = join(store(places, key, bytes, first), carrier);
+        both.map(|(new, old)| if new == PutOutcome::Ours { old } else { new }).boxed()
     }
 
     /// Ends the log at its first free slot, `end`, once all its segments are stored.
     pub async fn seal(&self, end: Position) {
-        let Some(quorum) = self.places.several() else {
-            let put = |key| put_slot(self.places.home(), key, Seal::BY_OWNER.encode(key));
-            join_all([end, end.next()].map(ObjectKey::Segment).map(put)).await;
-            return;
+        let seal = async |key| {
+            let Some(quorum) = self.places.several() else {
+                put_slot(self.places.home(), key, Seal::BY_OWNER.encode(key)).await;
+                return;
+            };
+            while quorum.seal_own_slot::<Segment>(key, Seal::BY_OWNER).await.is_err() {
+                DELETE_BACKOFF.wait(quorum.env()).await;
+            }
         };
-        while quorum
-            .seal_own_slot::<Segment>(ObjectKey::Segment(end), Seal::BY_OWNER)
-            .await
-            .is_err()
-        {
-            DELETE_BACKOFF.wait(quorum.env()).await;
-        }
+        join(seal(ObjectKey::Segment(end)), seal(ObjectKey::Segment(end.next()))).await;
     }
 
     /// Deletes the log's seals, and retries until that succeeds.
@@ -143,5 +128,15 @@ impl SegmentWriter {
         while quorum.ask_all(Kind::Delete, delete).await.is_err() {
             DELETE_BACKOFF.wait(quorum.env()).await;
         }
+    }
+}
+
+/// Fills the slot `key`, at first in the places `first` if there are several.
+async fn store(places: Places, key: ObjectKey, bytes: Bytes, first: Subset) -> PutOutcome {
+    let Some(quorum) = places.several() else { return put_slot(places.home(), key, bytes).await };
+    match quorum.fill_slot(key, bytes, first, || ()).await {
+        Filled::Stored => PutOutcome::Ours,
+        Filled::Sealed(seal) => PutOutcome::Sealed(seal),
+        Filled::Damaged => PutOutcome::Other,
     }
 }

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Gathered, Seal, Segment, Slot};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Prefix, Result, read_confirmed};
@@ -46,11 +45,10 @@ pub struct Stranded {
     pub is_complete: bool,
     /// The last slot that any segment says was stored.
     acknowledged: Seq,
-    has_carriers: bool,
     is_given_up: bool,
 }
 
-/// What the places hold in one slot and in its twin.
+/// What the places hold in one slot.
 #[derive(Default)]
 struct Held {
     segment: Option<Segment>,
@@ -65,7 +63,7 @@ pub fn may_be_saved(write: &Write) -> bool {
 }
 
 impl Stranded {
-    /// Reads the stranded segments of `log`. The caller has `listed` these slots, or their twins.
+    /// Reads the stranded segments of `log`. The caller has `listed` these slots.
     pub async fn read(
         places: &Places,
         (log, gathered): (LogId, Gathered),
@@ -82,7 +80,6 @@ impl Stranded {
             rows: BTreeSet::new(),
             is_complete,
             acknowledged: 0,
-            has_carriers: places.several().is_none(),
             is_given_up: false,
         };
         let slots = listings.into_iter().flatten().filter_map(|object| match object.key {
@@ -109,7 +106,7 @@ impl Stranded {
     ) -> BTreeMap<LogId, BTreeSet<Seq>> {
         let mut logs = BTreeMap::<_, BTreeSet<_>>::new();
         for key in keys {
-            if let ObjectKey::Segment(Position { log, seq }) = key.original()
+            if let ObjectKey::Segment(Position { log, seq }) = key
                 && gathered(log).is_some_and(|it| !it.includes(seq))
             {
                 logs.entry(log).or_default().insert(seq);
@@ -136,10 +133,10 @@ impl Stranded {
     /// The verdict on what has been read. [`WasSaved::No`] is certain only if [`Self::is_complete`].
     pub fn was_saved(&self) -> WasSaved {
         let first = self.first();
-        // A write is saved once its segment is stored, with all before it and with any carrier.
-        let needed = first + Seq::from(self.has_carriers);
-        let has_unknown_writes = (first..self.acknowledged + Seq::from(!self.has_carriers))
-            .any(|seq| !self.readable.contains(&seq));
+        // A write is saved once its segment is stored, with all before it and with its carrier.
+        let needed = first + 1;
+        let has_unknown_writes =
+            (first..self.acknowledged).any(|seq| !self.readable.contains(&seq));
         let was_first_stored = self.acknowledged >= first || self.readable.contains(&first);
         match self.gathered {
             _ if self.is_given_up => WasSaved::No,
@@ -184,17 +181,15 @@ impl Stranded {
 impl Held {
     async fn read(places: &Places, at: Position) -> Result<Self> {
         let key = ObjectKey::Segment(at);
-        let keys = if places.several().is_some() { key.with_twin().into() } else { vec![key] };
-        let read_object = move |bucket: Bucket, object| async move {
-            match read_confirmed(&bucket, object, |it| Slot::<Segment>::decode(key, it)).await {
+        let read = move |bucket: Bucket| async move {
+            match read_confirmed(&bucket, key, |it| Slot::<Segment>::decode(key, it)).await {
                 Err(damage @ Error::Corrupt { .. }) => Ok(Some(Err(damage))),
                 held => Ok(held?.map(|(slot, _)| Ok(slot))),
             }
         };
-        let read = |it: Bucket| try_join_all(keys.iter().map(|&key| read_object(it.clone(), key)));
         let (answers, is_complete) = ask_each(places, Kind::SegmentRead, read).await?;
         let mut held = Self { is_complete, ..Self::default() };
-        for object in answers.into_iter().flatten().flatten() {
+        for object in answers.into_iter().flatten() {
             match object {
                 // `repair` may have put an empty segment in some places.
                 Ok(Slot::Filled(it)) if it.writes.is_empty() => _ = held.segment.get_or_insert(it),

@@ -219,11 +219,6 @@ impl Places {
         self.quorum().filter(|it| it.can_miss() > 0)
     }
 
-    /// Whether a segment's second object is the next segment, and not a twin.
-    pub fn has_carriers(&self) -> bool {
-        self.several().is_none()
-    }
-
     /// The client of the home. In a quorum it is that of the process's [own](Quorum::own) place, which
     /// may be down.
     pub fn home(&self) -> &Bucket {

@@ -132,8 +132,8 @@ async fn store_in_second_place(
     };
     let mut objects = held(key).await?;
     // One twin may be all that is left, and it stands for its slot.
-    if objects.is_empty() {
-        objects = held(key.with_twin()[1]).await?;
+    if let Some(twin) = key.twin().filter(|_| objects.is_empty()) {
+        objects = held(twin).await?;
         if objects.len() > 1 {
             return Ok(false);
         }

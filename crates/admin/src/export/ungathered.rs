@@ -124,7 +124,7 @@ impl Listing {
         let copies = store.list(Prefix::Copies).await?;
         let marks = read_marks(store, copies.clone()).await?;
         let mut logs: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        for object in store.with_twinned_segments(store.list(Prefix::Logs).await?, &copies) {
+        for object in store.list(Prefix::Logs).await? {
             if let ObjectKey::Segment(Position { log, seq }) = object.key {
                 logs.entry(log).or_default().insert(seq);
             }
@@ -279,9 +279,7 @@ impl Listing {
             Found::Segment(later) => Some(Witness::Acknowledged(later.acknowledged)),
             Found::Seal(seal) => Some(self.store.witness_of(*seal, seq)),
             // The listing had an object there. In a quorum, a single place may have had it.
-            Found::Free if seq == end.seq && self.store.has_carriers() => {
-                Some(Witness::Acknowledged(seq))
-            }
+            Found::Free if seq == end.seq => Some(Witness::Acknowledged(seq)),
             Found::Free | Found::Corrupt(_) => None,
         };
         last_stored(self.logs[&log].range(end.seq..).filter_map(witness)) >= end.seq

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideId, may_be_seal};
 use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tidemark_log::{Carried, Witness};
+use tidemark_log::{Carried, Witness, carried_by, or_carried};
 
 use super::{Holding, Store};
 
@@ -40,15 +40,10 @@ impl Chain {
 }
 
 impl Store {
-    /// Whether each segment carries the one before it, and a log takes two seals (rule X8).
-    pub(crate) fn has_carriers(&self) -> bool {
-        self.quorum().is_none_or(|it| it.can_miss() == 0)
-    }
-
     /// What `seal` shows in this `slot` of a replica's log. In a quorum, the slots before it may have
     /// been read in the only place that had them (rule Q4).
     pub(crate) fn witness_of(&self, seal: Seal, slot: Seq) -> Witness {
-        Witness::of_log_seal(seal, if self.has_carriers() { slot } else { 0 })
+        Witness::of_log_seal(seal, if self.places().several().is_none() { slot } else { 0 })
     }
 
     pub(crate) async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Option<Slot<T>>> {
@@ -60,19 +55,13 @@ impl Store {
 
     /// See [`tidemark_log::read_segment`].
     pub(crate) async fn read_segment(&self, slot: Position) -> Result<Option<Slot<Segment>>> {
-        match self.has_carriers() {
-            true => tidemark_log::read_segment(self.home(), slot).await,
-            false => self.read_slot(ObjectKey::Segment(slot)).await,
-        }
+        let held = self.read_slot(ObjectKey::Segment(slot)).await;
+        or_carried(held, self.read_carried(slot)).await
     }
 
     /// See [`tidemark_log::read_carried`].
     pub(crate) async fn read_carried(&self, slot: Position) -> Result<Option<Carried>> {
-        if self.has_carriers() {
-            tidemark_log::read_carried(self.home(), slot).await
-        } else {
-            Ok(None)
-        }
+        carried_by(self.read_slot(ObjectKey::Segment(slot.next())).await?, slot)
     }
 
     /// Whether two places have different entries in the slot `key`, so that a gatherer may take either.

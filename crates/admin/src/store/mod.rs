@@ -235,21 +235,6 @@ impl Store {
         Ok(all)
     }
 
-    /// The listed `logs`, and each slot of a log whose twin alone is among the listed `copies`.
-    pub(crate) fn with_twinned_segments(
-        &self,
-        mut logs: Vec<Listed>,
-        copies: &[Listed],
-    ) -> Vec<Listed> {
-        if self.quorum().is_some() {
-            let slots = copies.iter().map(|it| Listed { key: it.key.original(), size: it.size });
-            logs.extend(slots.filter(|it| matches!(it.key, ObjectKey::Segment(_))));
-            logs.sort_by_key(|it| it.key);
-            logs.dedup_by_key(|it| it.key);
-        }
-        logs
-    }
-
     /// The size of an object: the largest, if the places differ.
     pub(crate) async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         Ok(self.sizes(key).await?.into_iter().max())

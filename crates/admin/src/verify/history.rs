@@ -65,14 +65,6 @@ impl History {
             list(Prefix::Copies),
             list(Prefix::Joins)
         )?;
-        // The twins of covered segments are swept later than their slots, and show no loss.
-        let known = store.home().known_manifest();
-        let is_needed = |it: &Listed| match (it.key.original(), &known) {
-            (ObjectKey::Segment(at), Some((known, _))) => !known.header.vector.includes(at),
-            _ => true,
-        };
-        let needed = Vec::from_iter(copies.iter().copied().filter(is_needed));
-        let logs = store.with_twinned_segments(logs, &needed);
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
         let read_tides = |listed: Vec<Listed>| {
@@ -192,7 +184,8 @@ impl History {
             let (objects, may_be_absent) = match key {
                 ObjectKey::Segment(slot) => {
                     // A quorum's gatherer may have taken it from the only place that had it.
-                    let is_excused = !store.has_carriers() && head.vector.includes(slot)
+                    let is_excused = store.places().several().is_some()
+                        && head.vector.includes(slot)
                         || manifest.header.vector.includes(slot)
                         || self.may_be_bypassed(slot);
                     (&mut self.segments, is_excused)
@@ -350,12 +343,8 @@ impl History {
                 let before = self.slots_after(log, first.saturating_sub(1));
                 return before.take_while(|&(it, _)| it < seq).any(|(it, content)| {
                     let next = ObjectKey::Segment(Position { log, seq: it + 1 });
-let is_last_seal = || match self.store.has_carriers() {
-true => self.segments.get(&next).is_some_and(Content::is_seal),
-false => self.last_stored_segment(log, it - 1) < it,
-};
                     matches!(*content, Content::Seal { successor } if Seal { successor } == Seal::BY_REPAIR)
-                        || content.is_seal() && is_last_seal()
+                        || content.is_seal() && self.segments.get(&next).is_some_and(Content::is_seal)
                 });
             }
             _ => return false,

@@ -105,6 +105,7 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
         ObjectKey::Vote(_) => format!("{:?}", Vote::decode(key, &bytes)?),
         ObjectKey::Continuity(version) => format!("{:?}", Mark::decode_format_4(version, &bytes)?),
         ObjectKey::Mark(list) => format!("{:?}", Mark::decode(list, &bytes)?),
+        ObjectKey::OldSegmentTwin(at) => read(ObjectKey::Segment(at), &bytes)?,
         ObjectKey::Twin(original) => read(original.key(), &bytes)?,
         RestorePlan::KEY => format!("{:?}", RestorePlan::decode(&bytes)?),
         ObjectKey::Segment(position) => {

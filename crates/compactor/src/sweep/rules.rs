@@ -116,7 +116,8 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Mark(list) if self.manifest.places.may_use(list) => Verdict::Needed,
             ObjectKey::Mark(_) | ObjectKey::Continuity(_) => Verdict::Garbage,
             ObjectKey::OldTideTwin(_, tide) if tide > header.tide => Verdict::Needed,
-            ObjectKey::OldTideTwin(..) => Verdict::Garbage,
+            ObjectKey::OldSegmentTwin(at) if !header.vector.includes(at) => Verdict::Needed,
+            ObjectKey::OldTideTwin(..) | ObjectKey::OldSegmentTwin(_) => Verdict::Garbage,
             // The sweeper remembers it, and a reader that still needs it stores it again.
             ObjectKey::Lease => Verdict::Garbage,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,

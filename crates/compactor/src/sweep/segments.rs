@@ -74,7 +74,7 @@ impl SweepTask {
             };
             let complete = self.sweep_folder(Prefix::Logs, garbage).await;
             if complete {
-                self.sweep_stranded(Prefix::Logs, &manifest, stranded).await;
+                self.sweep_stranded(&manifest, stranded).await;
             }
             let (settings, pages_of_seals) = (manifest.settings, seals / MAX_BATCH);
             let usual = listing_interval(settings).max(3 * settings.snapshot_every);

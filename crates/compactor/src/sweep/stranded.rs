@@ -9,18 +9,15 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Manifest, TideHeader};
-use tidemark_bucket::{Error, ObjectKey, Prefix};
+use tidemark_bucket::{Error, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_log::{Stranded, WasSaved};
 
 use super::{DELETE_CONCURRENCY, SweepTask, report_failure};
 
-/// What the last listings of one epoch have shown of the retired logs.
+/// What the last listings of one epoch have shown of the retired logs, by the index of each place.
 #[derive(Clone, Default)]
-pub(super) struct RetiredLogs(Arc<Mutex<BTreeMap<Folder, Listing>>>);
-
-/// The index of a place, and whether the folder is that of the twins.
-type Folder = (usize, bool);
+pub(super) struct RetiredLogs(Arc<Mutex<BTreeMap<usize, Listing>>>);
 
 #[derive(Clone)]
 struct Listing {
@@ -36,18 +33,18 @@ impl RetiredLogs {
         let listings = self.0.lock();
         let is_clean =
             |it: &Listing| it.header.vector.is_retired(log) && !it.left.contains_key(&log);
-        listings.len() == 2 * places && listings.values().all(is_clean)
+        listings.len() == places && listings.values().all(is_clean)
     }
 
-    fn verdict(&self, folder: Folder, log: LogId, slots: &BTreeSet<Seq>) -> Option<WasSaved> {
+    fn verdict(&self, place: usize, log: LogId, slots: &BTreeSet<Seq>) -> Option<WasSaved> {
         let listings = self.0.lock();
-        let (judged, verdict) = listings.get(&folder)?.left.get(&log)?;
+        let (judged, verdict) = listings.get(&place)?.left.get(&log)?;
         verdict.filter(|_| judged == slots)
     }
 
-    fn record(&self, folder: Folder, listing: Listing) {
+    fn record(&self, place: usize, listing: Listing) {
         let mut listings = self.0.lock();
-        listings.insert(folder, listing);
+        listings.insert(place, listing);
         let left = listings.values().flat_map(|it| &it.left);
         let kept = left.filter(|(_, (_, verdict))| verdict.is_some()).map(|(log, _)| log);
         metrics::gauge!("tidemark_stranded_logs").set(BTreeSet::from_iter(kept).len() as f64);
@@ -55,19 +52,13 @@ impl RetiredLogs {
 }
 
 impl SweepTask {
-    /// Deletes those stranded segments that were never saved, among the `keys` in all of `folder`.
+    /// Deletes those stranded segments that were never saved, among the `keys` in all logs.
     /// `manifest` must be older than that listing, and have retired their logs.
-    pub(super) async fn sweep_stranded(
-        &self,
-        folder: Prefix,
-        manifest: &Manifest,
-        keys: Vec<ObjectKey>,
-    ) {
+    pub(super) async fn sweep_stranded(&self, manifest: &Manifest, keys: Vec<ObjectKey>) {
         let place = self.place_healer.as_ref().map_or(0, |it| it.place().index());
-        let folder = (place, folder == Prefix::Copies);
         let logs = Stranded::among(keys.iter().copied(), |log| manifest.gathered_of(log));
         let judge = |(log, slots)| async move {
-            let verdict = match self.retired_logs.verdict(folder, log, &slots) {
+            let verdict = match self.retired_logs.verdict(place, log, &slots) {
                 Some(verdict) => Some(verdict),
                 None => self.judge_stranded(manifest, log, &slots).await,
             };
@@ -81,13 +72,13 @@ impl SweepTask {
             Error::corrupt(ObjectKey::Segment(first), why).raise_alarm();
         }
         let is_garbage = |key: &ObjectKey| {
-            matches!(key.original(), ObjectKey::Segment(at)
+            matches!(key, ObjectKey::Segment(at)
                 if left.get(&at.log).is_some_and(|it| it.1 == Some(WasSaved::No)))
         };
         let garbage = Vec::from_iter(keys.into_iter().filter(is_garbage));
         if self.delete(garbage).await.is_ok() {
             left.retain(|_, (_, verdict)| *verdict != Some(WasSaved::No));
-            self.retired_logs.record(folder, Listing { header: manifest.header.clone(), left });
+            self.retired_logs.record(place, Listing { header: manifest.header.clone(), left });
         }
     }
 

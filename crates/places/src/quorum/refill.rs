@@ -3,7 +3,7 @@
 //! count afterwards.
 //!
 //! The place gets all that it may have acknowledged: each seal, and each entry that the snapshot does
-//! not cover. A seal goes into its slot, where it stops the owner, and into the slot's twin. An entry
+//! not cover. A seal goes into its slot, where it stops the owner, and into the slot's twin. A tide
 //! goes only into the twin, where a sealer finds it and no reader takes it for a proof.
 
 use std::collections::BTreeSet;
@@ -114,7 +114,7 @@ async fn copy_slots(source: &Place, place: &Place, manifest: &Manifest) -> Resul
 }
 
 async fn copy(source: &Place, place: &Place, key: ObjectKey) -> Result<()> {
-    let [original, twin] = key.original().with_twin();
+    let original = key.original();
     let is_seal = |bytes| match original {
         ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
             Slot::<Tide>::decode(ObjectKey::Tide(term, tide), bytes)
@@ -129,6 +129,7 @@ async fn copy(source: &Place, place: &Place, key: ObjectKey) -> Result<()> {
         Err(error) => return Err(error),
     };
     let (bucket, is_small) = (place.bucket(), |it: &Bytes| may_be_seal(it.len() as u64));
+    let Some(twin) = original.twin() else { return bucket.create(key, bytes).await.map(drop) };
     let held = bucket.create_or_get(if is_seal { original } else { twin }, &bytes).await?;
     // An owner or a sealer has come since the place went back. The place must then have both.
     let is_kept_out = match is_seal {

@@ -3,8 +3,9 @@
 //! Each place picks its own winner between the owner's entry and a seal. The entry is stored if it
 //! wins in two. The slot is sealed if a seal wins in every place that is not silent.
 //!
-//! In each place the two compete for the slot's twin too, and only one that has both has won there
-//! (rule Q26). Whichever object is then lost, the other shows the entry or stops the owner.
+//! A slot of the tides has a twin. In each place the two compete for that too, and only one that has both
+//! has won there (rule Q26). Whichever object is then lost, the other shows the entry or stops the owner.
+//! In a replica's log the next slot does that work (rule X8).
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -72,10 +73,10 @@ impl Quorum {
     ) -> Filled {
         let writer = self.writer_of(key);
         let put = |place: Place| {
-            place.note_upload(2 * bytes.len());
+            place.note_upload(key.and_any_twin().count() * bytes.len());
             let bytes = bytes.clone();
             async move {
-                let puts = key.with_twin().map(|at| place.bucket().create_or_get(at, &bytes));
+                let puts = key.and_any_twin().map(|at| place.bucket().create_or_get(at, &bytes));
                 let held = place.with_lease(try_join_all(puts)).await?;
                 let answered = place.now();
                 if let Some(seal) = held.iter().find_map(|held| Seal::decode(key, held).ok()) {
@@ -168,15 +169,15 @@ impl Quorum {
 impl Place {
     /// The size of the slot `key` or of its twin, whichever is larger.
     pub async fn slot_size(self, key: ObjectKey) -> Result<Option<u64>> {
-        let [slot, twin] = key.with_twin().map(|at| self.bucket().head(at));
-        futures::try_join!(slot, twin).map(|(slot, twin)| slot.max(twin))
+        let sizes = try_join_all(key.and_any_twin().map(|at| self.bucket().head(at))).await?;
+        Ok(sizes.into_iter().flatten().max())
     }
 }
 
 impl<T: Entry> Held<T> {
     /// The twin is downloaded only if it can tell more than the slot has.
     async fn read(place: Place, key: ObjectKey) -> Result<Self> {
-        let [_, twin] = key.with_twin();
+        let Some(twin) = key.twin() else { return Self::read_object(&place, key).await };
         let both = futures::try_join!(Self::read_object(&place, key), place.bucket().head(twin))?;
         Ok(match both {
             (entry @ Self::Entry(..), _) => entry,
@@ -216,7 +217,7 @@ impl<T: Entry> Held<T> {
     }
 
     async fn seal(place: Place, key: ObjectKey, seal: Seal) -> Result<Self> {
-        let puts = key.with_twin().map(|at| place.bucket().create(at, seal.encode(key)));
+        let puts = key.and_any_twin().map(|at| place.bucket().create(at, seal.encode(key)));
         if !try_join_all(puts).await?.contains(&false) {
             return Ok(Self::Seal);
         }

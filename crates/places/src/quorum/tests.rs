@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{pending, try_join_all};
+use futures::future::pending;
 use object_store::memory::InMemory;
-use tidemark_bucket::format::{PlaceInfo, Seal, Segment};
+use tidemark_bucket::format::{PlaceInfo, Seal, Segment, Tide, TideHeader};
 use tidemark_bucket::{Error, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 use tokio::time::{Instant, sleep, timeout};
@@ -12,6 +12,12 @@ use super::*;
 
 const AT: Position = Position { log: 1, seq: 1 };
 const KEY: ObjectKey = ObjectKey::Segment(AT);
+const TIDE: ObjectKey = ObjectKey::Tide(Nonce(2), 2);
+
+fn new_tide() -> bytes::Bytes {
+    let header = TideHeader { tide: 2, ..TideHeader::first(Nonce(2)) };
+    Tide::encode(&header, Default::default(), [].into_iter())
+}
 
 async fn new_quorum() -> (Quorum, bytes::Bytes) {
     let places = ["a=s3://a", "b=s3://b", "c=s3://c"].map(|it| it.parse().unwrap()).into();
@@ -99,7 +105,7 @@ async fn a_slot_is_sealed_only_by_every_place_and_damage_in_two_decides_nothing(
     let (quorum, _) = new_quorum().await;
     let put = async |index: usize, bytes: bytes::Bytes| {
         let bucket = quorum.places()[index].bucket();
-        try_join_all(KEY.with_twin().map(|key| bucket.put(key, bytes.clone()))).await
+        bucket.put(KEY, bytes).await
     };
     let read = async || quorum.read_slot::<Segment>(KEY).await.unwrap();
     assert!(matches!(read().await, Verdict::Free));
@@ -164,32 +170,32 @@ async fn a_place_is_silent_for_one_kind_of_request_although_it_answers_others() 
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_does_not_pass_a_seal_that_one_place_has_lost_and_another_never_got() {
-    for lost in KEY.with_twin() {
-        let (quorum, segment) = new_quorum().await;
-        quorum.seal_slot::<Segment>(KEY, Seal::FINAL).await.unwrap();
-        quorum.places()[1].bucket().delete(&KEY.with_twin()).await.unwrap();
+    for lost in TIDE.with_twin() {
+        let (quorum, tide) = (new_quorum().await.0, new_tide());
+        quorum.seal_slot::<Tide>(TIDE, Seal::FINAL).await.unwrap();
+        quorum.places()[1].bucket().delete(&TIDE.with_twin()).await.unwrap();
         quorum.places()[0].bucket().delete(&[lost]).await.unwrap();
-        let filled = quorum.fill_slot(KEY, segment, Subset::from_iter([0, 1]), || ()).await;
+        let filled = quorum.fill_slot(TIDE, tide, Subset::from_iter([0, 1]), || ()).await;
         assert_eq!(filled, Filled::Sealed(Seal::FINAL));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
-    let (quorum, segment) = new_quorum().await;
-    quorum.fill_slot(KEY, segment.clone(), Subset::from_iter([0, 2]), || ()).await;
+    let (quorum, tide) = (new_quorum().await.0, new_tide());
+    quorum.fill_slot(TIDE, tide.clone(), Subset::from_iter([0, 2]), || ()).await;
     let emptied = quorum.own().bucket().unchecked();
     let [mark, twin] = quorum.mark_key().with_twin();
     emptied.delete(&[mark]).await.unwrap();
     quorum.own().check_mark().await.unwrap();
 
-    emptied.delete(&[&KEY.with_twin()[..], &[twin]].concat()).await.unwrap();
+    emptied.delete(&[&TIDE.with_twin()[..], &[twin]].concat()).await.unwrap();
     assert!(quorum.own().check_mark().await.is_err());
     assert_eq!(quorum.unfit_places().await.unwrap(), [(0, Unfit::GoneBack)].into());
-    for key in KEY.with_twin() {
-        emptied.put(key, Seal::FINAL.encode(KEY)).await.unwrap();
+    for key in TIDE.with_twin() {
+        emptied.put(key, Seal::FINAL.encode(TIDE)).await.unwrap();
     }
     quorum.refill_at_rest().await.unwrap();
     quorum.own().check_mark().await.unwrap();
-    assert_eq!(emptied.get(KEY.with_twin()[1]).await.unwrap(), Some(segment));
+    assert_eq!(emptied.get(TIDE.with_twin()[1]).await.unwrap(), Some(tide));
 }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::FusedFuture;
 use tidemark_bucket::Nonce;
 use tidemark_crdt::{LogId, Position, Seq};
-use tidemark_log::{LogPlaces, raise_saved_mark, store_saved_mark};
+use tidemark_log::{LogPlaces, mark_saved};
 use tokio::time::timeout;
 
 use super::segment_repair::CHECK_SEGMENT_AFTER;
@@ -34,15 +34,10 @@ pub(super) async fn run_marks(
             it.position.seq <= last.seq && it.sent_at.elapsed() > CHECK_SEGMENT_AFTER
         });
         let is_due = has_backlog || marked == 0 && first_save.is_terminated();
-        if !is_due || last.seq <= marked || slots.of(last.seq).several().is_some() {
+        if !is_due || last.seq <= marked {
             continue;
         }
-        let bucket = &slots.of(last.seq).home().periodic();
-        let stored = match marked {
-            0 => store_saved_mark(bucket, last, owner).await,
-            _ => raise_saved_mark(bucket, last, owner).await,
-        };
-        if stored.is_ok() {
+        if mark_saved(&slots.of(last.seq), last, owner, marked == 0).await.is_ok() {
             marked = last.seq;
         }
     }

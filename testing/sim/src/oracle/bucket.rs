@@ -187,7 +187,7 @@ impl Oracle {
         let Some(end) = log.retired_at.map(|seq| Position { seq, ..position }) else {
             return false;
         };
-        let has_carrier = self.manifest().places.quorum.len() <= 1 && has(end.next());
+        let has_carrier = has(end.next());
         position >= end && (log.next_slot() > end.seq || has(end) || has_carrier)
     }
 
@@ -267,15 +267,22 @@ impl Oracle {
         }
         log.sealed.remove(&at.seq);
         self.note_segment(at, bytes, sender)?;
+        self.check_carriers(at)?;
         let log = &self.logs[&at.log];
-        for carrier in [at, at.next()] {
-            ensure!(log.carries_truly(carrier), Saved, "{carrier:?} carries something else");
-        }
         // Behind the end of a retired log, nothing can be saved unless both its seals were lost.
         if log.retired_at.is_some_and(|end| !log.lost_both(end)) {
             return Ok(());
         }
         while self.count_next_segment(at.log)? {}
+        Ok(())
+    }
+
+    /// Checks that the segment `at` carries the one before it, and is carried by the next.
+    pub(super) fn check_carriers(&self, at: Position) -> Result<(), Violation> {
+        for carrier in [at, at.next()] {
+            let is_true = self.logs[&at.log].carries_truly(carrier);
+            ensure!(is_true, Saved, "{carrier:?} carries something else");
+        }
         Ok(())
     }
 
@@ -408,7 +415,9 @@ impl Oracle {
             }
             (None, second) => second.is_some() && log.damaged.contains(&seq),
         };
-        let is_sealed = is_sealed || self.copies.is_sealed(ObjectKey::Segment(end));
+        let seals = [end, end.next()].map(|at| self.copies.is_sealed(ObjectKey::Segment(at)));
+        let is_sealed =
+            is_sealed || seals == [true; 2] || self.damage_done && seals.contains(&true);
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
         let has_fault = |slot| log.lost.contains(slot) || log.damaged.contains(slot);
         let is_whole = seq >= log.next_slot() || [seq, seq + 1].iter().any(has_fault);

@@ -1,6 +1,7 @@
 //! The oracle's model of a quorum, updated at every PUT and DELETE in any of its places.
 //!
-//! An entry counts once it and all before it have been in two places. One that has been in only one
+//! An entry counts once it and all before it have been in two places, and so has the carrier of a
+//! segment. One that has been in only one
 //! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
 //!
 //! In a quorum of one, a tide counts once it has been in its slot and in the slot's twin.
@@ -75,8 +76,7 @@ impl Copies {
     }
 
     pub fn is_sealed(&self, key: ObjectKey) -> bool {
-        let has_seal = |key| self.seals.get(&key).is_some_and(|it| it.len() >= self.majority());
-        has_seal(key) && (!self.is_sole || key.twin().is_some_and(has_seal))
+        self.seals.get(&key).is_some_and(|it| it.len() >= self.majority())
     }
 }
 
@@ -160,23 +160,15 @@ impl Oracle {
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
-        if Seal::decode(key.original(), bytes).is_ok() {
+        if let Ok(seal) = Seal::decode(key.original(), bytes) {
+            if let (ObjectKey::Segment(at), Seal::BY_REPAIR) = (key, seal) {
+                self.logs.entry(at.log).or_default().seals.insert(at.seq, seal);
+            }
             self.copies.seals.entry(key).or_default().insert(place);
             return Ok(());
         }
         match key {
             // A decision may take an entry that only a twin has. It makes no place a holder.
-            ObjectKey::Twin(Original::Segment(at)) => {
-                // A segment from before the home became a quorum has no holders.
-                let first = self.logs.get(&at.log).and_then(|log| log.first.get(&at.seq));
-                let is_copy =
-                    self.copies.holders.contains_key(&key.original()) || first == Some(bytes);
-                self.copies.note_bytes(key.original(), bytes)?;
-                if !is_copy {
-                    self.note_segment(at, bytes, sender)?;
-                }
-                self.note_twin(key)
-            }
             ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
                 self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
                 self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
@@ -186,6 +178,7 @@ impl Oracle {
                 self.copies.add(place, key, bytes)?;
                 self.tally.late_puts += u64::from(self.swept.contains(&key));
                 self.note_segment(at, bytes, sender)?;
+                self.check_carriers(at)?;
                 self.count_stored_segments(Position { seq: 0, ..at })
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
@@ -254,7 +247,7 @@ impl Oracle {
         Ok(())
     }
 
-    /// Counts the segments of a live log up to `taken`, and then those that are stored.
+    /// Counts the segments of a live log up to `taken`, and then those that are stored, as are their carriers.
     fn count_stored_segments(&mut self, taken: Position) -> Result<(), Violation> {
         loop {
             let counts_at_home = self.next_segment_counts_at_home(taken.log);
@@ -262,7 +255,9 @@ impl Oracle {
             let next = Position { seq: log.next_slot(), ..taken };
             let counts = counts_at_home
                 || next.seq <= taken.seq
-                || self.copies.is_stored(ObjectKey::Segment(next));
+                || [next, next.next()]
+                    .iter()
+                    .all(|&at| self.copies.is_stored(ObjectKey::Segment(at)));
             if log.retired_at.is_some() || !counts || !self.count_next_segment(taken.log)? {
                 return Ok(());
             }
@@ -353,7 +348,6 @@ impl Oracle {
         let covered_here = covered_here.max(self.last_folded_at_home());
         let is_needed = match key {
             _ if was_seal && self.copies.is_sole && self.ends_term(key) => true,
-            ObjectKey::Twin(Original::Segment(at)) => !manifest.header.vector.includes(at),
             ObjectKey::Twin(Original::Tide(_, tide) | Original::TideCopy(tide, _)) => {
                 tide > manifest.header.tide
             }

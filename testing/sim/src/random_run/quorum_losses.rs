@@ -96,13 +96,15 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
 }
 
 /// Until this is dropped, the place in `region` loses or damages objects that have twins, or else twins.
+/// Of a log, it hits every other slot.
 async fn lose_one_of_each_pair(world: World, region: Region) {
     let (rng, bucket) = (world.rng(), world.bucket(region));
     let (share, max_gap_ms) = (rng.pick(&[0.1, 0.5, 1.0]), rng.pick(&[100, 500, 2_000]));
     let (hits_twins, damages) = (rng.chance(0.3), rng.chance(0.3));
-    let is_exposed = |key: &ObjectKey| match hits_twins {
-        true => matches!(key, ObjectKey::Twin(_)),
-        false => key.twin().is_some(),
+    let is_exposed = |key: &ObjectKey| match key {
+        ObjectKey::Segment(at) => at.seq.is_multiple_of(2) == hits_twins,
+        _ if hits_twins => matches!(key, ObjectKey::Twin(_)),
+        _ => key.twin().is_some(),
     };
     loop {
         sleep(rng.millis(20..=max_gap_ms)).await;

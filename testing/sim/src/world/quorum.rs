@@ -53,9 +53,7 @@ impl World {
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
             // These few are left from the time when the place was the home.
             ObjectKey::NewestCopy | ObjectKey::GenerationMark(_) => !self.plan().has_three_voters(),
-            ObjectKey::SavedMark(log) => {
-                !self.plan().has_three_voters() && !self.newest_tide().vector.is_retired(log)
-            }
+            ObjectKey::SavedMark(log) => !self.newest_tide().vector.is_retired(log),
             ObjectKey::File(_) => self.context.oracle.lock().keeps(key),
             ObjectKey::FileTwin(_) if !self.is_quorum() => self.context.oracle.lock().keeps(key),
             ObjectKey::Segment(_) if !self.is_quorum() => self.may_stay(key),
@@ -64,9 +62,8 @@ impl World {
             ObjectKey::Segment(at) => {
                 // Nobody can tell what a destroyed place has had.
                 let may_have = |region, key: ObjectKey| {
-                    let (bucket, keys) = (self.bucket(region), key.with_twin());
-                    let objects = bucket.network.objects.lock();
-                    keys.iter().any(|&it| objects.has_entry(it)) || bucket.is_destroyed()
+                    let bucket = self.bucket(region);
+                    bucket.network.objects.lock().has_entry(key) || bucket.is_destroyed()
                 };
                 let has =
                     |at| Region::ALL.into_iter().any(|it| may_have(it, ObjectKey::Segment(at)));

@@ -170,7 +170,11 @@ fn a_seal_that_one_place_has_left_or_has_damaged_is_put_back() {
     });
 }
 
-/// Makes the place in `region` lose `key` and its twin.
+/// Makes the place in `region` lose `key` and its twin, or a segment and its carrier.
 pub fn lose_both(world: &World, region: Region, key: ObjectKey) {
-    key.with_twin().into_iter().for_each(|key| world.bucket(region).lose(key));
+    let both = match key {
+        ObjectKey::Segment(at) => [key, ObjectKey::Segment(at.next())],
+        _ => key.with_twin(),
+    };
+    both.into_iter().for_each(|key| world.bucket(region).lose(key));
 }

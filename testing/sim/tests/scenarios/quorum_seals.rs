@@ -96,17 +96,16 @@ fn the_sweeper_puts_no_seal_over_a_saved_write_that_no_tide_has_yet() {
     sweep_beside_two_seals(|_, _| ());
 }
 
-/// An earlier release stored no twin.
 #[test]
-fn the_sweeper_puts_no_seal_over_a_saved_write_that_has_no_twin() {
-    sweep_beside_two_seals(|world, slot| world.bucket(Sydney).lose(slot.twin().unwrap()));
+fn the_sweeper_puts_no_seal_over_a_saved_write_that_has_lost_its_carrier() {
+    sweep_beside_two_seals(|world, at| world.bucket(Sydney).lose(ObjectKey::Segment(at.next())));
 }
 
-fn sweep_beside_two_seals(loss: fn(&World, ObjectKey)) {
+fn sweep_beside_two_seals(loss: fn(&World, Position)) {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
         let at = save_just_before_seals(world, Vec::new()).await;
-        loss(world, ObjectKey::Segment(at));
+        loss(world, at);
         Region::ALL.into_iter().for_each(|it| world.bucket(it).link().impair(no_tides()));
         world.compactors[0].resume();
         sleep(secs(20)).await;

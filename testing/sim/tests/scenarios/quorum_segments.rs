@@ -40,14 +40,15 @@ async fn flows(world: &World, from: &Node, to: &Node, name: &str, limit_ms: u64)
 }
 
 #[test]
-fn a_segment_goes_to_the_gatherers_place_and_the_nearest_other_with_no_carrier() {
+fn a_segment_and_its_carrier_go_to_the_gatherers_place_and_the_nearest_other() {
     run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
         settle(world).await?;
         for (replica, other) in regions(world).iter().zip([London, London, Sydney]) {
             let at = world.client().write(replica, set("a", "booked")).await.unwrap().position;
             sleep(millis(500)).await;
             assert_eq!(holders(world, at), [UsEast, other]);
-            assert_eq!(holders(world, at.next()), []);
+            assert_eq!(holders(world, at.next()), [UsEast, other]);
+            assert_eq!(holders(world, at.next().next()), []);
         }
         Ok(())
     });
@@ -290,9 +291,8 @@ fn a_log_does_not_end_at_a_damaged_segment_while_its_other_place_is_silent() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
         let at = save_out_of_the_gatherers_sight(world).await;
-        // An earlier release stored no twin.
-        let [slot, twin] = ObjectKey::Segment(at).with_twin();
-        world.bucket(London).lose(twin);
+        let [slot, carrier] = [at, at.next()].map(ObjectKey::Segment);
+        world.bucket(London).lose(carrier);
         world.bucket(London).damage(slot, Damage::FlippedBit);
         world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
         world.compactors[0].resume();
@@ -315,6 +315,55 @@ fn a_replica_that_starts_beside_a_slow_place_does_not_take_it_for_a_far_one() {
         for number in 0..10 {
             flows(world, london, us_east, &number.to_string(), 1_800).await;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_saved_write_outlives_either_of_its_objects_in_one_place_while_the_other_place_is_gone() {
+    for (lost, is_strong) in [(0, false), (0, true), (1, false), (1, true)] {
+        run_scenario(quorum(), async |world| {
+            settle(world).await?;
+            let at = save_out_of_the_gatherers_sight(world).await;
+            sleep(millis(500)).await;
+            world.bucket(London).lose(ObjectKey::Segment([at, at.next()][lost]));
+            let left = world.destroy_region(Sydney);
+            world.compactors[0].resume();
+            if is_strong {
+                let mut client = world.client();
+                client.timeout = secs(20);
+                let read = client.read(&world.replicas[0], vec![key("a")], Pull::Strong).await;
+                assert!(read.unwrap().value[0].is_some());
+            }
+            let is_retired = || world.newest_tide().vector.is_retired(at.log);
+            expect(world, secs(20), "the log is retired", is_retired).await?;
+            assert!(shows(world, &world.replicas[0], "a").await);
+            left.converge().await
+        });
+    }
+}
+
+#[test]
+fn the_loss_of_every_copy_of_a_dead_replicas_backlog_raises_an_alarm() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let (london, mut client) = (&regions(world)[1], world.client());
+        client.write(london, set("first", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+        let no_logs = PartialFault::denying(RequestKind::Get, "logs/");
+        world.nodes().for_each(|node| node.impair(no_logs));
+        let at = client.write(london, set("a", "booked")).await.unwrap().position;
+        sleep(secs(4)).await;
+        london.kill();
+        sleep(secs(1)).await;
+        let is_lost = |key: &ObjectKey| matches!(*key, ObjectKey::Segment(it) if it.log == at.log && it >= at);
+        for bucket in Region::ALL.map(|it| world.bucket(it)) {
+            bucket.objects().into_iter().filter(is_lost).for_each(|key| bucket.lose(key));
+        }
+        world.nodes().for_each(Node::reconnect);
+        sleep(secs(20)).await;
+        assert!(world.has_alarm_about(ObjectKey::Segment(at)));
+        assert!(world.newest_tide().damaged_logs.contains(&at.log));
         Ok(())
     });
 }

@@ -37,9 +37,6 @@ impl PoolClass {
         if is_copy || path.rsplit('/').nth(2) == Some("twins") {
             return Self::Tide;
         }
-        if name.starts_with("twin-log-") {
-            return Self::Segment;
-        }
         let mut folders = path.rsplit('/').skip(3);
         match (folders.next(), folders.next()) {
             (Some("logs"), _) => Self::Segment,

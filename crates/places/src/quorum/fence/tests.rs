@@ -98,9 +98,7 @@ async fn seals_that_another_has_left_end_a_log_only_with_a_fence() {
     let database = Database::new().await;
     let [sealer, writer] = ["c", "a"].map(|it| database.process_without(it));
     for place in &sealer.places()[..2] {
-        for key in SEGMENT.with_twin() {
-            place.bucket().put(key, Seal::FINAL.encode(SEGMENT)).await.unwrap();
-        }
+        place.bucket().put(SEGMENT, Seal::FINAL.encode(SEGMENT)).await.unwrap();
     }
     seal_beside(&writer, sealer.read_end(SEGMENT)).await;
     database.empty_b().await;
@@ -108,11 +106,11 @@ async fn seals_that_another_has_left_end_a_log_only_with_a_fence() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fence_stops_the_writer_although_the_place_has_lost_both_seals() {
+async fn a_fence_stops_the_writer_although_the_place_has_lost_its_seal() {
     let database = Database::new().await;
     let [sealer, writer] = ["c", "a"].map(|it| database.process_without(it));
     sealer.seal_slot::<Segment>(SEGMENT, Seal::FINAL).await.unwrap();
-    sealer.own().bucket().delete(&SEGMENT.with_twin()).await.unwrap();
+    sealer.own().bucket().delete(&[SEGMENT]).await.unwrap();
     assert_eq!(database.fill(&writer, SEGMENT).await, Some(Filled::Sealed(Seal::FINAL)));
     let of_another_log = ObjectKey::Segment(Position { log: 2, ..AT });
     assert_eq!(database.fill(&writer, of_another_log).await, Some(Filled::Stored));
