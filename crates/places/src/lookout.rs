@@ -54,7 +54,7 @@ impl Places {
             Role::Compactor => self.mirrors().to_vec(),
             Role::Replica => Vec::from_iter(self.local_mirror()),
         };
-        while self.several_voters().is_none() {
+        while self.several().is_none() {
             let reads = Vec::from_iter(asked.drain(..).map(|mirror| self.learn_from(mirror)));
             timeout(INTERVAL, join_all(reads)).await.ok();
             sleep(INTERVAL).await;

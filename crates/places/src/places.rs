@@ -214,8 +214,8 @@ impl Places {
         self.list().quorum.as_ref()
     }
 
-    /// The quorum, if it has several voters. Otherwise the database has a home, and perhaps mirrors.
-    pub fn several_voters(&self) -> Option<&Quorum> {
+    /// The quorum, if it has more than one voter.
+    pub fn several(&self) -> Option<&Quorum> {
         self.quorum().filter(|it| it.can_miss() > 0)
     }
 
@@ -292,7 +292,7 @@ impl Places {
     /// afterwards, and nothing waits for that (rule M2 in `docs/protocol.md`).
     pub async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
         let places = self.fixed();
-        if let Some(quorum) = places.several_voters() {
+        if let Some(quorum) = places.several() {
             return quorum.put_file(file, bytes).await;
         }
         places.home().put_file(file, bytes).await?;

@@ -29,7 +29,7 @@ pub(super) async fn swap_unless_rolled_back(
 ) -> Result<Option<Versioned<Arc<Manifest>>>> {
     let bucket = &process.bucket;
     // The marks of three voters show a rollback.
-    if process.places.several_voters().is_some() {
+    if process.places.several().is_some() {
         return bucket.swap_manifest(old, new.clone()).await;
     }
     let names = |it: &Manifest| BTreeSet::from_iter(it.all_files().map(|file| file.name));

@@ -85,7 +85,7 @@ impl SweepTask {
         let (key, size) = (file.key(), file.size());
         let has_it =
             move |bucket: Result<Bucket>| async move { Ok(bucket?.head(key).await? == Some(size)) };
-        let Some(quorum) = self.places.several_voters() else {
+        let Some(quorum) = self.places.several() else {
             let mirrors = self.places.mirrors();
             let answers = join_all(mirrors.iter().map(|it| has_it(it.bucket().cloned()))).await;
             return answers.into_iter().any(|it| it.unwrap_or(false));

@@ -1,9 +1,10 @@
 //! The oracle's model of a quorum, updated at every PUT and DELETE in any of its places.
 //!
-//! An entry counts once it and all before it have been in two places. One that has been in only one
+//! An entry counts once it and all before it have been in two places, and so has the carrier of a
+//! segment. One that has been in only one
 //! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
 //!
-//! In a quorum of one, an entry counts once it has been in its slot and in the slot's twin.
+//! In a quorum of one, a tide counts once it has been in its slot and in the slot's twin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -75,8 +76,7 @@ impl Copies {
     }
 
     pub fn is_sealed(&self, key: ObjectKey) -> bool {
-        let has_seal = |key| self.seals.get(&key).is_some_and(|it| it.len() >= self.majority());
-        has_seal(key) && (!self.is_sole || key.twin().is_some_and(has_seal))
+        self.seals.get(&key).is_some_and(|it| it.len() >= self.majority())
     }
 }
 
@@ -108,27 +108,42 @@ impl Oracle {
         sender: &Arc<Process>,
         objects: &Objects,
     ) -> Result<(), Violation> {
-        let counted = self.counts_as(place, key, objects);
-        if counted == key && self.note_recovery(key, bytes, sender, objects)? {
+        if let ObjectKey::Segment(_) = key {
+            return self.stored(key, bytes, sender, objects);
+        }
+        let (counted, slot) = (self.counts_as(place, key, objects), key.original());
+        let is_seal = Seal::decode(slot, bytes).is_ok();
+        // `repair` may give a tide other bytes, once both its objects are lost.
+        if self.has_lost_both(slot) && !is_seal {
+            self.refilled(slot, bytes, objects)?;
+            self.copies.holders.entry(slot).and_modify(|(hash, _)| *hash = xxh3_64(bytes));
+        }
+        // A seal ends no term, and a takeover that cuts off a stored tide is caught at its swap.
+        if matches!(slot, ObjectKey::Tide(..)) {
+            self.losses.missing.remove(&key);
+        } else if self.note_recovery(key, bytes, sender, objects)? {
             return Ok(());
         }
         self.stored_in_quorum(place, counted, bytes, sender)
     }
 
+    /// Whether `seal` is one of the two at which a listed term has ended.
+    fn ends_term(&self, seal: ObjectKey) -> bool {
+        let mut ends = self.manifest().terms.list.windows(2);
+        ends.any(|pair| seal.original() == ObjectKey::Tide(pair[0].id, pair[1].first))
+    }
+
     /// Records that a sole voter was told to delete `key`. Says whether it is a slot that its owner once
     /// filled.
-    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> bool {
+    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> Result<bool, Violation> {
+        if let ObjectKey::Segment(_) = key {
+            return self.deleted(key);
+        }
         self.losses.missing.remove(&key);
-        let header = &self.manifest().header;
-        let is_folded = match key {
-            ObjectKey::Segment(at) => {
-                header.vector.includes(at)
-                    && self.logs.get(&at.log).is_some_and(|it| at.seq < it.end())
-            }
-            ObjectKey::Tide(_, tide) => tide <= header.tide,
-            _ => false,
-        };
-        is_folded && self.copies.is_stored(key)
+        let slot = key.original();
+        let is_folded =
+            matches!(slot, ObjectKey::Tide(_, tide) if tide <= self.manifest().header.tide);
+        Ok(is_folded && self.copies.is_stored(slot))
     }
 
     /// Records that `sender` has stored `bytes` in `place`.
@@ -145,23 +160,15 @@ impl Oracle {
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
-        if Seal::decode(key.original(), bytes).is_ok() {
+        if let Ok(seal) = Seal::decode(key.original(), bytes) {
+            if let (ObjectKey::Segment(at), Seal::BY_REPAIR) = (key, seal) {
+                self.logs.entry(at.log).or_default().seals.insert(at.seq, seal);
+            }
             self.copies.seals.entry(key).or_default().insert(place);
             return Ok(());
         }
         match key {
             // A decision may take an entry that only a twin has. It makes no place a holder.
-            ObjectKey::Twin(Original::Segment(at)) => {
-                // A segment from before the home became a quorum has no holders.
-                let first = self.logs.get(&at.log).and_then(|log| log.first.get(&at.seq));
-                let is_copy =
-                    self.copies.holders.contains_key(&key.original()) || first == Some(bytes);
-                self.copies.note_bytes(key.original(), bytes)?;
-                if !is_copy {
-                    self.note_segment(at, bytes, sender)?;
-                }
-                self.note_twin(key)
-            }
             ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
                 self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
                 self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
@@ -171,6 +178,7 @@ impl Oracle {
                 self.copies.add(place, key, bytes)?;
                 self.tally.late_puts += u64::from(self.swept.contains(&key));
                 self.note_segment(at, bytes, sender)?;
+                self.check_carriers(at)?;
                 self.count_stored_segments(Position { seq: 0, ..at })
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
@@ -228,21 +236,18 @@ impl Oracle {
             return Ok(());
         }
         self.copies.twinned.insert(twin.original());
-        match twin.original() {
-            ObjectKey::Segment(at) => self.count_stored_segments(Position { seq: 0, ..at }),
-            _ => self.count_stored_tides(),
-        }
+        self.count_stored_tides()
     }
 
     fn note_tide(&mut self, slot: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
         if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
-            self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
+            self.tide_slots.entry(slot).or_insert(TideSlot::Filled(header, announcements.dropped));
         }
         Ok(())
     }
 
-    /// Counts the segments of a live log up to `taken`, and then those that are stored.
+    /// Counts the segments of a live log up to `taken`, and then those that are stored, as are their carriers.
     fn count_stored_segments(&mut self, taken: Position) -> Result<(), Violation> {
         loop {
             let counts_at_home = self.next_segment_counts_at_home(taken.log);
@@ -250,7 +255,9 @@ impl Oracle {
             let next = Position { seq: log.next_slot(), ..taken };
             let counts = counts_at_home
                 || next.seq <= taken.seq
-                || self.copies.is_stored(ObjectKey::Segment(next));
+                || [next, next.next()]
+                    .iter()
+                    .all(|&at| self.copies.is_stored(ObjectKey::Segment(at)));
             if log.retired_at.is_some() || !counts || !self.count_next_segment(taken.log)? {
                 return Ok(());
             }
@@ -259,6 +266,9 @@ impl Oracle {
 
     /// Counts the segments that the tide with `header` takes.
     fn count_gathered_segments(&mut self, header: &TideHeader) -> Result<(), Violation> {
+        if self.copies.is_sole {
+            return Ok(());
+        }
         let mut taken = header.vector.logs.iter().map(|(&log, &seq)| Position { log, seq });
         taken.try_for_each(|taken| self.count_stored_segments(taken))
     }
@@ -315,7 +325,8 @@ impl Oracle {
         self.check_history(&new)?;
         self.manifest = Some(Arc::new(new));
         self.count_stored_tides()?;
-        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
+        let is_true =
+            self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| *it == header));
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
         Ok(())
     }
@@ -327,13 +338,16 @@ impl Oracle {
         key: ObjectKey,
         was_seal: bool,
     ) -> Result<(), Violation> {
+        if self.copies.is_sole && matches!(key, ObjectKey::Segment(_)) {
+            return Ok(());
+        }
         let is_repeated = !self.swept.insert(key);
         let manifest = self.manifest();
         // A reader trusts a place's 404 by that place's manifest.
         let covered_here = self.copies.published.get(&place).map_or(0, |it| it.header.tide);
         let covered_here = covered_here.max(self.last_folded_at_home());
         let is_needed = match key {
-            ObjectKey::Twin(Original::Segment(at)) => !manifest.header.vector.includes(at),
+            _ if was_seal && self.copies.is_sole && self.ends_term(key) => true,
             ObjectKey::Twin(Original::Tide(_, tide) | Original::TideCopy(tide, _)) => {
                 tide > manifest.header.tide
             }
