@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::ready;
+use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream};
-use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideId, may_be_seal};
+use tidemark_bucket::format::{
+    Entry, Manifest, PlaceList, Seal, Segment, Slot, Tide, TideId, may_be_seal,
+};
 use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, Witness, carried_by, or_carried};
@@ -37,6 +39,11 @@ impl Chain {
         let next = manifest.terms.list.iter().skip_while(|it| it.id != term).nth(1);
         next.map_or(manifest.header.tide, |next| next.first - 1)
     }
+}
+
+/// The key of the second object of the tide's `slot`, in each voter of `list`.
+pub(crate) fn copy_key(list: &PlaceList, slot: TideId) -> ObjectKey {
+    if list.is_quorum() { slot.key().with_twin()[1] } else { slot.copy_key() }
 }
 
 impl Store {
@@ -149,8 +156,8 @@ impl Store {
                 Slot::Filled(_) => seal.is_none(),
             }));
         };
-        let holders = self.sizes(slot.key()).await?.into_iter().filter(|&it| !may_be_seal(it));
-        if holders.count() >= quorum.majority() {
+        let sizes = try_join_all(self.counted_keys(quorum, slot.key()).map(|key| self.sizes(key)));
+        if sizes.await?.concat().into_iter().filter(|&it| !may_be_seal(it)).count() >= 2 {
             return Ok(Some(true));
         }
         let chain = Chain::Listed(self.manifest().await?);

@@ -145,6 +145,7 @@ impl Bucket {
             let chosen = register.swap(self, new, check).await?;
             return Ok(chosen.map(|value| Versioned { value, revision: Revision::NONE }));
         }
+        assert!(!old.value.places.is_quorum(), "only the votes may change this manifest");
         check.await?;
         Box::pin(self.check_copies_before_swap()).await?;
         let revision = self.swap_checked(new.encode(), &old.revision).await?;

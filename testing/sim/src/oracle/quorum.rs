@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Ballot, Manifest, Seal, Slot, Tide, TideHeader, Vote};
+use tidemark_bucket::format::{
+    Ballot, Manifest, MirrorManifest, Seal, Slot, Tide, TideHeader, Vote,
+};
 use tidemark_bucket::{ObjectKey, Original};
 use tidemark_crdt::Position;
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,8 +68,9 @@ impl Copies {
     }
 
     fn is_stored(&self, key: ObjectKey) -> bool {
-        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= self.majority())
-            && (!self.is_sole || self.twinned.contains(&key))
+        let has_two = |holders: &BTreeSet<_>| !self.is_sole && holders.len() >= self.majority();
+        let has_twin = |holders: &BTreeSet<_>| !holders.is_empty() && self.twinned.contains(&key);
+        self.holders.get(&key).is_some_and(|(_, holders)| has_two(holders) || has_twin(holders))
     }
 
     /// Whether `key` has been given to some places, and not to `place`.
@@ -111,6 +114,9 @@ impl Oracle {
         if let ObjectKey::Segment(_) = key {
             return self.stored(key, bytes, sender, objects);
         }
+        if self.stored_by_promotion(place, key, bytes, objects)? {
+            return Ok(());
+        }
         let (counted, slot) = (self.counts_as(place, key, objects), key.original());
         let is_seal = Seal::decode(slot, bytes).is_ok();
         // `repair` may give a tide other bytes, once both its objects are lost.
@@ -125,6 +131,45 @@ impl Oracle {
             return Ok(());
         }
         self.stored_in_quorum(place, counted, bytes, sender)
+    }
+
+    /// Records a PUT if it is a step of a promotion. Returns whether that is all that it means.
+    fn stored_by_promotion(
+        &mut self,
+        place: BucketId,
+        key: ObjectKey,
+        bytes: &Bytes,
+        objects: &Objects,
+    ) -> Result<bool, Violation> {
+        match key.original() {
+            ObjectKey::Manifest if MirrorManifest::is_kind_of(bytes) => {
+                self.stopped_by_final_manifest(bytes).map(|()| true)
+            }
+            // The votes of the next list choose nothing before its manifest is stored.
+            ObjectKey::Vote(version) => Ok(version > self.manifest().places.version),
+            ObjectKey::Manifest if self.is_stopped_for_promotion() => {
+                self.end_promotion();
+                // A snapshot that was chosen and never published is given up.
+                let published = self.copies.published.values().max_by_key(|it| it.rank());
+                let last = Manifest::clone(published.expect("a world begins with a manifest"));
+                self.manifest =
+                    Some(Manifest { terms: self.manifest().terms.clone(), ..last }.into());
+                self.copies.chosen.clear();
+                self.note_copied_tides(place, objects);
+                self.chosen_in_quorum(Manifest::decode(bytes).map_err(undecodable)?).map(|()| false)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Notes the tides among the `objects` that a promotion has left in `place`.
+    fn note_copied_tides(&mut self, place: BucketId, objects: &Objects) {
+        for (&key, (_, holders)) in &mut self.copies.holders {
+            if key.twin().is_some_and(|twin| objects.has_entry(twin) && objects.has_entry(key)) {
+                holders.insert(place);
+                self.copies.twinned.insert(key);
+            }
+        }
     }
 
     /// Whether `seal` is one of the two at which a listed term has ended.
@@ -232,7 +277,11 @@ impl Oracle {
 
     /// Counts the entries that have lacked only this `twin`.
     fn note_twin(&mut self, twin: ObjectKey) -> Result<(), Violation> {
-        if !self.copies.is_sole {
+        let slot = match twin.original() {
+            ObjectKey::TideCopy(tide, term) => ObjectKey::Tide(term, tide),
+            slot => slot,
+        };
+        if !self.is_of_sole_voter(slot) {
             return Ok(());
         }
         self.copies.twinned.insert(twin.original());
