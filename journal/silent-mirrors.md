@@ -44,6 +44,22 @@ The cost is one GET at the start of a compactor whose home has moved, and one ev
 
 Both follow an operator's `--accept-loss`, and the writes stay in the old buckets. Second reading: both are described rightly, and stay a known issue.
 
+### Why no rule fixes this
+
+Take two runs. In the first, the home's region is cut off from every mirror, and nobody promotes. In the second, the cut is the same, and an operator promotes a mirror by force.
+The old processes send the same requests and get the same answers in both, since nothing crosses the cut. So they save a write in both runs or in neither.
+The manual promises that they save it in the first: no failure of a mirror delays a write. And the promotion must end without an answer from the home, or it is not forced.
+
+So one of three promises must go:
+
+| Give up | What that is | Why not |
+|---|---|---|
+| Saving without the mirrors | Writers hold a lease from a mirror, and the promotion waits for its end. | The mirror is then a voter. With one mirror, the loss of either region stops all writes. With two, it is a quorum, which exists. |
+| Promoting without the home | A planned promotion | It exists, and loses nothing. |
+| That a save in the old database is in the new one | `--accept-loss` | This is the choice. The writes stay in the old bucket. |
+
+The same holds for a quorum's last place. A quorum starts and saves while that place is silent, and its promotion waits for neither of the others.
+
 ## A home that went back under an earlier release
 
 The known issues said that such a home "is refused until `keep` has passed". The release before last let mirrors follow the home back, and left the lost history's tides in them until the next sweep.
