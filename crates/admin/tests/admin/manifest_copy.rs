@@ -18,7 +18,7 @@ use crate::test_db::{TestDb, incr};
 async fn store_copy(db: &TestDb) -> ObjectKey {
     let manifest = db.bucket.manifest().await.unwrap().value;
     db.bucket.store_manifest_copy(&manifest).await.unwrap();
-    ObjectKey::ManifestCopy(manifest.generation)
+    ObjectKey::ManifestCopy(manifest.copy_number())
 }
 
 async fn passes(db: &TestDb) -> bool {
@@ -77,7 +77,7 @@ async fn an_import_says_if_it_cannot_store_the_copy_and_the_one_from_before_is_n
     let bucket = Bucket::new(Arc::new(failing.over(&store)), Env::system(2));
     let row = r#"{"table":"t","key":"k","counters":{"n":1}}"#.as_bytes();
     let imported = import(&bucket, row, None, &Default::default(), Arc::new(())).await.unwrap();
-    let copy = ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.generation);
+    let copy = ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.copy_number());
     assert_eq!(db.named().await, [copy]);
     assert!(imported.lacks_manifest_copy);
     assert_eq!(db.repaired().await, [Remedy::CopyManifest]);
@@ -138,7 +138,7 @@ async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_nex
             let next = TideId { term: db.header.term, tide: old.header.tide + 1 };
             db.lose(&[next.key()]).await;
         }
-        let generation = db.bucket.manifest().await.unwrap().value.generation;
+        let generation = db.bucket.manifest().await.unwrap().value.copy_number();
         assert!(db.named().await.contains(&ObjectKey::ManifestCopy(generation)));
         assert!(db.repaired().await.contains(&Remedy::CopyManifest));
     }

@@ -80,7 +80,7 @@ impl Manifest {
         (self.generation, self.terms.takeovers)
     }
 
-    /// The number of this manifest's copy. It rises with every swap.
+    /// The number in the key of this manifest's copy. It rises with the rank.
     pub fn copy_number(&self) -> u64 {
         self.generation + self.terms.takeovers
     }

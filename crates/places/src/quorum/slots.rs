@@ -3,8 +3,9 @@
 //! Each place picks its own winner between the owner's entry and a seal. The entry is stored if it
 //! wins in two. The slot is sealed if a seal wins in every place that is not silent.
 //!
-//! In each place the two compete for the slot's twin too, and only one that has both has won there
-//! (rule Q26). Whichever object is then lost, the other shows the entry or stops the owner.
+//! A slot of the tides has a twin. In each place the two compete for that too, and only one that has both
+//! has won there (rule Q26). Whichever object is then lost, the other shows the entry or stops the owner.
+//! In a replica's log the next slot does that work (rule X8).
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
-use tidemark_bucket::{Backoff, Error, ObjectKey, Result, twice_if_corrupt};
+use tidemark_bucket::{Backoff, Error, ObjectKey, Result, read_confirmed};
 
 use super::{Answers, Kind, Moment, Place, Purpose, Quorum, Subset};
 
@@ -72,10 +73,10 @@ impl Quorum {
     ) -> Filled {
         let writer = self.writer_of(key);
         let put = |place: Place| {
-            place.note_upload(2 * bytes.len());
+            place.note_upload(key.and_any_twin().count() * bytes.len());
             let bytes = bytes.clone();
             async move {
-                let puts = key.with_twin().map(|at| place.bucket().create_or_get(at, &bytes));
+                let puts = key.and_any_twin().map(|at| place.bucket().create_or_get(at, &bytes));
                 let held = place.with_lease(try_join_all(puts)).await?;
                 let answered = place.now();
                 if let Some(seal) = held.iter().find_map(|held| Seal::decode(key, held).ok()) {
@@ -168,15 +169,15 @@ impl Quorum {
 impl Place {
     /// The size of the slot `key` or of its twin, whichever is larger.
     pub async fn slot_size(self, key: ObjectKey) -> Result<Option<u64>> {
-        let [slot, twin] = key.with_twin().map(|at| self.bucket().head(at));
-        futures::try_join!(slot, twin).map(|(slot, twin)| slot.max(twin))
+        let sizes = try_join_all(key.and_any_twin().map(|at| self.bucket().head(at))).await?;
+        Ok(sizes.into_iter().flatten().max())
     }
 }
 
 impl<T: Entry> Held<T> {
     /// The twin is downloaded only if it can tell more than the slot has.
     async fn read(place: Place, key: ObjectKey) -> Result<Self> {
-        let [_, twin] = key.with_twin();
+        let Some(twin) = key.twin() else { return Self::read_object(&place, key).await };
         let both = futures::try_join!(Self::read_object(&place, key), place.bucket().head(twin))?;
         Ok(match both {
             (entry @ Self::Entry(..), _) => entry,
@@ -184,10 +185,18 @@ impl<T: Entry> Held<T> {
             (Self::Seal, Some(size)) if may_be_seal(size) => Self::Seal,
             (slot, Some(size)) => {
                 place.note_progress();
-                match Self::read_object(&place, twin).await? {
+                match (slot, Self::read_object(&place, twin).await?) {
+                    // A tide counts only with both objects (rule X8d).
+                    (Self::Seal, Self::Damaged(..)) | (Self::Damaged(..), Self::Seal)
+                        if place.is_sole() =>
+                    {
+                        Self::Seal
+                    }
                     // No other place could show whether this is all that is left of an entry.
-                    damage @ Self::Damaged(..) if place.is_sole() && !may_be_seal(size) => damage,
-                    twin => Self::of_both((slot, twin)),
+                    (_, damage @ Self::Damaged(..)) if place.is_sole() && !may_be_seal(size) => {
+                        damage
+                    }
+                    both => Self::of_both(both),
                 }
             }
         })
@@ -208,7 +217,7 @@ impl<T: Entry> Held<T> {
     }
 
     async fn seal(place: Place, key: ObjectKey, seal: Seal) -> Result<Self> {
-        let puts = key.with_twin().map(|at| place.bucket().create(at, seal.encode(key)));
+        let puts = key.and_any_twin().map(|at| place.bucket().create(at, seal.encode(key)));
         if !try_join_all(puts).await?.contains(&false) {
             return Ok(Self::Seal);
         }
@@ -224,18 +233,17 @@ impl<T: Entry> Held<T> {
     /// Reads a slot or a twin in `place`. Bytes that fail their checksum are fetched again.
     async fn read_object(place: &Place, key: ObjectKey) -> Result<Self> {
         let (bucket, size) = (place.bucket(), AtomicU64::new(0));
-        let attempt = || async {
-            let Some(bytes) = bucket.get(key).await? else { return Ok(Self::Free) };
+        let decode = |bytes: Bytes| {
             place.note_progress();
             size.store(bytes.len() as u64, Relaxed);
-            Ok(match Slot::decode(key.original(), bytes.clone())? {
-                Slot::Filled(entry) => Self::Entry(entry, bytes),
-                Slot::Sealed(_) => Self::Seal,
-            })
+            Slot::decode(key.original(), bytes)
         };
-        match twice_if_corrupt(attempt).await {
+        match read_confirmed(bucket, key, decode).await.inspect_err(|it| bucket.halt_if_fatal(it)) {
+            Ok(Some((Slot::Filled(entry), bytes))) => Ok(Self::Entry(entry, bytes)),
+            Ok(Some((Slot::Sealed(_), _))) => Ok(Self::Seal),
+            Ok(None) => Ok(Self::Free),
             Err(error @ Error::Corrupt { .. }) => Ok(Self::Damaged(error, size.load(Relaxed))),
-            held => held.inspect_err(|error| bucket.halt_if_fatal(error)),
+            Err(error) => Err(error),
         }
     }
 }

@@ -187,7 +187,7 @@ impl Oracle {
         let Some(end) = log.retired_at.map(|seq| Position { seq, ..position }) else {
             return false;
         };
-        let has_carrier = !self.is_quorum() && has(end.next());
+        let has_carrier = has(end.next());
         position >= end && (log.next_slot() > end.seq || has(end) || has_carrier)
     }
 
@@ -202,32 +202,13 @@ impl Oracle {
         self.note_file(key, bytes);
         let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
-        let was_lost = self.losses.missing.remove(&key);
-        if was_lost {
-            self.refilled(key, bytes, objects)?;
-        }
-        if let ObjectKey::Segment(at) = key
-            && &*sender.name == OPERATOR
-            && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
-        {
-            let log = self.logs.entry(at.log).or_default();
-            let was_sealed = log.sealed.remove(&at.seq);
-            if log.was_given(at, &segment) {
-                return Ok(());
-            }
-            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
-            let was_free = was_lost || !log.first.contains_key(&at.seq);
-            if segment.writes.is_empty() && (was_sealed || was_free) {
-                return self.skipped(at);
-            }
+        let was_lost = self.losses.missing.contains(&key);
+        if self.note_recovery(key, bytes, sender, objects)? {
+            return Ok(());
         }
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
             ObjectKey::Tide(..) => self.stored_tide(key, bytes),
-            ObjectKey::LossReport(_) => {
-                self.reported(&String::from_utf8_lossy(bytes));
-                Ok(())
-            }
             ObjectKey::Manifest if MirrorManifest::is_kind_of(bytes) => {
                 self.stored_final_manifest(bytes, objects)
             }
@@ -237,6 +218,39 @@ impl Oracle {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Records what a PUT means for the lost objects. Returns whether that is all that it means.
+    pub(super) fn note_recovery(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+        objects: &Objects,
+    ) -> Result<bool, Violation> {
+        let was_lost = self.losses.missing.remove(&key);
+        if was_lost {
+            self.refilled(key, bytes, objects)?;
+        }
+        if let ObjectKey::LossReport(_) = key {
+            self.reported(&String::from_utf8_lossy(bytes));
+        }
+        if let ObjectKey::Segment(at) = key
+            && &*sender.name == OPERATOR
+            && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
+        {
+            let log = self.logs.entry(at.log).or_default();
+            let was_sealed = log.sealed.remove(&at.seq);
+            if log.was_given(at, &segment) {
+                return Ok(true);
+            }
+            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
+            let was_free = was_lost || !log.first.contains_key(&at.seq);
+            if segment.writes.is_empty() && (was_sealed || was_free) {
+                return self.skipped(at).map(|()| true);
+            }
+        }
+        Ok(false)
     }
 
     fn stored_segment(
@@ -253,15 +267,22 @@ impl Oracle {
         }
         log.sealed.remove(&at.seq);
         self.note_segment(at, bytes, sender)?;
+        self.check_carriers(at)?;
         let log = &self.logs[&at.log];
-        for carrier in [at, at.next()] {
-            ensure!(log.carries_truly(carrier), Saved, "{carrier:?} carries something else");
-        }
         // Behind the end of a retired log, nothing can be saved unless both its seals were lost.
         if log.retired_at.is_some_and(|end| !log.lost_both(end)) {
             return Ok(());
         }
         while self.count_next_segment(at.log)? {}
+        Ok(())
+    }
+
+    /// Checks that the segment `at` carries the one before it, and is carried by the next.
+    pub(super) fn check_carriers(&self, at: Position) -> Result<(), Violation> {
+        for carrier in [at, at.next()] {
+            let is_true = self.logs[&at.log].carries_truly(carrier);
+            ensure!(is_true, Saved, "{carrier:?} carries something else");
+        }
         Ok(())
     }
 
@@ -394,7 +415,9 @@ impl Oracle {
             }
             (None, second) => second.is_some() && log.damaged.contains(&seq),
         };
-        let is_sealed = is_sealed || self.copies.is_sealed(ObjectKey::Segment(end));
+        let seals = [end, end.next()].map(|at| self.copies.is_sealed(ObjectKey::Segment(at)));
+        let is_sealed =
+            is_sealed || seals == [true; 2] || self.damage_done && seals.contains(&true);
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
         let has_fault = |slot| log.lost.contains(slot) || log.damaged.contains(slot);
         let is_whole = seq >= log.next_slot() || [seq, seq + 1].iter().any(has_fault);
