@@ -80,7 +80,7 @@ impl Manifest {
         (self.generation, self.terms.takeovers)
     }
 
-    /// The number in the key of this manifest's copy. It rises with the rank.
+    /// The number of this manifest's copy. It rises with every swap.
     pub fn copy_number(&self) -> u64 {
         self.generation + self.terms.takeovers
     }

@@ -33,6 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
 use super::download::{download_settled, probe_beyond, put_back, unless_late};
+use super::early::EarlyTides;
 use super::requests::{Answer, Expected, Lease, Request};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -57,6 +58,8 @@ pub(super) struct QuorumTides {
     term: Nonce,
     /// One for each place.
     detours: Arc<[Detour]>,
+    /// Present if there is one voter, which may have mirrors.
+    early: Option<Arc<EarlyTides>>,
     sightings: Mutex<Sightings>,
     expected: Mutex<Expected>,
     /// When the last tide came, or else when the reading began.
@@ -77,6 +80,7 @@ impl QuorumTides {
         quorum: Quorum,
         term: Nonce,
         detours: Arc<[Detour]>,
+        early: Option<Arc<EarlyTides>>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
         // A term's first tide has all that was written since the last term stopped.
@@ -88,6 +92,7 @@ impl QuorumTides {
             quorum,
             term,
             detours,
+            early,
             sightings,
             expected,
             last_fetched,
@@ -146,7 +151,8 @@ impl QuorumTides {
         };
         let request = |place: Place| {
             let lease = lease(place.index());
-            lease.around(place.clone(), request(place.index()).send(place, slot))
+            lease
+                .around(place.clone(), request(place.index()).send(place, slot, self.early.clone()))
         };
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
@@ -237,7 +243,9 @@ impl QuorumTides {
         let to_witness = if self.is_slow.load(Relaxed) { to_third } else { to_witness };
         let confirms = !counts && !is_overdue && late_by.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
+        let is_timed = late_by.is_some() && self.early.is_some();
         let request = move |index| match index {
+            _ if is_timed && matches!(to_near, Request::Get(_)) => Request::GetExpected,
             _ if index == indexes[0] => to_near,
             _ if index == indexes[1] => to_witness,
             _ => to_third,
@@ -349,7 +357,8 @@ impl QuorumTides {
 
     /// The tide `id`, if `place` has it in its slot and is not late.
     async fn download_from(&self, place: &Place, id: TideId) -> Option<Tide> {
-        let (sent, get) = (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id));
+        let (sent, get) =
+            (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id, None));
         let answer = unless_late(place, place.with_lease(Box::pin(get)).map(Result::ok)).await?;
         let held = answer.both();
         answer.tide.inspect(|_| self.record(id.tide, &[(place.index(), held)], sent))
@@ -473,6 +482,7 @@ impl TermSource for QuorumTides {
 
     fn on_returned(&self, tide: &Tide) {
         self.sightings.lock().passed(tide.header.tide);
+        self.early.iter().for_each(|it| it.on_returned(tide));
         if self.out_of_slot.lock().remove(&tide.header.tide) {
             put_back(&self.quorum, tide.header.id());
         }
