@@ -619,13 +619,13 @@ async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named(
     for (second_tides, generations) in [(1, 0), (6, 0), (6, 1), (6, 2), (6, 9)] {
         let (mut db, connect) = with_manifest_copy().await;
         db.compact().await;
-        let (old, mut second) = (db.bytes(ObjectKey::Manifest).await, db.clone());
+        let (old, mut second) = (db.manifest_and_votes().await, db.clone());
         db.push(1, vec![incr("first", 1)]).await;
         for _ in 0..3 {
             db.tide().await;
         }
         db.compact().await;
-        db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
+        db.put_back(old).await;
         (db.bucket, second.bucket) = (connect(), connect());
         second.take_over().await;
         let log = second.admit("london-3");
@@ -634,9 +634,9 @@ async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named(
         for _ in 0..second_tides {
             second.tide().await;
         }
-        let mut manifest = Manifest::decode(&db.bytes(ObjectKey::Manifest).await).unwrap();
-        manifest.generation += generations;
-        db.bucket.put(ObjectKey::Manifest, manifest.encode()).await.unwrap();
+        for _ in 0..generations {
+            second.publish_without_copy(|same| same).await;
+        }
 
         let done = repair(&db.bucket, true, Arc::new(())).await.unwrap();
         let Remedy::ResumeFirstHistory { rows, .. } = &done[0].remedy else { panic!("{done:?}") };
@@ -721,9 +721,8 @@ async fn a_lost_manifest_is_put_back_beside_what_an_earlier_database_left() {
 #[tokio::test]
 async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
     let mut db = TestDb::in_use().await;
-    let slot @ ObjectKey::Tide(term, tide) = db.take_over().await else { unreachable!() };
+    let slot = db.take_over().await;
     let original = db.bytes(slot).await;
-    db.bucket.put(ObjectKey::TideCopy(tide, term), original.clone()).await.unwrap();
     db.tide().await;
     db.bucket.put(slot, vec![0; 4096].into()).await.unwrap();
     assert_eq!(db.repaired().await, [Remedy::Reseal]);
@@ -735,20 +734,20 @@ async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
 async fn with_first_manifest_put_back(has_later_tide: bool) -> (TestDb, [ObjectKey; 2]) {
     let store = Arc::new(InMemory::new());
     let db = TestDb::on(store.clone()).await;
-    let first = db.bytes(ObjectKey::Manifest).await;
+    let first = db.manifest_and_votes().await;
     let mut db = db.filled().await;
     db.compact().await;
     if has_later_tide {
         db.tide().await;
     }
-    db.lose(&[ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.generation)]).await;
+    db.lose(&[ObjectKey::ManifestCopy(db.stored_manifest().await.copy_number())]).await;
     let mut copies = Vec::new();
     for _ in 0..2 {
         let manifest = db.publish_without_copy(|same| same).await;
         db.bucket.store_manifest_copy(&manifest).await.unwrap();
-        copies.push(ObjectKey::ManifestCopy(manifest.generation));
+        copies.push(ObjectKey::ManifestCopy(manifest.copy_number()));
     }
-    db.bucket.put(ObjectKey::Manifest, first).await.unwrap();
+    db.put_back(first).await;
     db.bucket = Bucket::new(store, Env::system(1));
     (db, copies.try_into().unwrap())
 }

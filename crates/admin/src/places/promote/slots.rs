@@ -14,7 +14,7 @@ use tidemark_crdt::{LogId, Position};
 use tidemark_log::{
     LogEnd, NoSegment, claim_slot, last_acknowledged_after, read_segment, seal_log_at,
 };
-use tidemark_places::{Places, Verdict};
+use tidemark_places::Verdict;
 
 use super::COPY_CONCURRENCY;
 use super::files::put_slot;
@@ -76,7 +76,7 @@ pub(super) async fn seal_tides(home: &Bucket, mut next: Manifest) -> Result<Seal
     if !next.places.is_quorum() {
         return seal_chain(home, next, successor).await;
     }
-    let store = &Store::from(&Places::from(home).in_quorum(&next, 0)?);
+    let store = &Store::from(home).assuming(&next)?;
     let (quorum, mut passed) = (store.quorum().expect("it has a voter"), Passed::default());
     let mut walk = Walk::after(store, next.clone().into(), &mut passed).await?;
     loop {
