@@ -186,7 +186,7 @@ impl Bucket {
     /// Fails if this process cannot swap the manifest. At most the manifest's revision changes.
     pub async fn rehearse_takeover(&self) -> Result<()> {
         // A promise would delay the swaps of others.
-        if self.register().is_some() {
+        if self.register_of_several().is_some() {
             return self.manifest().await.map(drop);
         }
         self.mark(&self.checked_manifest().await?, Nonce(self.env().random())).await.map(drop)
@@ -207,7 +207,7 @@ impl Bucket {
         old: &Versioned<Arc<Manifest>>,
         term: Nonce,
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
-        if old.value.places.is_quorum() {
+        if !old.value.places.has_home() {
             return Ok(None);
         }
         let bytes = old.value.encode_marked(term);
@@ -216,13 +216,14 @@ impl Bucket {
         marked.iter().try_for_each(|it| self.remember_manifest(it)).map(|()| marked)
     }
 
-    /// The newest manifest that this process knows, after a look for a newer copy.
-    async fn checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        if self.known_manifest().is_none() {
+    /// The newest manifest that this process has seen published at home, after a look for a newer copy.
+    pub async fn checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        if self.database.published.lock().is_none() {
             self.manifest().await?;
         }
         Box::pin(self.check_copies_before_swap()).await?;
-        Ok(self.database.manifest.lock().as_ref().expect("it has been read").0.clone())
+        let moved = || Error::Unreachable("the database has become a quorum".into());
+        self.database.published.lock().clone().ok_or_else(moved)
     }
 
     /// Every swap is sent from here, after [`Self::check_copies_before_swap`]. One that built on an

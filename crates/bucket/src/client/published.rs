@@ -26,6 +26,8 @@ const MAX_ATTEMPTS: usize = 8;
 pub trait Register: Send + Sync {
     /// Learns of every swap that has returned.
     fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>>;
+    /// Halts the process if the votes are older than a manifest that it knows.
+    fn check_votes<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>>;
     /// See [`Bucket::swap_manifest_if`]. `new` replaces the generation before its own.
     fn swap<'a>(
         &'a self,
@@ -91,11 +93,15 @@ impl Bucket {
 
     /// Replaces only an intact, earlier manifest. Sends no request if a later one has been seen.
     pub(super) async fn publish_at_home(&self, manifest: &Manifest) -> Result<()> {
-        for _ in 0..MAX_ATTEMPTS {
+        for attempt in 0..MAX_ATTEMPTS {
             let last_seen = self.database.published.lock().clone();
             if let Some(Versioned { value: old, revision }) = last_seen {
                 if old.rank() >= manifest.rank() {
                     return Ok(());
+                }
+                // The revision may have changed by a rollback to before the manifest was chosen.
+                if let Some(register) = self.register().filter(|_| attempt > 0) {
+                    register.check_votes(self).await?;
                 }
                 let stored = self.swap(ObjectKey::Manifest, manifest.encode(), &revision).await?;
                 if let Some(revision) = stored {

@@ -3,7 +3,10 @@
 //! A rollback can come after any check, and a swap would still succeed if the backup has the same
 //! manifest. The new snapshot would then cover the missing tides, and name files that are gone. So the
 //! compactor first gives the manifest a new revision, then checks, and swaps only that revision. A
-//! backup that has it has all that was checked too. With one voter, the promise is that revision.
+//! backup that has it has all that was checked too.
+//!
+//! A sole voter chooses the manifest before it publishes that. The promise does the same for the first
+//! step, so the check comes after both.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,8 +37,11 @@ pub(super) async fn swap_unless_rolled_back(
     }
     let names = |it: &Manifest| BTreeSet::from_iter(it.all_files().map(|file| file.name));
     let added = &names(new) - &names(&old.value);
-    if !added.is_empty() && !new.places.is_quorum() {
-        *old = mark(bucket, old).await?;
+    if !added.is_empty() {
+        match new.places.is_quorum() {
+            true => drop(mark(bucket, &bucket.checked_manifest().await?).await?),
+            false => *old = mark(bucket, old).await?,
+        }
     }
     bucket
         .swap_manifest_if(old, new.clone(), Box::pin(check(process, &old.value, new, added)))

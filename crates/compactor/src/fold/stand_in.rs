@@ -105,10 +105,17 @@ impl StandIn {
             if is_turn_of_command(&self.places, &known, since).await {
                 continue;
             }
-            let old = self.places.home().manifest().await.ok()?;
-            if old.value.generation == known.generation {
-                let claim = Manifest { claim: None, ..next_epoch(&known, "", since.elapsed()) };
-                return self.places.home().swap_manifest(&old, claim).await.ok()?;
+            // A claim completes a swap that the silent compactor has left unfinished, and then fails.
+            for generation in known.generation..=known.generation + 1 {
+                let old = self.places.home().manifest().await.ok()?;
+                if (old.value.generation, old.value.epoch) != (generation, known.epoch) {
+                    break;
+                }
+                let claim = Manifest { claim: None, ..next_epoch(&old.value, "", since.elapsed()) };
+                let won = self.places.home().swap_manifest(&old, claim).await.ok()?;
+                if won.is_some() || !known.places.is_quorum() {
+                    return won;
+                }
             }
         }
     }

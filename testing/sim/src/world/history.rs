@@ -130,7 +130,7 @@ impl World {
         let (process, link, bucket) = self.start_operator();
         *self.context.operator.lock() = Some((process.clone(), link.clone()));
         let mut places = self.context.places(bucket, &process, &link);
-        if self.has_voters() {
+        if self.is_quorum() {
             places = places.in_quorum(&self.manifest(), 0)?;
         }
         process.env().spawn(command(places)).await

@@ -85,14 +85,7 @@ impl World {
             puts -= u64::from(matches!(request, Request::Put { .. }));
             puts == 0
         });
-        let places = match self.has_voters() {
-            true => {
-                let places = self.context.places(bucket, &process, &link);
-                places.in_quorum(&self.manifest(), 0).expect("every place has a bucket")
-            }
-            false => bucket.into(),
-        };
-        let run = process.env().spawn(async move { repair(&places, true, Arc::new(())).await });
+        let run = process.env().spawn(async move { repair(&bucket, true, Arc::new(())).await });
         tokio::select! {
             biased;
             _ = has_sent => tracing::info!("FAULT: repair is killed"),
@@ -121,7 +114,7 @@ impl World {
         // Before `repair` puts a manifest back, it asks whether a mirror has been promoted.
         let needs_mirrors =
             self.plan().mirrors && self.needed_losses().contains(&ObjectKey::Manifest);
-        if self.has_voters() || needs_mirrors {
+        if self.is_quorum() || needs_mirrors {
             return self.run_on_places(command).await;
         }
         let (process, _, bucket) = self.start_operator();
@@ -157,10 +150,16 @@ impl World {
     }
 
     /// Puts the manifest of `backup` over the present one, and changes nothing else. The oracle
-    /// takes that for the loss of the manifest, which may cost no write.
+    /// takes that for the loss of the manifest, which may cost no write. In half the runs, a sole voter's
+    /// votes go back too.
     pub fn put_back_old_manifest(&self, backup: &Backup) {
         tracing::info!("FAULT: an old manifest is put back");
         self.context.home().replace_manifest(&backup.objects);
+        if self.has_voters() && self.rng().chance(0.5) {
+            let votes = ObjectKey::Vote(self.manifest().places.version).with_twin();
+            let old = votes.into_iter().filter(|&key| backup.objects.contains(key));
+            old.for_each(|key| self.put_back_old_object(backup, key));
+        }
     }
 
     /// Puts the object `key` of `backup` in the bucket, and changes nothing else.

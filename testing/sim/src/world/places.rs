@@ -90,7 +90,7 @@ impl World {
         let env = process.env();
         let run = async move {
             let mut places = context.places(home, &process, &link);
-            if context.home().in_quorum() {
+            if !context.home().is_home() {
                 places = context.find(&process, &link).await?.places(places)?;
             }
             command(places).await

@@ -145,7 +145,7 @@ async fn assert_no_file_is_lost(world: &World) {
 }
 
 fn swaps(request: &Request) -> bool {
-    matches!(request, Request::Put { key: ObjectKey::Manifest, .. })
+    matches!(request, Request::Put { key: ObjectKey::Manifest | ObjectKey::Vote(_), .. })
 }
 
 /// The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
@@ -310,11 +310,12 @@ fn first_other<'a>(world: &'a World, node: &Node) -> &'a Node {
     world.replicas.iter().find(|it| it.name() != node.name()).unwrap()
 }
 
-/// The first swap only changes the manifest's revision.
+/// The first swap only changes the manifest's revision. A voter has a promise and an acceptance too.
 #[test]
 fn a_rollback_just_before_either_swap_of_a_snapshot_leaves_it_with_all_its_files() {
-    for earlier_swaps in 0..2 {
+    for earlier_swaps in 0..4 {
         run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            let earlier_swaps = if world.has_voters() { earlier_swaps } else { earlier_swaps % 2 };
             all_ready(world).await?;
             next_snapshot(world).await?;
             sleep(secs(8)).await;
@@ -487,7 +488,7 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
         run_scenario(short_timers(), async |world| {
             let [us_east, london, _] = regions(world);
             all_ready(world).await?;
-            let copy = || ObjectKey::ManifestCopy(world.manifest().generation);
+            let copy = || ObjectKey::ManifestCopy(world.manifest().copy_number());
             expect(world, secs(5), "it has a copy", || world.objects().contains(&copy())).await?;
             let (backup, copy) = (world.back_up(), copy());
             save(world, us_east, "later").await.unwrap();

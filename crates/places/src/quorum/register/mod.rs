@@ -435,6 +435,10 @@ impl Register for QuorumRegister {
         async move { self.of(caller).read_manifests(|_| false).await.map(drop) }.boxed()
     }
 
+    fn check_votes<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>> {
+        async move { self.of(caller).check_votes().await }.boxed()
+    }
+
     fn swap<'a>(
         &'a self,
         caller: &'a Bucket,
