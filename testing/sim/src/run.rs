@@ -55,7 +55,9 @@ pub fn simulate(
         .build()
         .expect("a runtime without I/O needs nothing from the system");
     let _clock = runtime.enter();
-    trace::begin(std::env::var("SCENARIO_TRACE").ok().and_then(|it| it.parse().ok()).unwrap_or(level));
+    trace::begin(
+        std::env::var("SCENARIO_TRACE").ok().and_then(|it| it.parse().ok()).unwrap_or(level),
+    );
     let plan = plan.switched();
     tracing::info!("{plan:?}");
 

@@ -125,8 +125,7 @@ fn a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_
         world.bucket(Sydney).empty();
         world.bucket(Sydney).heal();
         // Its next swap of the manifest would end its epoch.
-        old.link_to(UsEast)
-            .lose_requests(Request::is_swap);
+        old.link_to(UsEast).lose_requests(Request::is_swap);
         old.resume();
         cold_reads(world, 10).await;
         assert_eq!(world.bucket(Sydney).objects(), []);

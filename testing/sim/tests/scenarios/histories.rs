@@ -86,11 +86,7 @@ fn a_compactor_checks_for_a_rollback_however_slow_its_reads_and_listings_are() {
 /// sweeper then deleted the segments of a log whose number the new chain had given out again.
 #[test]
 fn a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover() {
-    compactor_resumes_at(
-        false,
-        Request::is_swap,
-        |_| (),
-    );
+    compactor_resumes_at(false, Request::is_swap, |_| ());
 }
 
 /// The compactor cannot learn of the rollback, so it neither stops nor undoes its swap (rule X4d).
@@ -132,9 +128,7 @@ fn a_swap_from_before_a_rollback_fails_although_the_standbys_could_not_store_the
             sleep(secs(1)).await;
             let backup = world.back_up();
             world.client().write(us_east, set("undone", "booked")).await.unwrap();
-            compactor
-                .pause_at(false, Request::is_swap)
-                .await;
+            compactor.pause_at(false, Request::is_swap).await;
             us_east.kill();
             sleep(secs(1)).await;
             world.restore_carelessly(&backup);

@@ -3,6 +3,7 @@
 use parking_lot::Mutex;
 use tidemark_bucket::ObjectKey::{self, Segment, Tide, Twin};
 use tidemark_bucket::Original;
+use tidemark_bucket::format::{Manifest, Settings};
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
     Damage, Kind, Level, Node, Plan, Request, Tally, Violation, Workload, World, simulate,
@@ -270,4 +271,54 @@ fn random_runs_that_lose_one_object_of_each_pair_lose_no_write() {
         let total @ Tally { saved, terms, .. } = tally_of(kind, 12);
         assert!(saved > 300 && terms > 20, "{kind:?}: {total:?}");
     }
+}
+
+#[test]
+fn random_runs_with_mirrors_promotions_and_moves_break_no_promise() {
+    assert!(tally_of(Kind::Mirrors, 8).saved > 0);
+    assert!(tally_of(Kind::Promotion, 8).promotions > 0);
+    assert!(tally_of(Kind::Moves, 6).saved > 0);
+}
+
+/// The snapshot was chosen in a history that has been rolled back, and the backup lacks its files.
+#[test]
+fn a_snapshot_that_was_chosen_before_a_rollback_is_not_published() {
+    let plan = Plan { compactors: 1, ..one_voter_with_default_settings() };
+    run_scenario(plan, async |world| {
+        settle(world).await?;
+        let (backup, compactor) = (world.back_up(), &world.compactors[0]);
+        world.client().write(&world.replicas[0], set("undone", "booked")).await.unwrap();
+        let has_files = |bytes: &[u8]| Manifest::decode(bytes).unwrap().files().next().is_some();
+        let publishes = move |it: &Request| matches!(it, Request::Put { key: ObjectKey::Manifest, bytes, .. } if has_files(bytes));
+        compactor.pause_at(false, publishes).await;
+        world.restore_carelessly(&backup);
+        compactor.resume();
+        sleep(secs(1)).await;
+        assert!(!has_files(&world.bucket(world.home()).bytes_of(ObjectKey::Manifest).unwrap()));
+        expect(world, secs(10), "it has stopped", || world.tally().halts > 0).await
+    });
+}
+
+/// The backup has the same generation, and lacks only a term.
+#[test]
+fn no_process_starts_on_a_manifest_and_votes_from_before_a_takeover() {
+    let settings = Settings { snapshot_every: secs(600), ..Settings::DEFAULT };
+    run_scenario(Plan { settings, ..one_voter() }, async |world| {
+        settle(world).await?;
+        let backup = world.back_up();
+        gatherer(world).kill();
+        world.flows_within(secs(5)).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.put_back_old_manifest(&backup);
+        let others = ObjectKey::Vote(0).with_twin().into_iter().chain([ObjectKey::NewestCopy]);
+        others.for_each(|key| world.put_back_old_object(&backup, key));
+        let terms = world.tally().terms;
+        world.nodes().for_each(Node::start);
+        sleep(secs(15)).await;
+        assert!(world.has_alarm_about(ObjectKey::Manifest));
+        assert_eq!(world.tally().terms, terms);
+        world.recover_from_old_manifest().await?;
+        world.quiesce().await
+    });
 }
