@@ -1,6 +1,5 @@
 //! An operator adds, replaces and removes mirrors while the database is in use.
 
-use tidemark_bucket::ObjectKey;
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{Effect, Node, PartialFault, Region, Request, RequestKind, World};
 use tokio::time::{sleep, timeout};
