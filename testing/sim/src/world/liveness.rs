@@ -256,7 +256,7 @@ impl World {
         }
     }
 
-    fn may_stay(&self, key: ObjectKey) -> bool {
+    pub(super) fn may_stay(&self, key: ObjectKey) -> bool {
         let is_seal = self.context.home().objects.lock().size_of(key) == Some(Seal::SIZE);
         let oracle = self.context.oracle.lock();
         match key {
@@ -269,7 +269,7 @@ impl World {
                 oracle.may_leave_segment(position, |at| objects.has_entry(ObjectKey::Segment(at)))
             }
             ObjectKey::GenerationMark(mark) => {
-                tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().generation)
+                tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().copy_number())
             }
             // A command that was interrupted while it tested the store.
             ObjectKey::Scratch(_) => true,
