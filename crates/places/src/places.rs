@@ -215,12 +215,17 @@ impl Places {
 
     /// Whether one bucket decides alone, and any others are its mirrors.
     pub fn has_home(&self) -> bool {
-        self.quorum().is_none_or(|it| it.own().is_sole())
+        self.several().is_none()
     }
 
     /// The quorum, if the places are one.
     pub fn quorum(&self) -> Option<&Quorum> {
         self.list().quorum.as_ref()
+    }
+
+    /// The quorum, if it has more than one voter.
+    pub fn several(&self) -> Option<&Quorum> {
+        self.quorum().filter(|it| it.can_miss() > 0)
     }
 
     /// The client of the home. In a quorum it is that of the process's [own](Quorum::own) place, which
@@ -295,11 +300,11 @@ impl Places {
     /// Stores a new snapshot file, so that a manifest may name it. It is copied to the mirrors
     /// afterwards, and nothing waits for that (rule M2 in `docs/protocol.md`).
     pub async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
-        let list = self.list();
-        if let Some(quorum) = &list.quorum {
+        let places = self.fixed();
+        if let Some(quorum) = places.several() {
             return quorum.put_file(file, bytes).await;
         }
-        list.home.put_file(file, bytes).await?;
+        places.home().put_file(file, bytes).await?;
         self.shared.subscribers.lock().retain(|subscriber| subscriber.send(file.clone()).is_ok());
         Ok(())
     }

@@ -30,7 +30,7 @@ impl Store {
         &'a self,
         file: &'a File,
     ) -> impl Stream<Item = Result<FileCopy>> + Unpin + Send + 'a {
-        let Some(quorum) = self.quorum().filter(|_| !self.places.has_home()) else {
+        let Some(quorum) = self.places.several() else {
             let read = move |key| async move {
                 Ok(FileCopy { place: None, key, found: self.home().get_file(file, key).await? })
             };

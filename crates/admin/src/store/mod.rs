@@ -235,19 +235,12 @@ impl Store {
         Ok(all)
     }
 
-    /// The listed `logs`, and each slot of a log whose twin alone is among the listed `copies`.
-    pub(crate) fn with_twinned_segments(
-        &self,
-        mut logs: Vec<Listed>,
-        copies: &[Listed],
-    ) -> Vec<Listed> {
-        if !self.has_carriers() {
-            let slots = copies.iter().map(|it| Listed { key: it.key.original(), size: it.size });
-            logs.extend(slots.filter(|it| matches!(it.key, ObjectKey::Segment(_))));
-            logs.sort_by_key(|it| it.key);
-            logs.dedup_by_key(|it| it.key);
-        }
-        logs
+    /// The store of the database that `manifest` describes, whatever its home's manifest key holds.
+    pub(crate) fn assuming(&self, manifest: &Manifest) -> Result<Self> {
+        Ok(match manifest.places.is_quorum() {
+            true => Self::from(&self.places.clone().in_quorum(manifest, 0)?),
+            false => Self::from(&self.home().for_database(manifest.database)),
+        })
     }
 
     /// The size of an object: the largest, if the places differ.
@@ -373,11 +366,8 @@ impl Store {
 
     /// The twin of a slot, or of a tide's copy, if it has one in these places.
     pub(crate) fn slot_twin(&self, key: ObjectKey) -> Option<ObjectKey> {
-        key.twin().filter(|_| match key {
-            ObjectKey::Segment(_) => !self.has_carriers(),
-            ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => self.quorum().is_some(),
-            _ => false,
-        })
+        let is_slot = matches!(key, ObjectKey::Tide(..) | ObjectKey::TideCopy(..));
+        key.twin().filter(|_| is_slot && self.quorum().is_some())
     }
 
     /// The entry of the slot `key` counts once the places have two objects of it under these keys.

@@ -40,6 +40,8 @@ pub(crate) struct History {
     pub segments: BTreeMap<ObjectKey, Content>,
     /// The intact marks of the logs.
     pub marks: BTreeMap<LogId, SavedMark>,
+    /// The slots of the tides that were listed without their twins, or only by those.
+    pub unpaired: BTreeSet<ObjectKey>,
     /// The copies that could not take the place of their intact slots, each with that slot.
     pub bad_copies: BTreeMap<ObjectKey, TideId>,
     /// Tides first, and each log's slots in order.
@@ -59,20 +61,13 @@ impl History {
         progress: &dyn Progress,
     ) -> Result<Self> {
         let list = |folder| store.list(folder);
-        let (logs, tides, copies, joins) = futures::try_join!(
+        let (logs, mut tides, copies, joins) = futures::try_join!(
             list(Prefix::Logs),
             list(Prefix::Tides),
             list(Prefix::Copies),
             list(Prefix::Joins)
         )?;
-        // The twins of covered segments are swept later than their slots, and show no loss.
-        let known = store.home().known_manifest();
-        let is_needed = |it: &Listed| match (it.key.original(), &known) {
-            (ObjectKey::Segment(at), Some((known, _))) => !known.header.vector.includes(at),
-            _ => true,
-        };
-        let needed = Vec::from_iter(copies.iter().copied().filter(is_needed));
-        let logs = store.with_twinned_segments(logs, &needed);
+        let unpaired = add_lone_twins(store, &mut tides, &copies);
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
         let read_tides = |listed: Vec<Listed>| {
@@ -106,6 +101,7 @@ impl History {
             copies,
             segments,
             marks,
+            unpaired,
             bad_copies: BTreeMap::new(),
             problems,
         };
@@ -192,7 +188,8 @@ impl History {
             let (objects, may_be_absent) = match key {
                 ObjectKey::Segment(slot) => {
                     // A quorum's gatherer may have taken it from the only place that had it.
-                    let is_excused = !store.has_carriers() && head.vector.includes(slot)
+                    let is_excused = store.places().several().is_some()
+                        && head.vector.includes(slot)
                         || manifest.header.vector.includes(slot)
                         || self.may_be_bypassed(slot);
                     (&mut self.segments, is_excused)
@@ -250,7 +247,7 @@ impl History {
                 !copy.is_same_snapshot(manifest)
             }
             (ObjectKey::ManifestCopy(generation) | ObjectKey::GenerationMark(generation), _) => {
-                generation > manifest.generation
+                generation > manifest.copy_number()
             }
             (ObjectKey::Segment(Position { log, .. }) | ObjectKey::SavedMark(log), _)
                 if log >= head.vector.next_log =>
@@ -350,18 +347,29 @@ impl History {
                 let before = self.slots_after(log, first.saturating_sub(1));
                 return before.take_while(|&(it, _)| it < seq).any(|(it, content)| {
                     let next = ObjectKey::Segment(Position { log, seq: it + 1 });
-let is_last_seal = || match self.store.has_carriers() {
-true => self.segments.get(&next).is_some_and(Content::is_seal),
-false => self.last_stored_segment(log, it - 1) < it,
-};
                     matches!(*content, Content::Seal { successor } if Seal { successor } == Seal::BY_REPAIR)
-                        || content.is_seal() && is_last_seal()
+                        || content.is_seal() && self.segments.get(&next).is_some_and(Content::is_seal)
                 });
             }
             _ => return false,
         };
         before.any(|(_, content)| content.is_seal())
     }
+}
+
+/// Adds to the listed `tides` each slot whose twin alone is listed, since a read of it finds that twin.
+/// Returns the slots of which one object is listed. Those that the snapshot covers are left out.
+fn add_lone_twins(
+    store: &Store,
+    tides: &mut Vec<Listed>,
+    copies: &[Listed],
+) -> BTreeSet<ObjectKey> {
+    let covered = store.home().known_manifest().map_or(0, |(known, _)| known.header.tide);
+    let is_needed = |key: &ObjectKey| matches!(*key, ObjectKey::Tide(_, tide) if tide > covered);
+    let slots = BTreeSet::from_iter(tides.iter().map(|it| it.key).filter(is_needed));
+    let twins = BTreeSet::from_iter(copies.iter().map(|it| it.key.original()).filter(is_needed));
+    tides.extend(twins.difference(&slots).map(|&key| Listed { key, size: 0 }));
+    &slots ^ &twins
 }
 
 /// Checks each tide against the one before.

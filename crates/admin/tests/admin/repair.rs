@@ -299,7 +299,7 @@ async fn the_mark_of_a_log_that_only_a_lost_history_admitted_is_deleted() {
 #[tokio::test(start_paused = true)]
 async fn the_mark_of_a_generation_that_only_a_lost_history_reached_is_deleted() {
     let db = TestDb::in_use().await;
-    let kept = db.bucket.manifest().await.unwrap().value.generation;
+    let kept = db.bucket.manifest().await.unwrap().value.copy_number();
     generation_marks::store(&db.bucket, 0, kept).await.unwrap();
     assert_eq!(db.named().await, []);
 
