@@ -100,6 +100,8 @@ The code, its tests and its reviews are all the work of language models. An *ind
 |---|---|
 | [overload](overload.md) | The collapse at 300 replicas, and load shedding. **Partly superseded** by [shedding](shedding.md). |
 | [throttling](throttling.md) | Backpressure when the store answers 503. **Partly superseded** by its own later sections, and [deadlines](deadlines.md). |
+| [flow-control](flow-control.md) | A window for each log, so that no more is saved than the tides can show. |
+| [million-rows](million-rows.md) | The walls on the way to a million row writes a second. |
 | [shedding](shedding.md) | Bounded queues, and clients that hold calls back. |
 | [time-slices](time-slices.md) | Rounds of requests that are bounded by time, and cheap refusals of large writes. |
 | [deadlines](deadlines.md) | One table of priorities for throttling, and the missed deadlines by cause. |

@@ -198,6 +198,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [kill_spoils_the_next_audit_line](kill_spoils_the_next_audit_line.md) | A kill spoiled the next line of the audit log |
 | [large_answer_takes_twice_its_size](large_answer_takes_twice_its_size.md) | A large page was held in memory twice |
 | [large_own_writes_stop_queries](large_own_writes_stop_queries.md) | Queries failed after a write that changed much of an index |
+| [large_values_converge_late](large_values_converge_late.md) | Ten seconds of large values took over 10 s to show |
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
 | [late_answer_dates_a_key_early](late_answer_dates_a_key_early.md) | A late answer made a library date its next key early |

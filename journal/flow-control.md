@@ -1,0 +1,57 @@
+# Flow control: taking no more writes than the tides can show
+
+## The problem
+
+Ten replicas that took writes of 64 KB for 10 s [broke P5](bugs/large_values_converge_late.md) with no fault and idle cores. There were three causes.
+
+- Two full tides could be in flight, and each took about 500 ms to store. So the whole database carried about 21 MB of values a second.
+- Each replica took 32 MiB of writes that were in no tide, however old. The backlog grew with the number of replicas.
+- A tide took all that one log had before it went on to the next, so a small write waited for other replicas' large ones.
+
+## Options for refusing writes
+
+Only the last was built. The others were ruled out by arithmetic.
+
+| Option | Why not |
+|---|---|
+| Refuse when the own backlog is older than a limit | It reacts after seconds, in which 300 replicas can take 9.6 GB. It also refuses all writes in a takeover. |
+| A fixed share of bytes for each log | A share that is safe for 300 logs allows a lone writer 0.5 MB a second. It fills in every takeover. |
+| The gatherer announces a rate for each log | It needs a new field, and does not see a slow link between a replica and the store. |
+| **A congestion window for each log, with the tides as acknowledgements** | Chosen. It needs no message, and is the same in every layout. |
+
+The window is what the tides took from the log in the last 2 s, plus a share of 64 MiB. Summed over all logs, that is 2 s of whatever the tides carry, plus the 64 MiB.
+Nobody needs to know the capacity, or what limits it. Three details were needed.
+
+- **A write waits while the backlog is young.** A window that begins small would otherwise refuse a burst in a healthy fleet.
+- **The window grows without tides,** by its own size in every 2 s. So writes go on at their rate through a takeover.
+- **Small writes have a reserve,** in the window and in memory. Without that in memory, a quarter of them were refused beside a flood.
+
+## What failed
+
+| Attempt | What happened |
+|---|---|
+| Judging the age when a tide arrives, except in a new term's first tides | A dead gatherer's last tide comes seconds late, from its copy. It made the backlog old, and writes were refused after the takeover. The age is now judged by when a tide was due. |
+| Refusing at once only after a second of old backlog | With a slow link in a quorum, every refusal came after a wait of 2.5 s. |
+| Refusing writes that were already waiting once the backlog became old | A burst of 32 MB on a slow link lost writes that had a minute to spare. |
+| Stretching the gap for a shortage of CPU while tides are large | Tides fell to 4 a second and grew to 6 MB, which saved no CPU. |
+| Checking a late segment for loss only if the tides stand still in its log | It saves up to six requests a second for each late log, but a lost segment came back a second later. Taken out again. |
+
+## The gatherer
+
+- It may have as many bytes in flight as it stored in the last second. On a slow link that leaves the two full tides of before, cut into smaller ones.
+- Half of each tide is shared equally among the logs that have something. The rest goes to them in turn, one segment each.
+- A large tide is stored from a thread of normal priority. It shared the threads of the merges.
+
+## Requests that lateness adds
+
+Thirty replicas of a quorum and their compactors were confined to one core, at 3,000 writes a second. The fleet's requests fell by a third to a half.
+But the gatherer's GETs for each segment rose from about 2 to about 5, since each late probe is sent again to all places. With 300 logs that can feed itself.
+
+A process cannot tell from a request whether the store or its own CPU is late. It can tell from its timer. So a hedge is sent only by [a timer that fires on time](../crates/bucket/src/hedge_timer.rs).
+That one rule serves repeated requests, the third place of a write, and the gatherer's probes, and replaces `HEDGE_DELAY`. `Backpressure` keeps its cases, and has two more: new logs, and large tides.
+
+## A tide's PUT
+
+A third hedge replaced the first, which may have won. The others then met a conflict, and downloaded the whole tide. Now no hedge is cancelled.
+After a conflict, a large tide that was sent twice is compared by its size and its envelope. Doing that for small tides too saves nothing, and uses a colder connection.
+An upload to a far place is no longer begun again while slow start explains its delay.
