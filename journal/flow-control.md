@@ -24,7 +24,7 @@ Nobody needs to know the capacity, or what limits it. Three details were needed.
 
 - **A write waits while the backlog is young.** A window that begins small would otherwise refuse a burst in a healthy fleet.
 - **The window grows without tides,** by its own size in every 2 s. So writes go on at their rate through a takeover.
-- **Small writes have a reserve,** in the window and in memory. Without that in memory, a quarter of them were refused beside a flood.
+- **Small writes have a reserve,** in the window and in memory. Before they had one in memory, up to a quarter of them were refused beside a flood.
 
 ## What failed
 
