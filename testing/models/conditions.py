@@ -5,7 +5,7 @@
     python3 conditions.py SWITCH SEED   one history, with its trace
 
 Clients send copies of keyed writes to any replicas, also long after they have an answer. Replicas
-lag, freeze, have wrong clocks and are sealed. Gatherers change, forget, and drop for no reason. A
+lag, freeze, have wrong clocks and are sealed. Gatherers change, reread tides or fail to, forget, and drop for no reason. A
 reaper and blind (unconditional) writes use the same rows. Then comes a calm, in which every key
 must get an answer.
 
@@ -25,8 +25,17 @@ from types import SimpleNamespace as Obj
 MUST_FAIL = {
     "guard_receipt_only": "the only guard is the receipt, as for other keyed writes",
     "guard_rows_only": "the receipt is no guard",
-    "guard_tested_only": "a row that is changed but not tested is no guard",
-    "guard_changed_only": "a row that is tested but not changed is no guard",
+    "guard_tested_only": "a field that is set but not tested is no guard",
+    "guard_changed_only": "a field that is tested but not set is no guard",
+    "exists_as_field": "a row's `exists` is guarded only against deletes",
+    "delete_no_conflict": "a delete does not conflict with the row's fields",
+    "bound_as_seen": "a bound is judged on the value that the replica saw",
+    "bound_on_earlier_tides": "or on that and the tides before its own",
+    "false_bound_is_final": "a bound that was false at the replica is not judged again",
+    "count_dropped": "the increments of a dropped proposal count, such as a replayed one",
+    "count_refused": "those of a refused one do",
+    "count_overruled": "those that an earlier delete overrules do",
+    "recall_no_sums": "a successor rereads which fields were touched, but not the increments",
     "false_at_once": "a false condition is answered without a proposal",
     "false_unguarded": "its proposal is guarded by the receipt alone",
     "same_tide": "the gatherer does not compare proposals within a tide",
@@ -36,6 +45,8 @@ MUST_FAIL = {
     "trust_short_memory": "a proposal older than the remembered tides is taken",
     "judge_then_stamp": "the conditions are judged, and `seen` taken later",
     "judge_on_proposals": "they are judged with the replica's undecided proposals",
+    "judge_with_own_writes": "or with its own blind writes, which the gatherer then counts again",
+    "seen_in_own_log": "later writes of a log have seen its undecided proposals",
     "retry_old_verdict": "a dropped proposal is stamped anew without judging again",
     "retry_no_receipt": "or without looking for the receipt again",
     "fast_path": "the key's home stamps it as an ordinary write",
@@ -45,13 +56,6 @@ MUST_FAIL = {
     "claim_saved_is_seen": "NOT PROMISED: with no token, it sees an earlier blind write",
     "claim_blind_survives": "NOT PROMISED: a blind write that it did not see is applied after it",
 }
-MUST_PASS = {
-    "judge_with_own_writes": "the replica judges on its own blind writes too, as if_exists does",
-    "seen_in_own_log": "later writes of a log have seen its undecided proposals",
-}
-ONLY = dict.fromkeys(
-    ("false_unguarded", "guard_tested_only", "reap_blind_delete"), "not linearizable"
-)
 Row = namedtuple("Row", "status note slots tags")  # two registers, a counter and a set
 EMPTY, ROWS, STORM, DUE = Row(None, None, None, frozenset()), "ab", 260, "z"
 
@@ -70,6 +74,21 @@ def verdict(conds, rows):  # 'saved', or the index of the first false condition
         }[kind]
 
     return next((i for i, (row, *c) in enumerate(conds) if not holds(rows[row], *c)), "saved")
+
+
+FIELDS = {"equals": "status", "has": "tags", "add": "tags", "remove": "tags"}
+
+
+def conflicts(conds, ops, switch):
+    """The touches that drop a proposal. A touch is a row, or a row and a field."""
+    conds, ops = conds * (switch != "guard_changed_only"), ops * (switch != "guard_tested_only")
+    whole = ("delete", "exists")[: 1 if switch == "exists_as_field" else 2]
+    named = [(row, kind) for row, kind, _ in conds + ops]
+    return (
+        {row for row, kind in named if kind in whole}
+        | {(row, FIELDS.get(k, k)) for row, k in named if k not in ("at_least", "incr", "add")}
+        | {(row, "delete") for row, _ in named if switch != "delete_no_conflict"}
+    )
 
 
 def apply(ops, rows):  # what one machine with one thread would do
@@ -116,7 +135,14 @@ class World:
     def __init__(s, seed, switch, trace=False):
         s.r, s.sw, s.trace, s.now, s.tally = random.Random(seed), switch, trace, 0, Counter()
         s.kinds = s.r.choice(
-            ("status", "status delete", "incr", "add remove", "status incr add remove delete")
+            (
+                "status",
+                "status delete",
+                "incr",
+                "incr delete",
+                "add remove",
+                "status incr add remove delete",
+            )
         ).split()
         s.blind = s.r.choice(
             ([], ["note"], s.kinds)
@@ -177,25 +203,42 @@ class World:
             frozenset("t" for a, _ in of("add") if not any(saw(r, a) for r, _ in of("remove"))),
         )
 
-    def counts(s, w, n):  # the gatherer's rule
+    def decide(s, w, n):  # the gatherer's rule: a verdict, or None to drop the proposal
         if w.checked < s.term and s.sw != "trust_new_term":
-            return False
+            return None
         if (w.checked < n - 1 - s.memory and s.sw != "trust_short_memory") or s.chance(0.03):
-            return False
+            return None
 
         def exempt(x):
             return (x.log == w.log and s.sw == "own_log_exempt" and not x.guards) or (
                 x.tide == n and s.sw == ("same_tide" if x.guards else "blind_same_tide")
             )
 
-        return not any(
-            x.tide > w.checked and x.touches & w.guards and not exempt(x) for x in s.touched
-        )
+        since = [x for x in s.touched if x.tide > w.checked and not exempt(x)]
+        rivals = [x for x in since if x.touches & w.guards]
+        if rivals:
+            is_repeat = any(x.key == w.key for x in rivals) or not w.key
+            s.check(s.kinds != ["incr"] or is_repeat, "bounds contend with each other")
+            return None
+        for index, row, bound, value, deleted_in in w.bounds:
+            for x in since * (s.sw != "bound_as_seen"):
+                if x.tide == n and s.sw == "bound_on_earlier_tides":
+                    continue
+                for by in (by for r, kind, by in x.ops if (r, kind) == (row, "incr")):
+                    if x.seen < deleted_in and s.sw != "count_overruled":
+                        return None
+                    value += by
+            if value < bound:
+                return index
+        return w.verdict
 
     def gather(s):
         n, last, new = len(s.tides), s.tides[-1], []
         if s.chance(0.06):
-            s.term, s.touched = n - 1, []  # a takeover
+            s.term = max(0, n - 1 - s.r.choice((0, 1, 64)))  # a takeover rereads some tides
+            s.touched = [w for w in s.counted if w.tide > max(s.term, n - 1 - s.memory)]
+            if s.sw == "recall_no_sums":
+                s.touched = [Obj(**{**vars(w), "ops": []}) for w in s.touched]
         t = Obj(
             receipts=dict(last.receipts), seqs=dict(last.seqs), retired=set(last.retired), at=s.now
         )
@@ -207,14 +250,19 @@ class World:
             if p.sealed:
                 t.retired.add(p.log)
         for w in sorted(new, key=lambda w: bool(w.guards)):
-            if w.guards and not s.counts(w, n):
+            told = s.decide(w, n) if w.guards else "saved"
+            if told != "saved" and s.sw == ("count_dropped" if told is None else "count_refused"):
+                s.touched.append(Obj(**{**vars(w), "tide": n, "touches": set()}))
+            if told is None:
                 s.tally["dropped"] += 1
                 continue
-            w.tide = n
+            if told != "saved":
+                w.ops, w.touches = [], {w.key}
+            w.tide, w.place = n, len(s.counted)
             s.touched.append(w)
             s.counted.append(w)
             if w.key:
-                t.receipts[w.key] = w.verdict, n
+                t.receipts[w.key] = told, n
         s.touched = [w for w in s.touched if w.tide > n - s.memory]
         t.rows = {
             **last.rows,
@@ -238,7 +286,7 @@ class World:
         )
         return s.logs[-1]
 
-    def stamp(s, p, ops, guards=(), key=None, verdict="saved"):
+    def stamp(s, p, ops, guards=(), key=None, verdict="saved", bounds=()):
         p.ts = max(p.ts + 1, 1000 + s.now + p.skew)
         p.writes.append(
             Obj(
@@ -252,7 +300,9 @@ class World:
                 key=key,
                 verdict=verdict,
                 tide=1e9,
-                touches={row for row, *_ in ops} | {key} - {None},
+                bounds=bounds,
+                touches={it for row, k, _ in ops for it in (row, (row, FIELDS.get(k, k)))}
+                | {key} - {None},
             )
         )
         s.say(
@@ -260,6 +310,19 @@ class World:
             *sorted(map(str, guards)),
         )
         return p.writes[-1]
+
+    def judge(s, conds, rows, tide):
+        """The replica's verdict but for the bounds, the conditions up to it, and their bounds."""
+        bounds = []
+        for index, (row, kind, arg) in enumerate(conds):
+            holds = verdict([(row, kind, arg)], rows) == "saved"
+            if kind == "at_least" and (holds or s.sw != "false_bound_is_final"):
+                deletes = [w.tide for w in s.counted if (row, "delete") in w.touches]
+                deleted_in = max((it for it in deletes if it <= tide), default=0)
+                bounds.append((index, row, arg, rows[row].slots or 0, deleted_in))
+            elif not holds:
+                return index, conds[: index + 1], bounds
+        return "saved", conds, bounds
 
     def serve(s, p, q):
         """One attempt. Returns (verdict, tide, ordinary write), or None for "send it again"."""
@@ -287,28 +350,23 @@ class World:
                 else s.tides[p.seen].rows
             )
             if not (attempt and s.sw == "retry_old_verdict"):
-                v = verdict(q.conds, rows)
-            if v != "saved" and s.sw == "false_at_once":
-                return v, p.seen + 1, None
+                v, conds, bounds = s.judge(q.conds, rows, p.seen)
+            if verdict(q.conds, rows) != "saved" and s.sw == "false_at_once":
+                return verdict(q.conds, rows), p.seen + 1, None
             if q.conds and s.sw == "judge_then_stamp":
                 yield
                 if found := s.tides[p.seen].receipts.get(q.key):
                     break
-            tested, changed, receipt = (
-                {c[0] for c in q.conds},
-                {o[0] for o in q.ops if q.conds},
-                {q.key} - {None},
-            )
-            every = receipt | tested | changed
+            ops, receipt = q.ops * (v == "saved"), {q.key} - {None}
+            fields = conflicts(conds, ops, s.sw) if q.conds else set()
+            every = receipt | fields
             guards = {
                 "guard_receipt_only": receipt,
-                "guard_rows_only": tested | changed or receipt,
-                "guard_tested_only": receipt | tested,
-                "guard_changed_only": receipt | changed,
+                "guard_rows_only": fields or receipt,
                 "false_unguarded": every if v == "saved" else receipt,
                 "fast_path": () if q.conds and q.copies == 1 else every,
             }.get(s.sw, every)
-            w = s.stamp(p, q.ops * (v == "saved"), guards, q.key, v)
+            w = s.stamp(p, ops, guards, q.key, v, bounds)
             if not q.conds or s.sw == "past_of_arrival":
                 w.seen = arrived
             while not (s.covered(p.seen, w) if q.key else p.stored >= w.seq):
@@ -359,7 +417,7 @@ class World:
         args = {"status": ("x", "y", DUE, None), "note": "pq", "incr": (-1, -1, 2)}
         tests = {
             "status": ("equals", args["status"]),
-            "incr": ("at_least", (0, 1)),
+            "incr": ("at_least", (0, 1, 2)),
             "add": ("has", (True, False)),
             "delete": ("exists", (True, False)) if s.blind != ["note"] else ("equals", (None,)),
         }
@@ -417,34 +475,30 @@ class World:
             )
         for q in (
             q for q in done if q.conds
-        ):  # with any blind writes, at the tide that the answer names
+        ):  # with any blind writes, at its place in the tide that the answer names
             named = {x[0] for x in q.conds + q.ops}
             s.check(
                 q.tide < len(s.tides) and q.sent <= s.tides[q.tide].at <= q.ended,
                 "decided outside its call",
             )
-            before, after = s.tides[q.tide - 1].rows, s.tides[q.tide].rows
-            s.check(verdict(q.conds, before) == q.told, "the answer is untrue of the tide before")
+            place = next(w.place for w in s.counted if w is q.purge or w.key == q.key is not None)
+            before, after = ({k: s.merged(s.counted[:at], k) for k in ROWS} for at in (place, place + 1))
+            s.check(verdict(q.conds, before) == q.told, "the answer is untrue at its place")
             earlier = (
                 [x.write for x in done if x.write and x.ended < q.sent]
                 if s.sw == "claim_saved_is_seen"
                 else q.known
             )
             s.check(
-                all(s.covered(q.tide - 1, w) for w in earlier if w.touches & named),
+                all(w.tide < 1e9 and w.place < place for w in earlier if w.touches & named),
                 "missed a saved write",
             )
-            merged_after = {
-                o[0] for x in done if x.key and not x.conds and x.tide == q.tide for o in x.ops
-            }
-            for row in {o[0] for o in q.ops if q.told == "saved"} - merged_after:
-                s.check(
-                    after[row] == apply(q.ops, before)[row], "its tide does not show its result"
-                )
+            for row in {o[0] for o in q.ops if q.told == "saved"}:
+                s.check(after[row] == apply(q.ops, before)[row], "it does not take effect there")
                 later = [
                     w
                     for w in s.counted
-                    if w.tide > q.tide and row in w.touches and s.sw == "claim_blind_survives"
+                    if w.place > place and row in w.touches and s.sw == "claim_blind_survives"
                 ]
                 for w in (
                     w for w in later[:1] if not w.guards and all(x.tide > w.tide for x in later[1:])
@@ -512,7 +566,7 @@ if __name__ == "__main__":
     runs, bad = int(sys.argv[1]) if sys.argv[1:] else 400, 0
     with Pool(4) as pool:
         for sw, result in pool.imap(
-            explore, [(sw, range(runs)) for sw in ("design", *MUST_PASS, *MUST_FAIL)]
+            explore, [(sw, range(runs)) for sw in ("design", *MUST_FAIL)]
         ):
             bad += (wrong := result.startswith("FAILS") != (sw in MUST_FAIL))
             print(f"{sw:23} {result}{'   <-- UNEXPECTED' * wrong}", flush=True)

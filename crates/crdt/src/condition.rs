@@ -18,7 +18,7 @@ pub enum Precondition {
     AllExist,
     /// These rows exist, as far as its replica knows.
     Exist(Vec<RowKey>),
-    /// These conditions hold in the tide before the write's own. The write is *conditional*.
+    /// These conditions hold at the write's place in its tide. The write is *conditional*.
     Conditions(Vec<Condition>),
 }
 
@@ -116,7 +116,7 @@ impl Condition {
 }
 
 impl Precondition {
-    /// The rows that must not change between the judgement of a write with `ops` and its tide.
+    /// The rows in which other writes can [conflict](crate::conflicts) with a write with `ops`.
     pub fn guards<'a>(&'a self, ops: &'a [Op]) -> BTreeSet<&'a RowKey> {
         if self.conditions().is_empty() {
             return BTreeSet::new();

@@ -82,6 +82,11 @@ impl<F: Field> Fields<F> {
         self.0.iter().filter_map(move |(name, field)| Some((name.clone(), show(field)?)))
     }
 
+    /// The fields with their names, in order.
+    pub fn iter(&self) -> impl Iterator<Item = &(Text, F)> {
+        self.0.iter()
+    }
+
     /// The fields in order of name.
     pub fn values(&self) -> impl Iterator<Item = &F> {
         self.0.iter().map(|(_, field)| field)

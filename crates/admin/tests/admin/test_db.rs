@@ -151,7 +151,6 @@ impl TestDb {
         self.waiting.sort_by_key(|(position, _)| *position);
         self.waiting.drain(..).for_each(|(position, segment)| intake.push(position, segment));
         let dropped = std::mem::take(&mut self.dropped);
-        intake.writes.retain(|(dot, _)| !dropped.contains(dot));
         let mut announcements =
             Announcements { awaited_homes: vec![2], dropped, ..SendTiming::default().into() };
         let before = std::mem::replace(&mut self.last, self.header.clone());

@@ -7,7 +7,7 @@
 //! A cut holds the tide's envelope as it is, whatever fields that has. It leaves out only the large
 //! parts that the segments determine: the live logs and the times of the writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -48,14 +48,20 @@ impl Intake {
     }
 
     /// Returns the writes for the [`TideEncoder`] of the tide with `header`, and puts their times in
-    /// its `announcements`. The dropped proposals must have been removed.
+    /// its `announcements`. Those have the verdicts on the proposals.
     pub fn finish(
         mut self,
         before: &TideHeader,
         header: &TideHeader,
         announcements: &mut Announcements,
     ) -> Vec<(LogId, Arc<Write>)> {
-        self.writes.iter_mut().for_each(|(_, write)| write.set_receipt_expiry(&header.keys));
+        let dropped = BTreeSet::from_iter(&announcements.dropped);
+        let refused = BTreeMap::from_iter(announcements.refused.iter().copied());
+        self.writes.retain_mut(|(dot, write)| {
+            refused.get(dot).into_iter().for_each(|&decision| write.refuse(decision));
+            write.set_receipt_expiry(&header.keys);
+            !dropped.contains(dot)
+        });
         let by_log = self.writes.chunk_by(|a, b| a.0.position.log == b.0.position.log);
         announcements.write_times = WriteTimes::of(by_log.filter_map(|of_log| {
             let region = &*before.owners.get(&of_log[0].0.position.log)?.join.region;
@@ -156,7 +162,7 @@ impl Cut {
     pub fn rebuild(
         &self,
         before: &TideHeader,
-        mut intake: Intake,
+        intake: Intake,
         cuts: Cuts,
     ) -> Result<Option<(Arc<TideHeader>, Bytes)>> {
         let (mut header, mut announcements, _) =
@@ -171,8 +177,6 @@ impl Cut {
         owners.append(&mut header.owners);
         header.owners = owners;
 
-        let dropped = BTreeSet::from_iter(&announcements.dropped);
-        intake.writes.retain(|(dot, _)| !dropped.contains(dot));
         announcements.cuts = cuts;
         let writes = intake.finish(before, &header, &mut announcements);
         let header = Arc::new(header);

@@ -145,6 +145,7 @@ fn announcements() -> Announcements {
         distance_ms: 0,
         link_delay_ms: 0,
         cuts: Default::default(),
+        refused: Vec::new(),
     }
 }
 

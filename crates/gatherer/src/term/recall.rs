@@ -16,21 +16,21 @@ use futures::future::join_all;
 use tidemark_bucket::format::{REPAIR_GATHERER, TideHeader, TideId};
 use tidemark_bucket::sst::KeyHash;
 use tidemark_bucket::{Backoff, Error, Result, Task};
-use tidemark_crdt::{LogId, TideNo};
+use tidemark_crdt::{ElementRange, LogId, RowKey, TideNo};
 use tidemark_history::unswept;
 use tidemark_log::TroubleReport;
 use tidemark_places::Places;
 use tokio::time::Instant;
 
 use crate::header_builder::HeaderBuilder;
-use crate::proposals::Proposals;
+use crate::proposals::{Proposals, Recalled};
 use crate::reader::{Reader, ReaderEvent, Readers};
 
 const MAX_CONCURRENT_READS: usize = 32;
 const BACKOFF: Backoff = Backoff::from_millis(200);
 
-/// The rows of a tide, or `None` if they can never be known.
-type Rows = Option<Vec<KeyHash>>;
+/// What a tide touched, or `None` if that can never be known.
+type Rows = Option<Recalled>;
 
 pub(super) struct Recall {
     /// The last tide before the term.
@@ -139,7 +139,13 @@ async fn try_read_rows(places: &Places, id: TideId) -> Result<Rows> {
     let Some(tide) = tide.filter(|it| &*it.header.gatherer.name != REPAIR_GATHERER) else {
         return Ok(None);
     };
-    let blocks = tide.rows.map(|rows| rows.decode_all()).transpose()?;
-    let keys = blocks.iter().flatten().flat_map(|block| block.keys());
-    Ok(Some(keys.map(KeyHash::of).collect()))
+    let mut recalled = Recalled::default();
+    let Some(rows) = tide.rows else { return Ok(Some(recalled)) };
+    for block in rows.decode_all()? {
+        recalled.rows.extend(block.keys().map(KeyHash::of));
+        for (key, value) in block.entries().take_while(|(key, _)| !RowKey::is_receipt(key)) {
+            recalled.touches.add_delta(key, &rows.row(&value, &ElementRange::ALL)?);
+        }
+    }
+    Ok(Some(recalled))
 }

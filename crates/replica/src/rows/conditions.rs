@@ -2,7 +2,7 @@
 //! `docs/protocol.md`).
 //!
 //! A row that is too large to be held whole is judged without the lock, on the elements that the
-//! test needs. That verdict stands if no tide has changed the row meanwhile.
+//! test needs. That verdict stands if no tide has changed those meanwhile, but for increments.
 //!
 //! Large values that differ as text are compared without the lock too. That verdict stands while the
 //! register has the same text.
@@ -17,7 +17,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tidemark_crdt::{
-    Condition, ElementKey, FailedCondition, FieldKind, Json, Past, Row, RowKey, Test, Text, TideNo,
+    Bound, Check, Condition, ElementKey, FailedCondition, FieldKind, Json, Past, Read, Row, RowKey,
+    Test, Text, TideNo,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -33,12 +34,34 @@ use crate::state::State;
 const MAX_QUICK_COMPARISON: usize = 1 << 10;
 
 /// What one condition finds.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Finding {
     holds: bool,
-    /// See [`FailedCondition::found_register`].
-    found_register: bool,
+    read: Read,
     is_row_missing: bool,
+}
+
+impl Finding {
+    /// What the condition on the row `key` finds now, if it found this at `tide` and that tells.
+    fn catch_up(&self, key: &RowKey, tide: TideNo, state: &State) -> Option<Self> {
+        let deltas = state.layers().deltas_after(key, tide)?;
+        let read = deltas.iter().try_fold(self.read.clone(), Read::after)?;
+        Some(Self { holds: read.bound().map_or(self.holds, Bound::holds), read, ..*self })
+    }
+}
+
+impl<'a> Verdict<'a> {
+    /// Adds the `finding` of the next condition, which tests `row`.
+    fn add(&mut self, row: &'a RowKey, Finding { holds, read, is_row_missing }: Finding) {
+        if !holds {
+            let found_register = read.bound().is_some_and(Bound::finds_register);
+            let failed = FailedCondition { index: self.checks.len(), found_register };
+            self.missing = self.missing.or(is_row_missing.then_some(row));
+            self.false_condition.get_or_insert(failed);
+            self.firmly_false = read.bound().is_none().then_some(failed);
+        }
+        self.checks.push(Check { row: row.clone(), read });
+    }
 }
 
 /// What must be done without the lock, before a condition can be judged.
@@ -60,21 +83,24 @@ pub(crate) async fn check_conditions<T>(
     let keys = Vec::from_iter(BTreeSet::from_iter(of_values.map(|it| it.row.clone())));
     let (mut finish, mut rows) = (finish, vec![None; keys.len()]);
     // A condition on a large row, with what it found and the tide as of which that is.
-    let mut of_large = vec![None; conditions.len()];
+    let mut of_large: Vec<Option<(Finding, TideNo)>> = vec![None; conditions.len()];
     // A comparison of large values, with its result and the row that it was made on.
     let mut compared: Vec<Option<(Finding, Arc<Row>)>> = vec![None; conditions.len()];
     let mut _pin = None;
     loop {
         let check = |state: &mut State, rows: Vec<Fetched>| {
+            let mut verdict = Verdict::default();
             for (index, Condition { row, test }) in conditions.iter().enumerate() {
                 let fetched = || &rows[keys.partition_point(|key| key < row)];
-                let finding = match of_large[index] {
+                let large = of_large[index].as_ref();
+                let finding = match large.and_then(|(then, tide)| then.catch_up(row, *tide, state))
+                {
                     _ if !needs_row(test) => find_in_tides(test, row, state),
                     _ if fetched().is_whole() => {
                         match (slow_value(test, &fetched().row), &compared[index]) {
                             (None, _) => find(test, &fetched().row),
                             (value, Some((finding, then))) if value == slow_value(test, then) => {
-                                *finding
+                                finding.clone()
                             }
                             _ => {
                                 let pending = Pending::Compare(fetched().row.clone());
@@ -82,21 +108,19 @@ pub(crate) async fn check_conditions<T>(
                             }
                         }
                     }
-                    Some((finding, tide)) if !state.layers().may_have_changed(row, tide) => finding,
-                    _ => {
+                    Some(finding) => finding,
+                    None => {
                         _pin = Some(state.pin_new_tides());
                         let pending = Pending::Read(state.layers().view(), state.header().tide);
                         return ControlFlow::Continue((finish, rows, index, pending));
                     }
                 };
-                if !finding.holds {
-                    let missing = finding.is_row_missing.then_some(row);
-                    let failed = FailedCondition { index, found_register: finding.found_register };
-                    let verdict = Verdict { missing, false_condition: Some(failed) };
-                    return ControlFlow::Break(finish(state, verdict));
+                verdict.add(row, finding);
+                if verdict.firmly_false.is_some() {
+                    break;
                 }
             }
-            ControlFlow::Break(finish(state, Verdict::default()))
+            ControlFlow::Break(finish(state, verdict))
         };
         let (held, next, pending);
         (finish, held, next, pending) =
@@ -148,22 +172,19 @@ fn find_in_tides(test: &Test, row: &RowKey, state: &State) -> Finding {
         }
         _ => unreachable!("this test needs the row"),
     };
-    Finding { holds, found_register: false, is_row_missing: false }
+    Finding { holds, read: Read::of(test, &Row::default()), is_row_missing: false }
 }
 
 /// What `test` finds in the whole `row`.
 fn find(test: &Test, row: &Row) -> Finding {
-    let found_register =
-        absent_counter(test, row).is_some_and(|field| row.register(field).is_some());
+    let read = Read::of(test, row);
     let holds = match test {
-        _ if found_register => false,
         Test::Row { exists } => row.exists() == *exists,
         Test::Register { field, exists } => row.register(field).is_some() == *exists,
         Test::Equals { field, value } => row
             .register(field)
             .is_some_and(|found| tidemark_index::are_equal(found.as_str(), value.as_str())),
-        Test::AtLeast { field, bound } => row.counter(field).unwrap_or(0) >= *bound,
-        Test::AtMost { field, bound } => row.counter(field).unwrap_or(0) <= *bound,
+        Test::AtLeast { .. } | Test::AtMost { .. } => read.bound().is_some_and(Bound::holds),
         Test::RegisterAtLeast { field, bound } => {
             compare_number(row, field, bound).is_some_and(Ordering::is_ge)
         }
@@ -173,7 +194,7 @@ fn find(test: &Test, row: &Row) -> Finding {
         Test::Member { field, member, exists } => row.has_member(field, member) == *exists,
         Test::Unchanged { .. } | Test::NotDeleted { .. } => unreachable!("this test needs no row"),
     };
-    Finding { holds, found_register, is_row_missing: !row.exists() }
+    Finding { holds, read, is_row_missing: !row.exists() }
 }
 
 /// The name of the counter that `test` concerns, if `row` lacks it.

@@ -10,7 +10,7 @@ mod exists;
 mod fetch;
 mod view;
 
-use tidemark_crdt::RowKey;
+use tidemark_crdt::{Check, FailedCondition, RowKey};
 
 pub(crate) use self::conditions::check_conditions;
 pub(crate) use self::exists::check_existence;
@@ -18,10 +18,14 @@ pub(crate) use self::fetch::{Fetched, with_rows};
 pub(crate) use self::view::read_view;
 
 /// Why a write's precondition does not hold. The default means that it holds.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Verdict<'a> {
-    /// The row at fault, if it does not exist.
+    /// A row at fault that does not exist.
     pub missing: Option<&'a RowKey>,
-    /// The index of the first condition that is false.
-    pub false_condition: Option<tidemark_crdt::FailedCondition>,
+    /// The first condition that is false.
+    pub false_condition: Option<FailedCondition>,
+    /// The same, without the bounds on counters. The gatherer may find those true.
+    pub firmly_false: Option<FailedCondition>,
+    /// What each condition up to that one has read.
+    pub checks: Vec<Check>,
 }

@@ -14,6 +14,7 @@ use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
 use super::clocks::LogClock;
+use super::keyed::Verdicts;
 use super::{Oracle, Promise, Violation, WriteId, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
@@ -114,8 +115,8 @@ impl Log {
 /// What was first stored in a slot of a term's log.
 #[derive(Clone)]
 pub(super) enum TideSlot {
-    /// A tide, and the proposals that it says were dropped.
-    Filled(Arc<TideHeader>, Vec<Dot>),
+    /// A tide, and what it says of its proposals.
+    Filled(Arc<TideHeader>, Verdicts),
     Sealed(Seal),
 }
 
@@ -302,7 +303,7 @@ impl Oracle {
             Slot::Filled(Tide { header, announcements: timing, .. }) => {
                 let legitimate = self.terms.contains(&header.term);
                 ensure!(legitimate, Tides, "{key} is of a term that began with a false seal");
-                TideSlot::Filled(header, timing.dropped)
+                TideSlot::Filled(header, timing.into())
             }
             Slot::Sealed(seal) => TideSlot::Sealed(seal),
         };
@@ -311,7 +312,7 @@ impl Oracle {
             let term = *self.terms.last().expect("a world begins with a term");
             match self.tide_slots.get(&ObjectKey::Tide(term, self.newest_tide().tide + 1)).cloned()
             {
-                Some(TideSlot::Filled(header, dropped)) => self.record_tide(header, &dropped)?,
+                Some(TideSlot::Filled(header, verdicts)) => self.record_tide(header, &verdicts)?,
                 Some(TideSlot::Sealed(seal)) => {
                     let is_new = !self.terms.contains(&seal.successor);
                     ensure!(is_new, Tides, "the seal of {term} leads back to an earlier term");
@@ -327,7 +328,7 @@ impl Oracle {
     pub(super) fn record_tide(
         &mut self,
         header: Arc<TideHeader>,
-        dropped: &[Dot],
+        verdicts: &Verdicts,
     ) -> Result<(), Violation> {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
@@ -357,7 +358,7 @@ impl Oracle {
             for write in log.segments[from..upto].concat() {
                 self.gathered(write, &last)?;
             }
-            self.decide_proposals(id, dropped, &last, &header)?;
+            self.decide_proposals(id, verdicts, &last, &header)?;
         }
         self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;

@@ -1,9 +1,9 @@
 //! Checks that conditional writes are linearizable.
 //!
 //! The tides are the witness, so no search over a whole history is needed. Each write's tide must lie
-//! within its call. And one thread that starts from the rows of the tide before, and runs that tide's
-//! conditional writes in some order, must get their answers and end with the tide's rows. Where no
-//! unconditional write interferes, those orders add up to a linearization of all calls.
+//! within its call. A tide's ordinary writes come first, and then its proposals, log by log. At its
+//! place in that order, each conditional write must get the answer and have the effect that it would
+//! on one thread. Where no unconditional write interferes, that is a linearization of all calls.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,20 +12,11 @@ use tidemark_crdt::{
     RowValue, Test, TideNo,
 };
 
-use super::expiry::purged_row;
 use super::writes::{Counted, Sent};
 use super::{Oracle, Violation, WriteId, WriteSet, ensure};
 
 /// Some rows of a database that has one thread.
 type Rows<'a> = BTreeMap<&'a RowKey, RowValue>;
-
-/// A conditional write, or a delete by the reaper, and what it was told.
-struct Call<'a> {
-    sent: &'a Sent,
-    /// None, if a condition was false.
-    ops: &'a [Op],
-    false_condition: Option<usize>,
-}
 
 impl Sent {
     /// The rows that the write tests or would change.
@@ -44,6 +35,15 @@ impl Counted {
             _ => None,
         }
     }
+
+    /// The tide in which its receipt says that the condition was false.
+    pub(super) fn false_in(&self) -> Option<TideNo> {
+        match self.write.commit_mode.receipt.as_ref()?.1.decision {
+            Decision::ConditionFailed { tide: 0, .. } => Some(self.saved_at.seq - 1),
+            Decision::ConditionFailed { tide, .. } => Some(tide),
+            _ => None,
+        }
+    }
 }
 
 impl Oracle {
@@ -52,76 +52,77 @@ impl Oracle {
         let tide = self.newest_tide().tide;
         let here = Position { log: GATHERER_LOG, seq: tide };
         let proposals = self.writes_where(|it| it.saved_at == here).without(&self.forfeited);
-        let is_conditional = |&id: &WriteId| !self.sent[id].conditions.is_empty();
-        let conditional = Vec::from_iter(proposals.ids().filter(is_conditional));
-        if conditional.is_empty() {
+        let mut order = Vec::from_iter(proposals.ids().flat_map(|id| &self.sent[id].counted));
+        let is_conditional = |it: &&&Counted| !self.sent[it.id].conditions.is_empty();
+        let count = order.iter().filter(is_conditional).count() as u64;
+        if count == 0 {
             return Ok(());
         }
+        let failed = order.iter().filter(|it| it.false_condition().is_some()).count() as u64;
         let [before, after] =
             [tide - 1, tide].map(|it| self.writes_up_to(it).expect("it is stored"));
-        let ordinary = after.without(&before).without(&proposals);
-        for &id in &conditional {
-            self.check_verdict(id, tide, &before, &ordinary)?;
+        for it in order.iter().filter(is_conditional) {
+            self.check_tide_named(it, &before)?;
         }
 
-        let mut named =
-            BTreeSet::from_iter(conditional.iter().flat_map(|&id| self.sent[id].named_rows()));
-        let start = self.rows_of(&named, &before);
-        let mut calls = Vec::new();
-        for sent in proposals.ids().map(|id| &self.sent[id]) {
-            let it = sent.counted.as_ref().expect("it counts");
-            let Sent { conditions, ops, .. } = sent;
-            if !conditions.is_empty()
-                || purged_row(&it.write).is_some_and(|row| start.contains_key(row))
-            {
-                calls.push(Call {
-                    sent,
-                    ops: &it.write.ops,
-                    false_condition: it.false_condition(),
-                });
-            } else {
-                // An unconditional proposal may follow in the same tide, and merges as usual.
-                named.retain(|&row| ops.iter().all(|op| op.row != *row));
+        // The gatherer may begin with any log.
+        order.sort_by_key(|it| it.dot);
+        let logs = BTreeSet::from_iter(order.iter().map(|it| it.dot.position.log));
+        let (ordinary, mut outcome) = (after.without(&proposals), Ok(()));
+        for first in logs {
+            let turn = order.partition_point(|it| it.dot.position.log < first);
+            let mut earlier = ordinary.clone();
+            let in_order = (order[turn..].iter().chain(&order[..turn]))
+                .try_for_each(|it| self.check_at_place(it, &mut earlier));
+            if in_order.is_ok() {
+                self.tally.false_conditions += failed;
+                self.tally.true_conditions += count - failed;
+                return Ok(());
             }
+            outcome = outcome.and(in_order);
         }
-        let failed = calls.iter().filter(|call| call.false_condition.is_some()).count();
-        let has_order = has_serial_order(calls, start, &self.rows_of(&named, &after));
-        ensure!(
-            has_order,
-            Conditions,
-            "no order of the writes {conditional:?} explains tide {tide}"
-        );
+        outcome
+    }
 
-        self.tally.false_conditions += failed as u64;
-        self.tally.true_conditions += (conditional.len() - failed) as u64;
+    /// Checks the tides that the answer to a conditional write names. `before` has the writes of the
+    /// tides before its own.
+    fn check_tide_named(&self, it: &Counted, before: &WriteSet) -> Result<(), Violation> {
+        let (id, sent, tide) = (it.id, &self.sent[it.id], it.saved_at.seq);
+        let stored = self.tide(tide).expect("it is stored").stored;
+        ensure!(sent.asked.at <= stored, Conditions, "write {id} was decided before its call");
+        if let Some(named) = it.false_in().filter(|&named| named != tide) {
+            let rows = self.rows_of(&sent.named_rows().collect(), before);
+            let is_true =
+                named == tide - 1 && first_false(&sent.conditions, &rows) == it.false_condition();
+            ensure!(is_true, Conditions, "the refusal of write {id} is untrue of tide {named}");
+        }
         Ok(())
     }
 
-    /// Checks write `id` of `tide` by itself. `before` has the writes of the earlier tides, and
-    /// `ordinary` those of `tide` that are not proposals.
-    fn check_verdict(
-        &self,
-        id: WriteId,
-        tide: TideNo,
-        before: &WriteSet,
-        ordinary: &WriteSet,
-    ) -> Result<(), Violation> {
-        let sent = &self.sent[id];
-        let it = sent.counted.as_ref().expect("it counts");
-        let stored = self.tide(tide).expect("it is stored").stored;
-        ensure!(sent.asked.at <= stored, Conditions, "write {id} was decided before its call");
-        let rows = self.rows_of(&sent.named_rows().collect(), before);
+    /// Checks a proposal that follows the `earlier` writes, and adds it to those.
+    fn check_at_place(&self, it: &Counted, earlier: &mut WriteSet) -> Result<(), Violation> {
+        let (id, sent) = (it.id, &self.sent[it.id]);
+        if sent.conditions.is_empty() {
+            earlier.insert(id);
+            return Ok(());
+        }
+        let named = sent.named_rows().collect();
+        let mut rows = self.rows_of(&named, earlier);
         let (told, truth) = (it.false_condition(), first_false(&sent.conditions, &rows));
         ensure!(
             told == truth && it.write.ops.is_empty() == told.is_some(),
             Conditions,
-            "write {id} found {told:?} false, and in the tide before its own that is {truth:?}"
+            "write {id} found {told:?} false, and at its place that is {truth:?}"
         );
-        for row in sent.named_rows() {
-            let mut earlier = self.events_of(row, before).chain(self.events_of(row, ordinary));
-            let unseen = earlier.find(|event| !it.past.contains(event.id)).map(|event| event.id);
-            ensure!(unseen.is_none(), Conditions, "write {id} has not seen {unseen:?} on {row:?}");
+        for op in &it.write.ops {
+            let rivals = self.events_of(&op.row, earlier).filter(|it| must_see(op, it.change()));
+            let unseen = rivals.map(|event| event.id).find(|&other| !it.past.contains(other));
+            ensure!(unseen.is_none(), Conditions, "write {id} has not seen {unseen:?} for {op:?}");
+            apply(op, &mut rows);
         }
+        earlier.insert(id);
+        let has_effect = told.is_some() || rows == self.rows_of(&named, earlier);
+        ensure!(has_effect, Conditions, "write {id} has another effect than on one thread");
         Ok(())
     }
 
@@ -137,25 +138,21 @@ impl Oracle {
     }
 }
 
-/// Whether some order of `calls` gives their answers, and leads from `rows` to the rows in `end`.
-///
-/// It tries only orders in which no call changes a row that a later one names. Those need no search,
-/// and the gatherer promises that there is one (rule K6 in `docs/protocol.md`).
-fn has_serial_order<'a>(mut calls: Vec<Call<'a>>, mut rows: Rows<'a>, end: &Rows<'a>) -> bool {
-    while !calls.is_empty() {
-        let can_go_first = |&at: &usize| {
-            let others = calls[..at].iter().chain(&calls[at + 1..]);
-            let mut named = others.flat_map(|it| it.sent.named_rows());
-            !named.any(|row| calls[at].ops.iter().any(|op| op.row == *row))
-        };
-        let Some(next) = (0..calls.len()).find(can_go_first) else { return false };
-        let Call { sent, ops, false_condition } = calls.remove(next);
-        if first_false(&sent.conditions, &rows) != false_condition {
-            return false;
+/// Whether `op` of a conditional write must have seen an `earlier` change to its row.
+fn must_see(op: &Op, earlier: &Change) -> bool {
+    use Change::*;
+    match (&op.change, earlier) {
+        (Delete, _) | (_, Delete) => true,
+        (
+            Set { field, .. } | Unset { field },
+            Set { field: other, .. } | Unset { field: other },
+        )
+        | (UnsetCounter { field }, Incr { field: other, .. }) => field == other,
+        (Remove { field, member }, Add { field: other, member: added }) => {
+            (field, member) == (other, added)
         }
-        ops.iter().for_each(|op| apply(op, &mut rows));
+        _ => false,
     }
-    end.iter().all(|(key, row)| rows[key] == *row)
 }
 
 fn first_false(conditions: &[Condition], rows: &Rows) -> Option<usize> {

@@ -204,7 +204,7 @@ impl Oracle {
     fn note_tide(&mut self, slot: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
         if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
-            self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
+            self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.into()));
         }
         Ok(())
     }
@@ -235,7 +235,8 @@ impl Oracle {
             let (terms, next) = (&self.manifest().terms, self.newest_tide().tide + 1);
             let Some(term) = terms.holding(next) else { return Ok(()) };
             let (key, is_adopted) = (ObjectKey::Tide(term.id, next), terms.last() != Some(term));
-            let Some(TideSlot::Filled(header, dropped)) = self.tide_slots.get(&key).cloned() else {
+            let Some(TideSlot::Filled(header, verdicts)) = self.tide_slots.get(&key).cloned()
+            else {
                 ensure!(!is_adopted, Tides, "a takeover has adopted {key}, which no place has had");
                 return Ok(());
             };
@@ -245,7 +246,7 @@ impl Oracle {
                 return Ok(());
             }
             self.count_gathered_segments(&header)?;
-            self.record_tide(header, &dropped)?;
+            self.record_tide(header, &verdicts)?;
         }
     }
 

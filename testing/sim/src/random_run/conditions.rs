@@ -1,7 +1,8 @@
 //! Random runs in which clients race with conditional writes, and send each many times.
 //!
 //! Most name a few rows that only they and the reaper change. In some runs they also name the rows of
-//! the ordinary workload, whose writes have no conditions.
+//! the ordinary workload, whose writes have no conditions. Half of the runs also have a busy row, on
+//! which many clients sell and restock beside unconditional writes.
 
 use std::time::Duration;
 
@@ -46,7 +47,69 @@ pub(super) fn start(world: &World, workload: Workload) -> Vec<Task<()>> {
     }
     let rng = world.rng();
     let rows = Rows { own: rng.pick(&[1, 2, 6]), shared: rng.pick(&[0.0, 0.0, 0.3]), workload };
-    (0..rng.pick(&[2, 4, 6])).map(|_| world.spawn(work(world.clone(), rows))).collect()
+    let mut tasks =
+        Vec::from_iter((0..rng.pick(&[2, 4, 6])).map(|_| world.spawn(work(world.clone(), rows))));
+    if rng.chance(0.5) {
+        tasks.extend((0..6).map(|_| world.spawn(trade(world.clone()))));
+        tasks.push(world.spawn(disturb(world.clone(), rng.pick(&[0.0, 0.05, 0.3]))));
+    }
+    tasks
+}
+
+fn on_busy_row(change: Change) -> Op {
+    Op { row: RowKey::new("loads", "busy").expect("it is a good key"), change }
+}
+
+fn add_stock(by: i64) -> Op {
+    on_busy_row(Change::Incr { field: "stock".into(), by })
+}
+
+/// Sells and restocks, so that the stock is often at a bound. Some writes also test or set a register.
+async fn trade(world: World) {
+    let (rng, mut client, mut strays) = (world.rng().fork(), world.client(), Vec::new());
+    loop {
+        sleep(rng.millis(1..=400)).await;
+        if !world.has_database() {
+            continue;
+        }
+        client.write_pull = rng.pick(&[Pull::Recent, Pull::None]);
+        let (field, by) = (Text::from("stock"), rng.pick(&[-2, -1, -1, 1, 3]));
+        let bound = match by {
+            ..0 => Test::AtLeast { field, bound: -i128::from(by) },
+            _ => Test::AtMost { field, bound: 4 - i128::from(by) },
+        };
+        let (mut tests, mut ops) = (vec![bound], vec![add_stock(by)]);
+        tests.extend(rng.chance(0.2).then(|| any_test(&rng)));
+        ops.extend(rng.chance(0.2).then(|| any_change(&rng)).filter(is_no_delete).map(on_busy_row));
+        let conditions = tests.into_iter().map(|test| Condition { row: ops[0].row.clone(), test });
+        let conditions = conditions.collect();
+        let write = world.conditional_write(&client, world.new_key(0, None), conditions, ops);
+        keyed::send(&world, &mut client, &rng.pick(&world.replicas), write, &mut strays).await;
+    }
+}
+
+fn is_no_delete(change: &Change) -> bool {
+    *change != Change::Delete
+}
+
+/// Writes to the busy row with no conditions. A share of `deletes` overrules some of its increments.
+async fn disturb(world: World, deletes: f64) {
+    let rng = world.rng().fork();
+    loop {
+        sleep(rng.millis(1..=300)).await;
+        if !world.has_database() {
+            continue;
+        }
+        let value = Json::of(&rng.below(2)).expect("it is a number");
+        let op = match rng.below(20) {
+            _ if rng.chance(deletes) => on_busy_row(Change::Delete),
+            0 => on_busy_row(Change::Set { field: "stock".into(), value }),
+            1 | 2 => on_busy_row(Change::Unset { field: "stock".into() }),
+            3..10 => on_busy_row(Change::Set { field: "position".into(), value }),
+            _ => add_stock(rng.pick(&[-1, 1])),
+        };
+        world.client().write(&rng.pick(&world.replicas), vec![op]).await.ok();
+    }
 }
 
 /// The rows that conditional writes name.

@@ -102,8 +102,10 @@ impl World {
         let (id, ops) = oracle.lock().send_keyed(key.clone(), ops, if_exists, asked);
         let batch = match conditions.is_empty() {
             true => Batch::new(ops),
-            false => Batch::new(oracle.lock().add_conditions(id, conditions.clone()))
-                .and_then(|batch| batch.only_if(Precondition::Conditions(conditions))),
+            false => {
+                oracle.lock().add_conditions(id, conditions.clone());
+                Batch::new(ops).and_then(|it| it.only_if(Precondition::Conditions(conditions)))
+            }
         };
         let batch = batch.expect("scenarios send only good writes");
         let write = KeyedWrite { oracle, id, key, batch, if_exists, pull, token, known };

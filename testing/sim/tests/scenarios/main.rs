@@ -11,6 +11,7 @@ mod clocks;
 mod cold_reads;
 mod compactors;
 mod conditions;
+mod conditions_on_busy_rows;
 mod cuts;
 mod damage;
 mod disk;

@@ -1,13 +1,15 @@
 //! What a conditional write adds to a keyed one (rules K6 to K8 in `docs/protocol.md`).
 //!
 //! It never takes the fast path. Its conditions are judged in the step that stamps its proposal,
-//! and every row that it tests or changes guards that proposal. A false condition proposes the
-//! receipt alone, with the same guards, so neither answer can rest on an old tide. A dropped
-//! proposal is judged again, and so is one that is certain to be dropped.
+//! and the fields that it tests or sets guard that proposal. A false condition proposes the receipt
+//! alone, so neither answer can rest on an old tide. Bounds on counters are left to the gatherer
+//! (rule K11). A dropped proposal is judged again, and so is one that is certain to be dropped.
 
 use std::time::Duration;
 
-use tidemark_crdt::{Dot, Op, Position, Precondition, RowKey, TideNo, WriteKey};
+use tidemark_crdt::{
+    Check, Dot, Op, Position, Precondition, Read, Row, RowKey, TideNo, Touch, WriteKey, conflicts,
+};
 use tokio::time::Instant;
 
 use super::KeyedAnswer;
@@ -28,12 +30,19 @@ impl Replica {
     }
 }
 
-/// The rows that guard the proposals of a write, besides its receipt. Only a conditional write has any.
+/// What guards the proposals of a write, besides its receipt. Only a conditional write has anything.
 #[derive(Default)]
 pub(super) struct Guards {
+    /// The rows that it names.
     pub rows: Vec<RowKey>,
-    /// The tide on which the latest proposal was judged.
+    /// The tide on which it was last judged.
     pub checked: TideNo,
+    /// What its conditions read then.
+    pub checks: Vec<Check>,
+    /// Whether one was firmly false, so that the proposal has no operations.
+    is_refusal: bool,
+    /// No tide up to this one is known to conflict with that proposal.
+    examined: TideNo,
     /// The last proposal that was given up before its tide.
     overtaken: Option<Position>,
 }
@@ -43,23 +52,66 @@ impl Guards {
         Self { rows: precondition.guards(ops).into_iter().cloned().collect(), ..Self::default() }
     }
 
-    /// Whether the own log has saved a write to a guard that no tide has yet. That write would be
-    /// gathered first, and a proposal would be dropped for it.
-    pub fn await_own_write(&self, state: &State) -> bool {
-        self.rows.iter().any(|row| state.shown_layer(row).is_some_and(|layer| !layer.is_empty()))
+    /// Notes the `checks` that were made on the last `tide`.
+    pub fn note_judged(&mut self, checks: Vec<Check>, is_refusal: bool, tide: TideNo) {
+        if !self.rows.is_empty() {
+            (self.checks, self.is_refusal) = (checks, is_refusal);
+        }
+        (self.checked, self.examined) = (tide, tide);
     }
 
-    /// Whether to give up the undecided `proposal`, because a tide has changed a guard and so it
-    /// will be dropped. A write has at most two in flight, however often its rows change.
-    pub fn give_up_if_overtaken(&mut self, state: &State, proposal: Dot) -> bool {
-        // A filter's answer is not enough, since the client may be told that this was refused.
-        let is_changed = |row: &RowKey| state.layers().has_changed(row, self.checked);
-        let is_only_one = self.overtaken.is_none_or(|last| state.header().vector.includes(last));
-        let gives_up = is_only_one && self.rows.iter().any(is_changed);
+    /// The operations of the latest proposal, for a write with `ops`.
+    fn proposed<'a>(&self, ops: &'a [Op]) -> &'a [Op] {
+        if self.is_refusal { &[] } else { ops }
+    }
+
+    /// The touches of `row` that drop that proposal.
+    fn conflicts<'a>(&'a self, ops: &'a [Op], row: &RowKey) -> impl Iterator<Item = Touch<'a>> {
+        conflicts(&self.checks, self.proposed(ops)).filter(move |it| it.0 == row).map(|it| it.1)
+    }
+
+    fn conflicts_with(&self, ops: &[Op], row: &RowKey, delta: &Row) -> bool {
+        self.conflicts(ops, row).any(|touch| delta.has(touch))
+    }
+
+    /// Whether the own log has saved a write that no tide has yet, and for which a proposal would be
+    /// dropped. A write to the `missing` row is awaited too, which is quicker than a drain.
+    pub fn await_own_write(&self, state: &State, ops: &[Op], missing: Option<&RowKey>) -> bool {
+        self.rows.iter().any(|row| {
+            state.shown_layer(row).is_some_and(|layer| {
+                missing == Some(row) && !layer.is_empty() || self.conflicts_with(ops, row, &layer)
+            })
+        })
+    }
+
+    /// Whether to give up the undecided `proposal`, because a tide conflicts with it and so it will be
+    /// dropped. A write has at most two in flight, however often its rows change.
+    pub fn give_up_if_overtaken(&mut self, state: &State, ops: &[Op], proposal: Dot) -> bool {
+        let header = state.header();
+        if self.examined == header.tide
+            || self.overtaken.is_some_and(|last| !header.vector.includes(last))
+        {
+            return false;
+        }
+        let gives_up = self.rows.iter().any(|row| self.is_overtaken_in(row, state, ops));
+        self.examined = header.tide;
         if gives_up {
             self.overtaken = Some(proposal.position);
         }
         gives_up
+    }
+
+    /// True only if that is certain, since the client may be told that its write was refused.
+    fn is_overtaken_in(&self, row: &RowKey, state: &State, ops: &[Op]) -> bool {
+        if self.conflicts(ops, row).any(|touch| touch == Touch::Any) {
+            return state.layers().has_changed(row, self.examined);
+        }
+        // A row in which the write only counts or adds is often busy, and hardly ever conflicts.
+        let tests_value = |it: &Check| matches!(it.read, Read::Register(_) | Read::Member(..));
+        let has_rivals = self.checks.iter().any(|it| it.row == *row && tests_value(it))
+            || self.proposed(ops).iter().any(|op| op.row == *row && op.change.replaces().is_some());
+        let deltas = has_rivals.then(|| state.layers().deltas_after(row, self.examined)).flatten();
+        deltas.iter().flatten().any(|delta| self.conflicts_with(ops, row, delta))
     }
 }
 

@@ -66,9 +66,9 @@ impl KeyedAttempt<'_> {
             .map(|(row, _)| row);
         let stamped = stamp(self.shared, state, request, ops, |dot| {
             let receipt = Some((rows[0].clone(), receipt_at(dot)));
-            let guards =
-                self.guards.rows.iter().chain(aliases).filter(|_| !is_copy).cloned().collect();
-            CommitMode { is_proposal: !is_fast, receipt, guards, ..CommitMode::default() }
+            let guards = aliases.filter(|_| !is_copy).cloned().collect();
+            let checks = self.guards.checks.iter().filter(|_| !is_copy).cloned().collect();
+            CommitMode { is_proposal: !is_fast, receipt, guards, checks, ..CommitMode::default() }
                 .with_copies(&rows[1..], &notices)
         })?;
         if is_fast {

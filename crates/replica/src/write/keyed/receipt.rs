@@ -82,7 +82,7 @@ impl KeyedAttempt<'_> {
             // Once another attempt has left its receipt, this proposal can only be dropped.
             let has_receipt = matches!(self.current_receipt(state), ReceiptLookup::Found(_));
             let is_settled = has_receipt || state.header().vector.includes(dot.position);
-            (is_settled || self.guards.give_up_if_overtaken(state, dot)).then_some(())
+            (is_settled || self.guards.give_up_if_overtaken(state, &self.ops, dot)).then_some(())
         };
         shared.wait_until(deadline, is_decided).await.ok_or_else(|| self.timed_out())?;
         loop {
