@@ -41,6 +41,20 @@ def test_each_condition_holds_or_fails(cluster: Cluster, connect: type[Client]) 
     assert db.get(LOAD).value is None
 
 
+def test_a_write_can_depend_on_the_version_of_a_read(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(1))
+    db.write([LOAD.set("status", "open")])
+    tide = db.get(LOAD, pull="strong").version.tide
+    db.write([LOAD.set("status", "held")], only_if=[LOAD.unchanged_since(tide)])
+    with pytest.raises(ConditionFailed):
+        db.write([LOAD.set("status", "lost")], only_if=[LOAD.unchanged_since(tide)])
+    db.write([LOAD.delete()], only_if=[LOAD.not_deleted_since(tide)])
+    with pytest.raises(ConditionFailed):
+        db.write([LOAD.set("status", "open")], only_if=[LOAD.not_deleted_since(tide)])
+
+
 def test_only_a_conditional_write_removes_a_counter(
     cluster: Cluster, connect: type[Client]
 ) -> None:

@@ -586,6 +586,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [writes_are_saved_after_a_rollback](writes_are_saved_after_a_rollback.md) | Writes were reported as saved after a rollback |
+| [writes_to_another_field_starve_conditions](writes_to_another_field_starve_conditions.md) | Plain writes to one field starved the conditional writes to another |
 | [wrong_clock_behind_a_proxy_fails_the_write](wrong_clock_behind_a_proxy_fails_the_write.md) | Behind a proxy, a client with a wrong clock failed its first write |
 | [wrong_clock_lets_half_a_write_win](wrong_clock_lets_half_a_write_win.md) | A wrong timestamp let half of a write win |
 | [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |

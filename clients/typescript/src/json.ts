@@ -33,6 +33,18 @@ export class ExactNumber extends Number {
   }
 }
 
+/** An object that `JSON.stringify` takes although it has `bigint`s. */
+export abstract class HasBigints {
+  /** Each `bigint` becomes a `number`, or a string of its digits if that would round it. */
+  toJSON(): unknown {
+    const convert = (_: string, value: unknown): unknown => {
+      if (typeof value !== "bigint") return value;
+      return Number.isSafeInteger(Number(value)) ? Number(value) : value.toString();
+    };
+    return JSON.parse(JSON.stringify(Object.fromEntries(Object.entries(this)), convert));
+  }
+}
+
 /** Throws a `SyntaxError` unless `text` is JSON. */
 export function parseJson(text: string): Json {
   const rounded = JSON.parse(text) as Json;
@@ -116,6 +128,7 @@ export function stringifyJson(root: unknown): string {
 function hasToJson(value: unknown): value is { toJSON(): unknown } {
   return (
     typeof value !== "bigint" &&
+    !(value instanceof HasBigints) &&
     typeof (value as { toJSON?: unknown } | null | undefined)?.toJSON === "function"
   );
 }

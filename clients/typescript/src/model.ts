@@ -1,6 +1,6 @@
 /** Rows, the operations that change them, the conditions that test them, and what reads return. */
 
-import type { ExactNumber, Json } from "./json.js";
+import { type ExactNumber, HasBigints, type Json } from "./json.js";
 
 /**
  * How current a read must be. Each is at least as current as the session.
@@ -29,7 +29,9 @@ type ConditionTest =
   | { register: string; at_most: number | bigint | ExactNumber }
   | { counter: string; at_least: number | bigint }
   | { counter: string; at_most: number | bigint }
-  | { set: string; member: string; exists: boolean };
+  | { set: string; member: string; exists: boolean }
+  | { unchanged_since: number }
+  | { not_deleted_since: number };
 
 /** Names a row, and makes the operations that change it and the conditions that test it. */
 export class RowId {
@@ -136,6 +138,16 @@ export class RowId {
     return this.#test({ set: field, member, exists: false });
   }
 
+  /** No tide after this one has a write to the row. Give it the `version.tide` of a read. */
+  unchangedSince(tide: number): Condition {
+    return this.#test({ unchanged_since: tide });
+  }
+
+  /** No tide after this one deletes the row, whether or not it exists again. */
+  notDeletedSince(tide: number): Condition {
+    return this.#test({ not_deleted_since: tide });
+  }
+
   #op(op: Op["op"], details: object): Op {
     return { op, table: this.table, key: this.key, ...details };
   }
@@ -156,7 +168,7 @@ function exact(count: number | bigint): number | bigint {
  * A row. Registers, counters and sets have separate names, and sets come sorted. The three objects
  * have no prototype.
  */
-export class Row {
+export class Row extends HasBigints {
   constructor(
     readonly table: string,
     readonly key: string,
@@ -164,7 +176,9 @@ export class Row {
     /** Always `bigint`, since a counter has up to 128 bits. */
     readonly counters: Partial<Record<string, bigint>>,
     readonly sets: Partial<Record<string, string[]>>,
-  ) {}
+  ) {
+    super();
+  }
 
   /** The row's name, with which to change it. */
   get id(): RowId {

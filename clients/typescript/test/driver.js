@@ -19,6 +19,8 @@ function op({ op, field, value, by, member, after_s, ...row }) {
 
 function condition({ register, counter, set, member, exists, ...test }) {
   const row = id(test);
+  if ("unchanged_since" in test) return row.unchangedSince(test.unchanged_since);
+  if ("not_deleted_since" in test) return row.notDeletedSince(test.not_deleted_since);
   if (set) return exists ? row.contains(set, member) : row.lacks(set, member);
   if (register && "at_least" in test) return row.registerAtLeast(register, test.at_least);
   if (register && "at_most" in test) return row.registerAtMost(register, test.at_most);

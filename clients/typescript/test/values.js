@@ -28,4 +28,14 @@ await db.write([id.set("toString", 1), id.incr("__proto__")]);
 const { registers, counters, sets } = (await db.get(id)).value;
 assert.deepEqual([registers.toString, counters.__proto__], [1, 1n]);
 for (const fields of [registers, counters, sets]) assert.equal(fields.constructor, undefined);
+
+const counted = new RowId("t", "counted");
+await db.write([counted.incr("n", 3), counted.incr("m", 2n ** 60n), counted.set("v", [2n ** 60n])]);
+const row = (await db.get(counted)).value;
+const shown = (large) => {
+  const fields = { registers: { v: [large] }, counters: { m: large, n: 3 }, sets: {} };
+  return { table: "t", key: "counted", ...fields };
+};
+assert.deepEqual(JSON.parse(JSON.stringify([row])), [shown("1152921504606846976")]);
+assert.deepEqual(parseJson(stringifyJson(row)), shown(2n ** 60n));
 db.close();

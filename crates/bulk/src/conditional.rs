@@ -1,6 +1,5 @@
 //! Writes that count only if their rows are still as they were read.
 
-use tidemark_api::JsonCondition;
 use tidemark_client::{Client, Code, Condition, Op, RowId, Saved, WriteError};
 use tidemark_crdt::TideNo;
 
@@ -46,16 +45,10 @@ pub(crate) fn verdict(answer: Result<Saved, WriteError>) -> Result<Verdict, Erro
 
 /// No tide after `since` has a write to `row`.
 pub(crate) fn unchanged(row: &RowId, since: TideNo) -> Condition {
-    on(row, JsonCondition { unchanged_since: Some(since), ..JsonCondition::default() })
+    row.unchanged_since(since)
 }
 
 /// No tide after `since` deletes `row`.
 pub(crate) fn not_deleted(row: &RowId, since: TideNo) -> Condition {
-    on(row, JsonCondition { not_deleted_since: Some(since), ..JsonCondition::default() })
-}
-
-fn on(row: &RowId, test: JsonCondition) -> Condition {
-    let (table, key) = (row.table.as_str().into(), row.key.as_str().into());
-    let json = serde_json::to_string(&JsonCondition { table, key, ..test });
-    json.and_then(|json| serde_json::from_str(&json)).expect("a `Condition` is a `JsonCondition`")
+    row.not_deleted_since(since)
 }

@@ -109,6 +109,16 @@ impl RowId {
         self.test(on_member(field, member, false))
     }
 
+    /// No tide after this one has a write to the row. Give it the `version.tide` of a read.
+    pub fn unchanged_since(&self, tide: u64) -> Condition {
+        self.test(JsonCondition { unchanged_since: Some(tide), ..Default::default() })
+    }
+
+    /// No tide after this one deletes the row, whether or not it exists again.
+    pub fn not_deleted_since(&self, tide: u64) -> Condition {
+        self.test(JsonCondition { not_deleted_since: Some(tide), ..Default::default() })
+    }
+
     fn with_value(
         &self,
         field: &str,

@@ -120,6 +120,14 @@ class RowId:
         """A set does not have this member."""
         return self._test(set=field, member=member, exists=False)
 
+    def unchanged_since(self, tide: int) -> Condition:
+        """No tide after this one has a write to the row. Give it the `version.tide` of a read."""
+        return self._test(unchanged_since=tide)
+
+    def not_deleted_since(self, tide: int) -> Condition:
+        """No tide after this one deletes the row, whether or not it exists again."""
+        return self._test(not_deleted_since=tide)
+
     def _test(self, **test: object) -> Condition:
         return Condition({"table": self.table, "key": self.key, **test})
 

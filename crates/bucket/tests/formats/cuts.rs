@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{
     Announcements, Cut, Cuts, Entry, Intake, JoinRequest, Owner, Segment, SendTiming, Tide,
-    TideHeader,
+    TideEncoder, TideHeader,
 };
 use tidemark_bucket::sst::Source;
 use tidemark_bucket::{Error, Nonce, ObjectKey};
-use tidemark_crdt::{Change, Dot, LogId, Op, Position, RowKey, Write};
+use tidemark_crdt::{
+    Change, Check, CommitMode, Decision, Dot, LogId, Op, Position, Read, Receipt, RequestHash, Row,
+    RowKey, Test, Write, WriteKey,
+};
 
 const FIXTURE: &[u8] = include_bytes!("../fixtures/v5-cuts");
 const KEY: ObjectKey = ObjectKey::Cuts(41, Nonce(0xa1));
@@ -69,6 +72,43 @@ fn a_stored_cut_still_makes_its_tide() {
     let tide = Tide::decode(header.id().key(), bytes).unwrap();
     assert_eq!((&*tide.header, tide.announcements.unread_ms), (&header, 9));
     assert_eq!(tide.rows.unwrap().sst().meta.rows, 2);
+}
+
+#[test]
+fn a_cut_makes_the_same_bytes_of_a_tide_that_refuses_a_write() {
+    let (before, row) = (fleet(4), RowKey::new("t", "stock").unwrap());
+    let dot = Dot { position: Position { log: 4, seq: 29 }, index: 0 };
+    let read = Read::of(&Test::AtLeast { field: "n".into(), bound: 1 }, &Row::default());
+    let (decision, hash) = (Decision::SavedInTide(0), RequestHash::Sha256);
+    let receipt = Receipt { decision, checksum: 7, hash, proposal: Some(dot), until: None };
+    let commit_mode = CommitMode {
+        is_proposal: true,
+        receipt: Some((WriteKey::new(1, "a").unwrap().receipt_row().clone(), receipt)),
+        checks: [Check { row: row.clone(), read }].into_iter().collect(),
+        ..CommitMode::default()
+    };
+    let ops = vec![Op { row, change: Change::Incr { field: "n".into(), by: -1 } }];
+    let writes = vec![Arc::new(Write { commit_mode, ..Write::new(before.tide, NOW_MS, ops) })];
+    let segment = Segment { writes, ..Segment::empty(before.id()) };
+    let stored = Segment::decode(ObjectKey::Segment(dot.position), segment.encode(dot.position));
+    assert_eq!(stored.unwrap(), segment);
+    let sample = || {
+        let (mut header, mut intake) = next_tide(&before, [3].into_iter());
+        header.vector.logs.insert(4, 29);
+        intake.push(dot.position, segment.clone());
+        (header, intake)
+    };
+
+    let ((header, intake), refusal) = (sample(), Decision::ConditionFailed { index: 0, tide: 9 });
+    let mut said = Announcements { refused: vec![(dot, refusal)], ..SendTiming::default().into() };
+    let cuts = Cuts::pack(&[Cut::new(&before, &header, &said, &intake)]);
+    let writes = intake.finish(&before, &header, &mut said);
+    let refused = &writes[1].1;
+    let decision = refused.commit_mode.receipt.as_ref().map(|it| it.1.decision);
+    assert_eq!((refused.ops.len(), decision), (0, Some(refusal)));
+    let first = TideEncoder::new(header.into(), writes).encode(said);
+    let cut = cuts.unpack(KEY).unwrap().remove(0);
+    assert_eq!(cut.rebuild(&before, sample().1, Cuts::default()).unwrap().unwrap().1, first);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use tidemark_client::Row;
+use tidemark_client::{Condition, Row, RowId};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, RowValue, Text, limits};
 
 use super::Options;
@@ -54,9 +54,8 @@ impl Action {
                 "they had a value that no write may have; name their other fields with --field",
             ),
             Self::Busy => Some(
-                "they keep changing, and a write to any field of a row holds up the correction of \
-                 its counters; pause the writes to these rows, and run this again. Only their \
-                 registers and sets can be put back meanwhile",
+                "their counters keep changing; pause the writes to these rows, and run this again, \
+                 or name their other fields with --field",
             ),
             _ => None,
         }
@@ -193,6 +192,14 @@ impl Difference {
         };
         difference.changes().next()?;
         Some(difference)
+    }
+
+    /// The conditions that each counter which differs still has the value that was read of `row`.
+    pub(super) fn counter_bounds(&self, row: &RowId) -> impl Iterator<Item = Condition> {
+        self.counters.iter().flat_map(|(field, values)| {
+            let now = values.now.unwrap_or(0);
+            [row.at_least(field, now), row.at_most(field, now)]
+        })
     }
 
     /// The operations that put the row back. Those that take something away come last, so the row

@@ -4,8 +4,9 @@
 //! has not changed since it was read. If one is false, the command reads again, and compares again. So
 //! neither a pause nor another writer, even another revert, can make a write wrong.
 //!
-//! A busy row never meets the second condition. Unless its write has an increment or deletes new data,
-//! the write is right for any value of the row, so it is then sent with the first condition alone.
+//! A busy row never meets the second condition. Unless its write deletes new data, it is then split.
+//! The counters are corrected on condition that they have kept their values. The rest is right for any
+//! value of the row, so it is sent with the first condition alone.
 
 mod deletes;
 mod difference;
@@ -17,7 +18,7 @@ use std::pin::pin;
 
 use futures::{Stream, TryStreamExt, future};
 use tidemark_client::{Client, Condition, RowId};
-use tidemark_crdt::{RowValue, TideNo};
+use tidemark_crdt::{RowValue, TideNo, limits};
 
 use self::deletes::Deletes;
 use self::difference::Facts;
@@ -170,12 +171,15 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
         let row = RowId::new(&self.options.table, &pair.key);
         let mut conflicts = 0;
         for _ in 0..MAX_ATTEMPTS {
-            let fits_any_value =
-                pair.then.is_some() && !step.difference.changes().any(|it| changes_counter(&it));
-            let allows_changes = fits_any_value && conflicts >= MAX_CONFLICTS;
-            match write(&mut client, &row, &step, allows_changes).await? {
+            let can_split = pair.then.is_some() && can_split(&row, &step.difference);
+            let allows_changes = can_split && conflicts >= MAX_CONFLICTS;
+            let verdict = match allows_changes {
+                true => write_to_busy_row(&mut client, &row, &step).await?,
+                false => write(&mut client, &row, &step).await?,
+            };
+            match verdict {
                 Verdict::Saved(_) => return Ok(Some(step.difference)),
-                Verdict::Contended if fits_any_value => conflicts = MAX_CONFLICTS,
+                Verdict::Contended if can_split && !allows_changes => conflicts = MAX_CONFLICTS,
                 Verdict::Contended => break,
                 Verdict::False { tide, .. } if pair.then.is_none() => {
                     self.start.reach(tide).await?
@@ -198,27 +202,42 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
 }
 
 /// Makes the changes of `step`, if there are any. Each write but the first is tied to the one before.
-async fn write(
-    client: &mut Client,
-    row: &RowId,
-    step: &Step,
-    allows_changes: bool,
-) -> Result<Verdict, Error> {
-    let tied_to = |deletes: Option<TideNo>, writes| -> Vec<Condition> {
-        if allows_changes {
-            return vec![not_deleted(row, deletes.unwrap_or(writes))];
-        }
-        let deletes = deletes.map(|tide| not_deleted(row, tide));
-        deletes.into_iter().chain([unchanged(row, writes)]).collect()
-    };
+async fn write(client: &mut Client, row: &RowId, step: &Step) -> Result<Verdict, Error> {
     let (mut deletes_tide, mut writes_tide) = (step.deletes_tide, step.writes_tide);
     for ops in Ops::split(row, step.difference.changes()) {
-        match write_if(client, tied_to(deletes_tide, writes_tide), encode(&ops.rows)).await? {
-            // A concurrent delete may be in the same tide or, without a guard, in an earlier one.
-            Verdict::Saved(_) if allows_changes => {}
+        let deletes = deletes_tide.map(|tide| not_deleted(row, tide));
+        let conditions = deletes.into_iter().chain([unchanged(row, writes_tide)]).collect();
+        match write_if(client, conditions, encode(&ops.rows)).await? {
+            // A concurrent delete may be in the same tide.
             Verdict::Saved(tide) => (deletes_tide, writes_tide) = (Some(tide - 1), tide),
             failed => return Ok(failed),
         }
     }
     Ok(Verdict::Saved(writes_tide))
+}
+
+/// Whether one write can correct all the counters that differ.
+fn can_split(row: &RowId, difference: &Difference) -> bool {
+    difference.counter_bounds(row).count() < limits::CONDITIONS
+        && difference.changes().filter(changes_counter).nth(limits::OPS).is_none()
+}
+
+/// As [`write`], but other writes to the row matter only if they delete it or change those counters.
+async fn write_to_busy_row(
+    client: &mut Client,
+    row: &RowId,
+    step: &Step,
+) -> Result<Verdict, Error> {
+    let is_not_deleted = not_deleted(row, step.deletes_tide.unwrap_or(step.writes_tide));
+    let (counts, rest): (Vec<_>, Vec<_>) = step.difference.changes().partition(changes_counter);
+    for ops in [counts, rest].into_iter().flat_map(|it| Ops::split(row, it.into_iter())) {
+        let changes_counters = ops.rows.iter().flat_map(|it| &it.1).any(changes_counter);
+        let bounds = step.difference.counter_bounds(row).filter(|_| changes_counters);
+        let conditions = [is_not_deleted.clone()].into_iter().chain(bounds).collect();
+        match write_if(client, conditions, encode(&ops.rows)).await? {
+            Verdict::Saved(_) => {}
+            failed => return Ok(failed),
+        }
+    }
+    Ok(Verdict::Saved(step.writes_tide))
 }

@@ -262,7 +262,11 @@ fn condition(test: JsonCondition) -> Condition {
     let field = test.register.or(test.counter).or(test.set);
     match (field, test.member, test.exists, test.equals, test.at_least, test.at_most) {
         (None, _, Some(true), ..) => row.exists(),
-        (None, ..) => row.is_missing(),
+        (None, _, Some(false), ..) => row.is_missing(),
+        (None, ..) => match test.unchanged_since {
+            Some(tide) => row.unchanged_since(tide),
+            None => row.not_deleted_since(test.not_deleted_since.unwrap()),
+        },
         (Some(field), Some(member), Some(true), ..) => row.contains(&field, &member),
         (Some(field), Some(member), ..) => row.lacks(&field, &member),
         (Some(field), _, Some(true), ..) => row.is_set(&field),

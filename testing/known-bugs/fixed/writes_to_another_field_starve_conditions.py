@@ -1,6 +1,6 @@
-"""Plain writes to one field of a row starve conditional writes that test another (P8).
+"""Plain writes to one field of a row starved conditional writes that test another (P8).
 
-The gatherer guards whole rows (gatherer/src/proposals.rs). CONTROL=1 sends the plain writes to
+The gatherer guarded whole rows (gatherer/src/proposals.rs). CONTROL=1 sends the plain writes to
 another row."""
 
 import time
