@@ -59,7 +59,10 @@ class Sale:
         key, region = f"tidemark:{int(time.time())}.{number}", number % len(self.servers)
         body = {
             "if": [{"table": "t", "key": "item", "counter": "n", "at_least": 1}],
-            "ops": [op("incr", "item", "n", by=-1), op("add", "item", "buyers", member=str(number))],
+            "ops": [
+                op("incr", "item", "n", by=-1),
+                op("add", "item", "buyers", member=str(number)),
+            ],
         }
         turns = range(1 + (random.random() < self.options.twice))
         codes = await asyncio.gather(*(self.send(region, turn, key, body) for turn in turns))
@@ -109,7 +112,10 @@ def main(options: argparse.Namespace) -> None:
     assert len(sale.buyers) == sold
     for node in replicas:
         row = node.get("item", "pull=strong")[1]["row"]
-        assert (row["counters"]["n"], set(row["sets"]["buyers"])) == (options.stock - sold, sale.buyers)
+        assert (row["counters"]["n"], set(row["sets"]["buyers"])) == (
+            options.stock - sold,
+            sale.buyers,
+        )
 
 
 if __name__ == "__main__":
@@ -117,7 +123,9 @@ if __name__ == "__main__":
     parser.add_argument("--stock", type=int, default=5000)
     parser.add_argument("--callers", type=int, default=8000)
     parser.add_argument("--rate", type=float, default=1000, help="callers a second, in all")
-    parser.add_argument("--twice", type=float, default=0, help="the share that is sent to two regions")
+    parser.add_argument(
+        "--twice", type=float, default=0, help="the share that is sent to two regions"
+    )
     parser.add_argument("--kill-after", type=float, help="kills the gatherer after so many seconds")
     parser.add_argument("--quorum", action="store_true")
     main(parser.parse_args())

@@ -482,7 +482,9 @@ class World:
                 "decided outside its call",
             )
             place = next(w.place for w in s.counted if w is q.purge or w.key == q.key is not None)
-            before, after = ({k: s.merged(s.counted[:at], k) for k in ROWS} for at in (place, place + 1))
+            before, after = (
+                {k: s.merged(s.counted[:at], k) for k in ROWS} for at in (place, place + 1)
+            )
             s.check(verdict(q.conds, before) == q.told, "the answer is untrue at its place")
             earlier = (
                 [x.write for x in done if x.write and x.ended < q.sent]
@@ -565,9 +567,7 @@ if __name__ == "__main__":
         sys.exit()
     runs, bad = int(sys.argv[1]) if sys.argv[1:] else 400, 0
     with Pool(4) as pool:
-        for sw, result in pool.imap(
-            explore, [(sw, range(runs)) for sw in ("design", *MUST_FAIL)]
-        ):
+        for sw, result in pool.imap(explore, [(sw, range(runs)) for sw in ("design", *MUST_FAIL)]):
             bad += (wrong := result.startswith("FAILS") != (sw in MUST_FAIL))
             print(f"{sw:23} {result}{'   <-- UNEXPECTED' * wrong}", flush=True)
     sys.exit(bad > 0)

@@ -78,7 +78,7 @@ export class NoSuchRow extends WriteRefused {
   override name = "NoSuchRow";
 }
 
-/** The condition `onlyIf[index]` was false at `tide`. The session's next read shows why. */
+/** The condition `onlyIf[index]` was false in `tide`. The session's next read shows why. */
 export class ConditionFailed extends WriteRefused {
   override name = "ConditionFailed";
 

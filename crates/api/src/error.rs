@@ -115,7 +115,7 @@ pub struct FalseCondition {
     /// For `condition_failed`: the index in `if` of the first condition that was false.
     #[cfg_attr(feature = "program", schema(required = false))]
     pub index: usize,
-    /// For `condition_failed`: the tide at which it was false.
+    /// For `condition_failed`: the tide in which it was false.
     #[cfg_attr(feature = "program", schema(required = false))]
     pub tide: u64,
 }

@@ -44,7 +44,7 @@ pub enum Error {
     ConditionFailed {
         /// The first condition that was false, from 0.
         index: usize,
-        /// The tide at which it was false.
+        /// The tide in which it was false.
         tide: u64,
     },
     /// No connection was made, so nothing was sent.

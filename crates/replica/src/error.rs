@@ -36,7 +36,7 @@ pub enum Error {
     ConditionFailed {
         /// The first condition that was false.
         index: usize,
-        /// The tide at which it was false.
+        /// The tide in which it was false.
         tide: TideNo,
         /// Whether it tests a counter, and the row had only a register of that name.
         found_register: bool,

@@ -71,7 +71,7 @@ class NoSuchRow(WriteRefused):
 
 
 class ConditionFailed(WriteRefused):
-    """The condition `only_if[index]` was false at `tide`. The session's next read shows why."""
+    """The condition `only_if[index]` was false in `tide`. The session's next read shows why."""
 
     def __init__(self, code: str, detail: str, replica: str, index: int, tide: int) -> None:
         super().__init__(code, detail, replica)

@@ -17,7 +17,7 @@ use std::io;
 use std::pin::pin;
 
 use futures::{Stream, TryStreamExt, future};
-use tidemark_client::{Client, Condition, RowId};
+use tidemark_client::{Client, RowId};
 use tidemark_crdt::{RowValue, TideNo, limits};
 
 use self::deletes::Deletes;

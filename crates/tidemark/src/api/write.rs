@@ -88,7 +88,7 @@ struct WriteAnswer {
         (status = 200, description = "Saved", body = WriteAnswer),
         (status = 409, description = "`no_such_row`: `if_exists` named a row that does not exist. \
             With `deleted`, it is the `row_deleted` of a write with a dated key. \
-            `condition_failed`: the condition `index` was false at `tide`",
+            `condition_failed`: the condition `index` was false in `tide`",
             body = Problem, content_type = "application/problem+json"),
         (status = 410, description = "`key_expired`: a dated key is older than the database remembers",
             body = Problem, content_type = "application/problem+json"),
