@@ -1,10 +1,10 @@
-"""Sells a stock from one row to callers in three regions, on real processes at the standard latency.
+"""Sells a stock from one row in three regions, on real processes at the standard latency.
 
     PYTHONPATH=testing/python:testing/known-bugs python3 experiments/busy_row.py [OPTIONS]
 
-$TIDEMARK_BIN is the program. Callers come at random times, whatever becomes of the earlier ones. One
-that gets no final answer sends its write to the next region, with the same key. It fails unless
-exactly the stock is sold. The results are in journal/busy-rows.md.
+$TIDEMARK_BIN is the program. Callers come at random times, whatever becomes of the earlier ones.
+One that gets no final answer sends its write to the next region, with the same key. It fails
+unless exactly the stock is sold. The results are in journal/busy-rows.md.
 """
 
 import argparse

@@ -5,9 +5,9 @@
     python3 conditions.py SWITCH SEED   one history, with its trace
 
 Clients send copies of keyed writes to any replicas, also long after they have an answer. Replicas
-lag, freeze, have wrong clocks and are sealed. Gatherers change, reread tides or fail to, forget, and drop for no reason. A
-reaper and blind (unconditional) writes use the same rows. Then comes a calm, in which every key
-must get an answer.
+lag, freeze, have wrong clocks and are sealed. Gatherers change, reread tides or fail to, forget,
+and drop for no reason. A reaper and blind (unconditional) writes use the same rows. Then comes a
+calm, in which every key must get an answer.
 
 The checks use the clients' calls and answers, and the rows that a reader is shown at each tide.
 Logs and tides are taken as protocol.py shows them to be, merges as waiting.py, and a key's age as
@@ -56,6 +56,9 @@ MUST_FAIL = {
     "claim_saved_is_seen": "NOT PROMISED: with no token, it sees an earlier blind write",
     "claim_blind_survives": "NOT PROMISED: a blind write that it did not see is applied after it",
 }
+ONLY = dict.fromkeys(
+    ("false_unguarded", "guard_tested_only", "reap_blind_delete"), "not linearizable"
+)
 Row = namedtuple("Row", "status note slots tags")  # two registers, a counter and a set
 EMPTY, ROWS, STORM, DUE = Row(None, None, None, frozenset()), "ab", 260, "z"
 

@@ -6,6 +6,7 @@
 //! on one thread. Where no unconditional write interferes, that is a linearization of all calls.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
 use tidemark_crdt::{
     Change, Condition, Decision, FailedCondition, GATHERER_LOG, Json, Op, Position, RowKey,
@@ -126,10 +127,14 @@ impl Oracle {
         Ok(())
     }
 
-    /// Whether write `id`, which has seen `past`, has a false condition on a row that exists.
-    pub(super) fn failed_on_live_row(&self, id: WriteId, index: u64, past: &WriteSet) -> bool {
+    /// Whether the false condition of write `id` was false on a missing row in its `past`. A bound that
+    /// held there is false only after an increment, so its row exists.
+    pub(super) fn failed_on_missing_row(&self, id: WriteId, index: u64, past: &WriteSet) -> bool {
         let condition = self.sent[id].conditions.get(FailedCondition::from_code(index).index);
-        condition.is_some_and(|it| self.row(&it.row, past).is_some())
+        condition.is_none_or(|it| {
+            let rows = self.rows_of(&[&it.row].into(), past);
+            self.row(&it.row, past).is_none() && first_false(slice::from_ref(it), &rows).is_some()
+        })
     }
 
     fn rows_of<'a>(&self, keys: &BTreeSet<&'a RowKey>, writes: &WriteSet) -> Rows<'a> {
