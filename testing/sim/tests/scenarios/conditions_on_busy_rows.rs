@@ -138,6 +138,30 @@ fn a_bound_that_is_false_at_a_far_replica_holds_after_a_restock() {
 }
 
 #[test]
+fn a_refused_write_takes_nothing_from_the_next_in_its_tide() {
+    run_scenario(Plan::default(), async |world| {
+        prepare(world, vec![add_stock(1)]).await;
+        let buy = async |count: i64| {
+            let ops = vec![add_stock(-count)];
+            is_saved(write_if(world, &world.replicas[0], at_least(count.into()), ops).await)
+        };
+        assert_eq!(join_all([2, 2, 1, 2].map(buy)).await, [false, false, true, false]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_bound_on_an_absent_counter_is_false_after_a_register_of_its_name_is_set_elsewhere() {
+    run_scenario(Plan::default(), async |world| {
+        prepare(world, set("L1", "booked")).await;
+        let [us_east, _, sydney] = regions(world);
+        write(world, us_east, vec![put("stock", 5_000)]).await;
+        assert!(!is_saved(write_if(world, sydney, at_least(0), vec![put("note", 1)]).await));
+        Ok(())
+    });
+}
+
+#[test]
 fn writes_to_other_fields_make_no_write_start_again() {
     run_scenario(Plan::default(), async |world| {
         prepare(world, set("L1", "booked")).await;
