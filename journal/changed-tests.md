@@ -1551,3 +1551,13 @@ This has had no second reader yet.
 | `commands_do_not_stall…` | Since the checks, `snapshot create` beside a destroyed place took 16.1 s in 1 of 6 seeds. That run was not traced, but each swap has two more round trips. | Looser: 17 s and not 16 s in that case. A third of the runs must still take under 16 s. `a_snapshot_is_made_within_16_s…` keeps 16 s, on the same seeds and more, and is expected to fail. |
 | `a_quorum_survives_each_fault…` | Seed 47 passed with the fences alone, and fails after later changes to the requests. London is rolled back and both compactors die. A replica takes over after 8.5 s, and the other then refuses a write. The fence's wait is the likely cause, but that was not shown. | The other 59 seeds run as before. Seed 47 is a test of its own, which is expected to fail with that refusal. So it skips the checks at a run's end. |
 | `random_moves_keep_every_promise` | In seed 4 a file still holds metadata at the deadline. [Format 4 did that too](rare-failures.md), in rare seeds. This one comes and goes with changes to the requests, and was not traced. | The other 7 seeds run as before. Seed 4 is a test of its own, which is expected to fail in that way. |
+
+## Conflicts by field
+
+This has had no second reader yet. [The design](busy-rows.md) has the reasons.
+
+| Test | Why | State |
+|---|---|---|
+| The oracle's and the model's verdicts | They demanded that an answer be true of the tide before its own, and that the write had seen all of its rows. Many writes to one counter now share a tide. | The promise has changed. An answer must be true at its place, the write must take effect there as on one thread, and it must have seen all that it replaces. A refusal that names the tide before must still be true of that. |
+| The oracle's drain before a refusal on a missing row | The gatherer can now refuse a bound that held on the missing row. The row then exists. | It applies to each condition that was false in the write's past, which is all that it covered before. |
+| The random kind `conditions` | Half of its runs now have a busy row, so each seed is another run. | The limits are the same. |

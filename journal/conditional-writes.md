@@ -1,5 +1,7 @@
 # Conditional writes
 
+Since this was written, [writes conflict by field](busy-rows.md), and the gatherer judges bounds on counters.
+
 ## The problem
 
 Three regions raced for 200 loads, each with a strong read and then a write, and 199 loads got several drivers. Nothing could be made conditional on a value.

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use tidemark_bucket::sst::KeyHash;
 use tidemark_crdt::{Increments, Row, Text, TideNo, Touch};
 
-/// Older tides are forgotten beyond this many touches. They take 32 MB, and up to twice that in tables.
+/// Older tides are forgotten beyond this many touches. They take 32 MB, or up to 75 MB in tables.
 const MAX_TOUCHES: usize = 800_000;
 /// Stands beside the touches that are not increments.
 const NO_INCREMENTS: Increments = Increments { sum: 0, seen: TideNo::MAX };
