@@ -1561,3 +1561,4 @@ This has had no second reader yet. [The design](busy-rows.md) has the reasons.
 | The oracle's and the model's verdicts | They demanded that an answer be true of the tide before its own, and that the write had seen all of its rows. Many writes to one counter now share a tide. | The promise has changed. An answer must be true at its place, the write must take effect there as on one thread, and it must have seen all that it replaces. A refusal that names the tide before must still be true of that. |
 | The oracle's drain before a refusal on a missing row | The gatherer can now refuse a bound that held on the missing row. The row then exists. | It applies to each condition that was false in the write's past, which is all that it covered before. |
 | The random kind `conditions` | Half of its runs now have a busy row, so each seed is another run. | The limits are the same. |
+| `rows_expire_in_time_after_the_stores_clock_was_behind` | It was seed 47 of that kind, which no longer shows [the open bug](bugs/clock_behind_at_the_start_delays_expiry.md). | A directed scenario is the expected failure now, with a control that passes. Seed 47 is back among the others, and must pass. |

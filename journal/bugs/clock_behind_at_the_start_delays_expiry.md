@@ -12,7 +12,7 @@
 The correction then looks like a jump. A dead replica's log, whose clock was a year behind, never confirms it, and is continued at the steady time (rule T3b).
 In seed 772 the steady time follows a gatherer's clock that is ten minutes behind, with the same result.
 
-**Test.** `rows_expire_in_time_after_the_stores_clock_was_behind` is an expected failure. It runs `conditions` 47, where the store and one replica are a year behind, and the snapshot keeps hidden rows. `clocks` 19 stopped showing the bug when the requests changed.
+**Test.** `rows_expire_in_time_after_the_stores_clock_was_behind` is an expected failure. The store and one replica are ten years behind as a gatherer starts, and that replica dies. With its clock right, the same scenario passes. `clocks` 19 and then `conditions` 47 showed the bug, until the requests or the workload changed.
 
 **Why it stays open.** The second gatherer sees a log with an old reading, and then a jump of the other clocks. It would see the same if that log had the only right clock,
 and the database had just had a long outage. Then the clock must be continued, or rows expire early. To tell the two apart, a header would have to say how far behind each reading was when it came, which changes the format.

@@ -900,6 +900,38 @@ fn a_jump_that_every_clock_has_confirmed_gives_a_dead_replica_no_more_time() {
     });
 }
 
+#[test]
+fn rows_expire_in_time_after_only_the_stores_clock_was_behind() {
+    expire_after_clocks_were_behind(0);
+}
+
+/// Still open. The dead replica's clock is continued ten years behind, after all others are corrected.
+#[test]
+#[should_panic(expected = "expiry is late")]
+fn rows_expire_in_time_after_the_stores_clock_was_behind() {
+    expire_after_clocks_were_behind(-TEN_YEARS_MS);
+}
+
+/// The store is behind as a gatherer starts. A replica whose clock has this error dies before the
+/// correction.
+fn expire_after_clocks_were_behind(replica_error_ms: i64) {
+    run_scenario(expiring(), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        world.skew_store_clock(-TEN_YEARS_MS);
+        sydney.skew_clock(replica_error_ms);
+        world.nodes().for_each(Node::restart);
+        all_ready(world).await?;
+        sleep(secs(10)).await;
+        sydney.kill();
+        world.skew_store_clock(0);
+        sleep(secs(120)).await;
+        world.client().write(us_east, expires_in(world, "S1", 10)).await.unwrap();
+        sleep(secs(180)).await;
+        assert!(!shows(world, us_east, "S1").await, "expiry is late");
+        Ok(())
+    });
+}
+
 /// The reaper takes seconds to read the rows, since they begin in a file that it has not scanned.
 /// Some row is extended during that read, whenever it comes.
 #[test]

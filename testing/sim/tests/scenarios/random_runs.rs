@@ -86,13 +86,6 @@ fn wrong_clocks_leave_writes_in_order_and_expire_nothing_early() {
     assert!(tally_of(Kind::Clocks, 30).saved > 500);
 }
 
-/// Still open. A continued clock stays a year behind after all clocks are corrected, so hidden rows stay.
-#[test]
-#[should_panic(expected = "rows for")]
-fn rows_expire_in_time_after_the_stores_clock_was_behind() {
-    tally_on(false, Kind::Conditions, 47..48);
-}
-
 #[test]
 fn failing_mirrors_change_no_answer_and_are_filled_again() {
     let total = tally_on(false, Kind::Mirrors, 0..50);
@@ -154,9 +147,7 @@ fn keyed_writes_take_effect_once_in_every_other_kind_of_random_run() {
 
 #[test]
 fn conditional_writes_are_linearizable_in_random_runs() {
-    // Seed 47 is in `rows_expire_in_time_after_the_stores_clock_was_behind`.
-    let mut total = tally_of(Kind::Conditions, 47);
-    total += tally_on(false, Kind::Conditions, 48..61);
+    let total = tally_of(Kind::Conditions, 61);
     let Tally { true_conditions, false_conditions, .. } = total;
     assert!(true_conditions > 200 && false_conditions > 200, "{total:?}");
     assert!(total.replayed > 500 && total.terms > 60 && total.expired_rows > 10, "{total:?}");
