@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Manifest, Terms};
 use tidemark_places::{Place, Places, Quorum, Unfit};
 use tokio::time::Instant;
@@ -61,6 +62,8 @@ pub(super) async fn choose_manifest(
         finding.applied = quorum.recover(all[0], if_unchanged).await?;
         if !finding.applied {
             finding.remedy = HAS_CHANGED;
+        } else {
+            store.home().store_manifest_copy(&*store.manifest().await?).await?;
         }
         break;
     }
@@ -113,8 +116,15 @@ pub(super) async fn restore_places(
     act: bool,
 ) -> Result<Vec<Finding>> {
     let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
-    let finding = |problem, applied: bool| {
-        let remedy = if act && !applied { HAS_CHANGED } else { Remedy::RestoreInPlace };
+    let finding = |problem: Problem, applied: bool| {
+        let remedy = match problem.key {
+            _ if act && !applied => HAS_CHANGED,
+            _ if problem.place.is_some() => Remedy::RestoreInPlace,
+            key if history.walk.manifest.terms.seals().any(|it| it == key) => Remedy::Reseal,
+            ObjectKey::Tide(..) => Remedy::RestoreTide,
+            key if matches!(key.original(), ObjectKey::Vote(_)) => Remedy::CopyManifest,
+            _ => Remedy::CopyTide,
+        };
         Finding { problem, remedy, applied }
     };
     let mut findings = Vec::from_iter(refill_place(store, quorum, act).await?);

@@ -235,6 +235,14 @@ impl Store {
         Ok(all)
     }
 
+    /// The store of the database that `manifest` describes, whatever its home's manifest key holds.
+    pub(crate) fn assuming(&self, manifest: &Manifest) -> Result<Self> {
+        Ok(match manifest.places.is_quorum() {
+            true => Self::from(&self.places.clone().in_quorum(manifest, 0)?),
+            false => Self::from(&self.home().for_database(manifest.database)),
+        })
+    }
+
     /// The size of an object: the largest, if the places differ.
     pub(crate) async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         Ok(self.sizes(key).await?.into_iter().max())
@@ -358,9 +366,8 @@ impl Store {
 
     /// The twin of a slot, or of a tide's copy, if it has one in these places.
     pub(crate) fn slot_twin(&self, key: ObjectKey) -> Option<ObjectKey> {
-        key.twin().filter(|_| {
-            self.quorum().is_some() && matches!(key, ObjectKey::Tide(..) | ObjectKey::TideCopy(..))
-        })
+        let is_slot = matches!(key, ObjectKey::Tide(..) | ObjectKey::TideCopy(..));
+        key.twin().filter(|_| is_slot && self.quorum().is_some())
     }
 
     /// The entry of the slot `key` counts once the places have two objects of it under these keys.

@@ -40,6 +40,8 @@ pub(crate) struct History {
     pub segments: BTreeMap<ObjectKey, Content>,
     /// The intact marks of the logs.
     pub marks: BTreeMap<LogId, SavedMark>,
+    /// The slots of the tides that were listed without their twins, or only by those.
+    pub unpaired: BTreeSet<ObjectKey>,
     /// The copies that could not take the place of their intact slots, each with that slot.
     pub bad_copies: BTreeMap<ObjectKey, TideId>,
     /// Tides first, and each log's slots in order.
@@ -59,12 +61,13 @@ impl History {
         progress: &dyn Progress,
     ) -> Result<Self> {
         let list = |folder| store.list(folder);
-        let (logs, tides, copies, joins) = futures::try_join!(
+        let (logs, mut tides, copies, joins) = futures::try_join!(
             list(Prefix::Logs),
             list(Prefix::Tides),
             list(Prefix::Copies),
             list(Prefix::Joins)
         )?;
+        let unpaired = add_lone_twins(store, &mut tides, &copies);
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
         let read_tides = |listed: Vec<Listed>| {
@@ -98,6 +101,7 @@ impl History {
             copies,
             segments,
             marks,
+            unpaired,
             bad_copies: BTreeMap::new(),
             problems,
         };
@@ -243,7 +247,7 @@ impl History {
                 !copy.is_same_snapshot(manifest)
             }
             (ObjectKey::ManifestCopy(generation) | ObjectKey::GenerationMark(generation), _) => {
-                generation > manifest.generation
+                generation > manifest.copy_number()
             }
             (ObjectKey::Segment(Position { log, .. }) | ObjectKey::SavedMark(log), _)
                 if log >= head.vector.next_log =>
@@ -351,6 +355,21 @@ impl History {
         };
         before.any(|(_, content)| content.is_seal())
     }
+}
+
+/// Adds to the listed `tides` each slot whose twin alone is listed, since a read of it finds that twin.
+/// Returns the slots of which one object is listed. Those that the snapshot covers are left out.
+fn add_lone_twins(
+    store: &Store,
+    tides: &mut Vec<Listed>,
+    copies: &[Listed],
+) -> BTreeSet<ObjectKey> {
+    let covered = store.home().known_manifest().map_or(0, |(known, _)| known.header.tide);
+    let is_needed = |key: &ObjectKey| matches!(*key, ObjectKey::Tide(_, tide) if tide > covered);
+    let slots = BTreeSet::from_iter(tides.iter().map(|it| it.key).filter(is_needed));
+    let twins = BTreeSet::from_iter(copies.iter().map(|it| it.key.original()).filter(is_needed));
+    tides.extend(twins.difference(&slots).map(|&key| Listed { key, size: 0 }));
+    &slots ^ &twins
 }
 
 /// Checks each tide against the one before.

@@ -18,7 +18,7 @@ const OLD: Features = Features::FORMAT_4;
 /// no tide includes.
 async fn old_database() -> (TestDb, impl Fn() -> Bucket) {
     let store = Arc::new(InMemory::new());
-    let mut db = TestDb::on(store.clone()).await.filled().await;
+    let mut db = TestDb::beginning_with(store.clone(), |it| it).await.filled().await;
     db.header.gatherer.understands = OLD;
     db.header.owners.values_mut().for_each(|owner| owner.join.understands = OLD);
     db.tide().await;

@@ -19,7 +19,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Manifest, VERSION};
+use crate::format::{Features, Manifest, VERSION};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -91,6 +91,12 @@ impl Bucket {
         if !manifest.places.has_home() && self.register.is_none() {
             let why =
                 "this database's places are a quorum, which this command does not support yet";
+            return Err(Error::Incompatible(why.into()));
+        }
+        let is_unfinished =
+            manifest.features.contains(Features::QUORUM) && !manifest.places.is_quorum();
+        if is_unfinished && !self.database.accepts_earlier_formats.load(Ordering::Relaxed) {
+            let why = "this database's upgrade has not ended; run `tidemark upgrade` again";
             return Err(Error::Incompatible(why.into()));
         }
         match manifest.features.earlier_format() {
