@@ -164,6 +164,19 @@ pub(crate) async fn count_false_takeover(
         .await
 }
 
+/// The heartbeats for these `slots`. They show nothing after a false takeover, whose longer timeouts must
+/// be kept.
+pub(crate) async fn read_signs_of_life(
+    bucket: &Bucket,
+    slots: [TideId; 2],
+    caught_up: TideNo,
+) -> Option<[Option<u32>; 2]> {
+    let [one, other] = slots.map(|it| read(bucket, ObjectKey::Heartbeat(it.tide, it.term)));
+    let count = read(bucket, ObjectKey::FalseTakeovers(caught_up));
+    let (one, other, count) = futures::try_join!(one, other, count).ok()?;
+    count.is_none().then_some([one, other])
+}
+
 /// A damaged signal counts as absent.
 async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Option<u32>> {
     Ok(bucket.get(key).await?.and_then(|bytes| Some(Signal::decode(key, &bytes).ok()?.0)))

@@ -13,6 +13,7 @@
 //!
 //! Safety does not depend on the timeouts. A needless takeover only delays the tides.
 
+mod lost_region;
 mod lost_tides;
 mod moves;
 mod one_bucket;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Cuts, Role, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
+use tidemark_crdt::TideNo;
 use tidemark_log::Progress;
 use tidemark_places::{Kind, Places};
 use tokio::sync::watch;
@@ -40,7 +42,7 @@ use self::wait::Watch;
 use crate::Config;
 use crate::clock::{OwnClocks, SteadyTime};
 use crate::detector::{Distance, Ending, FalseTakeovers, Fitness, Standing, StayOut};
-use crate::joins::{JoinWatcher, watch_joins};
+use crate::joins::{Requests, watch_joins};
 use crate::reader::Readers;
 use crate::signals::count_false_takeover;
 use crate::term::Term;
@@ -83,18 +85,25 @@ pub(crate) struct Takeover {
     pub false_takeovers: FalseTakeovers,
     /// Whether the standby has waited as a replica.
     follows_long_silence: bool,
+    /// Present if tides are sent ahead. They are of no use if the end moves, and the term then gets this id.
+    other_id: Option<Nonce>,
 }
+
+/// Why a term has ended, with its last stored tide and its cuts.
+type Ended = (Ending, Arc<TideHeader>, Cuts);
 
 /// Where the silent term ends, as far as is known.
 pub(crate) struct End {
     /// The seal goes in the slot after this.
     pub after: Progress,
     prepared: quorum::Prepared,
+    /// Whether the seals have met a further tide.
+    has_moved: bool,
 }
 
 impl End {
     fn at(after: Progress) -> Self {
-        Self { after, prepared: quorum::Prepared::default() }
+        Self { after, prepared: quorum::Prepared::default(), has_moved: false }
     }
 }
 
@@ -135,25 +144,23 @@ impl Standby {
                 None => self.wait_for_occasion(&mut watch).await,
                 next => next,
             };
-            let Some(mut takeover) = takeover else { continue };
+            let Some(takeover) = takeover else { continue };
             self.choose_home();
-            // Finding the join requests takes as long as sealing, so it starts now.
-            let term = Nonce(self.bucket.env().random());
-            let joins = watch_joins(&self.places, term, self.progress.clone());
-            let fitness = Fitness::new(Instant::now());
-            let Some(_publishing) = self.begin(&mut takeover, term).await else {
-                watch.not_begun = Some(term);
-                continue;
+            let (term, requests, (ending, last_stored, cuts)) = match self.take_over(takeover).await
+            {
+                Ok(ended) => ended,
+                Err(term) => {
+                    watch.not_begun = Some(term);
+                    continue;
+                }
             };
-            let requests = joins.latest.clone();
-            let (ending, last_stored, cuts) = self.gather(term, takeover, joins, fitness).await;
             self.handed_over = requests.borrow().handover.then_some(term);
             watch = Watch::default();
             let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
                 let prepared = quorum::Prepared::after_own_term(promise, ending.is_idle);
-                let end = End { after: Progress { term, cuts, ..last }, prepared };
+                let end = End { prepared, ..End::at(Progress { term, cuts, ..last }) };
                 next = Some(Takeover::without_waiting(end));
             }
             if ending.has_failed {
@@ -170,17 +177,52 @@ impl Standby {
         }
     }
 
+    /// Ends the old term, and runs a new one until that ends too. Returns its id, which is an error if it
+    /// has not begun.
+    async fn take_over(
+        &self,
+        mut takeover: Takeover,
+    ) -> Result<(Nonce, watch::Receiver<Requests>, Ended), Nonce> {
+        let term = Nonce(self.bucket.env().random());
+        // Finding the join requests takes as long as sealing, so it starts now.
+        let watch_joins = |term| watch_joins(&self.places, term, self.progress.clone());
+        let (joins, fitness) = (watch_joins(term), Fitness::new(Instant::now()));
+        let mut requests = joins.latest.clone();
+        let (term, gatherer, _publishing) = if let Some(guess) = self.guess(term, &mut takeover) {
+            let mut ahead = Term::new(self, term, guess, joins, fitness);
+            let publishing = ahead.run_ahead(self.begin(&mut takeover, term)).await.ok_or(term)?;
+            match takeover.other_id.filter(|_| takeover.end.has_moved) {
+                None => (term, ahead, publishing),
+                Some(other) => {
+                    let (joins, fitness) = (watch_joins(other), Fitness::new(Instant::now()));
+                    requests = joins.latest.clone();
+                    (other, Term::new(self, other, takeover, joins, fitness), publishing)
+                }
+            }
+        } else {
+            let publishing = self.begin(&mut takeover, term).await.ok_or(term)?;
+            // A replica that gathers may itself be waiting for a log. If the first tide does not admit
+            // it, it must wait for a second drain, so it first waits briefly for the join requests.
+            if !self.is_compactor() {
+                timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
+            }
+            (term, Term::new(self, term, takeover, joins, fitness), publishing)
+        };
+        Ok((term, requests, self.gather(term, gatherer).await))
+    }
+
     fn choose_home(&mut self) {
         self.places = self.in_region.for_new_term();
         self.bucket = self.places.home().clone();
     }
 
-    /// Returns where the silent term ends, or `None` if it must not be sealed now.
-    async fn find_end(&self, at: Progress) -> Option<End> {
+    /// Returns where the term of `at` ends, or `None` if it must not be sealed now. It has been silent since
+    /// the tide `last`.
+    async fn find_end(&self, at: Progress, last: TideNo) -> Option<End> {
         let old = self.places.of_term(at.term, &at.header)?;
         let find = async {
             match old.quorum() {
-                Some(quorum) => self.find_end_in_quorum(quorum, at.clone()).await,
+                Some(quorum) => self.find_end_in_quorum(quorum, at.clone(), last).await,
                 None => self.at_home(old.clone()).find_end_in_bucket(at.clone()).await.map(End::at),
             }
         };
@@ -206,27 +248,16 @@ impl Standby {
     }
 
     /// Runs `term`, which has begun, until it ends.
-    async fn gather(
-        &self,
-        term: Nonce,
-        takeover: Takeover,
-        joins: JoinWatcher,
-        fitness: Fitness,
-    ) -> (Ending, Arc<TideHeader>, Cuts) {
-        // A replica that gathers may itself be waiting for a log. If the first tide does not admit
-        // it, it must wait for a second drain, so it first waits briefly for the join requests.
-        if !self.is_compactor() {
-            timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
-        }
+    async fn gather(&self, term: Nonce, gatherer: Term<'_>) -> Ended {
         let home = self.places.quorum().map(|quorum| quorum.own().name());
-        tracing::info!(%term, home, after_tide = takeover.end.after.header.tide, "gathering");
+        tracing::info!(%term, home, after_tide = gatherer.first_tide - 1, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
         let span = tracing::info_span!("term", id = %term);
         let mut preparation = std::pin::pin!(self.run_move_preparation(term));
         let mut ended = tokio::select! {
             biased;
-            ended = Term::new(self, term, takeover, joins, fitness).run().instrument(span) => ended,
+            ended = gatherer.run().instrument(span) => ended,
             never = &mut preparation => match never {},
         };
         self.set_active(false);

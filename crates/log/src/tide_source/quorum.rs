@@ -66,6 +66,8 @@ pub(super) struct QuorumTides {
     witness_read: Mutex<Instant>,
     /// Whether the last probe was slow. Connections then run short, so the far places get few requests.
     is_slow: AtomicBool,
+    /// Whether the term has acknowledged none of its tides so far. It may have sent many ahead.
+    is_new: AtomicBool,
     absences: Absences,
 }
 
@@ -82,6 +84,7 @@ impl QuorumTides {
         let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
         let absences = Absences { quorum: quorum.clone(), sender: absences };
         Self {
+            is_new: (quorum.can_miss() > 0).into(),
             quorum,
             term,
             detours,
@@ -288,7 +291,7 @@ impl QuorumTides {
         }
         // A later tide will prove it.
         if !counts
-            && self.is_slow.load(Relaxed)
+            && (self.is_slow.load(Relaxed) || self.is_new.load(Relaxed))
             && let Some(tide) = self.download_from(near, id).await
         {
             return Ok(Some(tide));
@@ -441,6 +444,9 @@ impl SlotSource<Tide> for QuorumTides {
 impl TermSource for QuorumTides {
     fn on_fetched(&self, tide: &Tide) {
         self.sightings.lock().acknowledge(tide.header.acknowledged);
+        if tide.header.term_of(tide.header.acknowledged) == Some(self.term) {
+            self.is_new.store(false, Relaxed);
+        }
         *self.last_fetched.lock() = Instant::now();
         *self.expected.lock() = Expected::after(tide);
         // The probe that has found this tide may have used the turn, and the next ones are rare.

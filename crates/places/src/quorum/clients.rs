@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Ballot, PlaceInfo, PlaceList};
-use tidemark_bucket::{Bucket, Error, ListId, Result};
+use tidemark_bucket::{Bucket, Error, ListId, Nonce, Result};
 use tokio::time::Instant;
 
 use super::marks::View;
@@ -26,12 +26,14 @@ pub(crate) struct Clients {
     views: Mutex<BTreeMap<ListId, Vec<Arc<View>>>>,
     /// The last swap that was seen between its steps, and when it was first seen so.
     pub(super) unfinished_swap: Mutex<Option<(Ballot, Instant)>>,
+    /// The last term that this process has proposed, and the one that it would follow.
+    pub(super) proposed_term: Mutex<Option<(Nonce, Nonce)>>,
 }
 
 impl Clients {
     pub fn new(connect: Arc<Connect>, home: Option<Bucket>) -> Arc<Self> {
-        let (places, views, unfinished_swap) = Default::default();
-        Arc::new(Self { connect, home, places, views, unfinished_swap })
+        let (places, views, unfinished_swap, proposed_term) = Default::default();
+        Arc::new(Self { connect, home, places, views, unfinished_swap, proposed_term })
     }
 
     /// The same `client`, which reads and swaps a quorum's manifest through these clients.

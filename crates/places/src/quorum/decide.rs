@@ -19,6 +19,8 @@ pub enum Purpose {
     /// Nothing yet: it prepares a later request, which decides. It waits as for [`Self::Decide`], and
     /// sends no check.
     Prepare,
+    /// The same, but it leaves any silent place out. The caller must ask that one again.
+    Glance,
     /// It cannot wait for a slow place, and a later request will hear that. Any silent one is left out.
     Observe,
     /// It acts on the absence. Only a place that is *down* is left out, since a slow one may have what
@@ -49,7 +51,8 @@ impl Quorum {
             return Ok(answers);
         };
         let (last, heard) = (&self.places()[index], answers.heard());
-        let is_awaited = purpose != Purpose::Observe && !last.is_down(kind);
+        let is_awaited =
+            !matches!(purpose, Purpose::Observe | Purpose::Glance) && !last.is_down(kind);
         if is_awaited {
             rest.ask(last, &request);
         }
@@ -70,7 +73,7 @@ impl Quorum {
         };
         let is_confirmed = async {
             match purpose {
-                Purpose::Prepare => return Ok(()),
+                Purpose::Prepare | Purpose::Glance => return Ok(()),
                 Purpose::Observe | Purpose::Decide => {}
                 Purpose::End(writer) => self.fence(heard, writer).await?,
             }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Fences, Writer};
-use tidemark_bucket::{ObjectKey, Result};
+use tidemark_bucket::{Nonce, ObjectKey, Result};
 use tokio::time::sleep;
 
 use super::lease::LEASE;
@@ -77,10 +77,21 @@ impl Quorum {
             ObjectKey::Tide(term, _) => {
                 let known = self.own().bucket().known_manifest();
                 // A term that is no longer listed is older than all that are.
-                Writer::Term(known.and_then(|(it, _)| it.terms.number_of(term)).unwrap_or(0))
+                let listed = |term| known.as_ref()?.0.terms.number_of(term);
+                let proposed = || {
+                    let (_, old) = self.clients.proposed_term.lock().filter(|it| it.0 == term)?;
+                    Some(listed(old)? + 1)
+                };
+                Writer::Term(listed(term).or_else(proposed).unwrap_or(0))
             }
             _ => panic!("{key} is not a slot"),
         }
+    }
+
+    /// Notes that this process proposes `term` to follow `old`. Its tides are fenced by the number that it
+    /// gets if it is chosen.
+    pub fn propose_term(&self, term: Nonce, old: Nonce) {
+        *self.clients.proposed_term.lock() = Some((term, old));
     }
 
     /// Returns once none of `places` vouches for the entries of `writer` to anybody.

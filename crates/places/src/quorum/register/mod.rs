@@ -29,7 +29,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_bucket::format::{Ballot, Manifest, Vote};
-use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result};
+use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result, Task};
 use tokio::time::{Instant, timeout};
 
 use self::rules::Request;
@@ -61,6 +61,8 @@ pub struct Votes {
     held: Answers<Held>,
     /// The vote of a slow place that has been read, and has not answered since.
     earlier: Option<Vote>,
+    /// A second read, which waits for the slow place that this one has left out.
+    patient: Option<Task<Result<Votes>>>,
 }
 
 /// A ballot that every place of rule Q2 has promised.
@@ -133,6 +135,16 @@ impl Quorum {
         self.read_votes_to(Purpose::Prepare).await
     }
 
+    /// As [`Self::read_votes`], but a slow place is waited for only before step 3. So the promise can be won
+    /// during that wait. This is for a takeover, which other swaps do not outbid meanwhile.
+    pub async fn read_votes_in_haste(&self) -> Result<Votes> {
+        let (mut votes, quorum) = (self.read_votes_to(Purpose::Glance).await?, self.clone());
+        if !votes.held.is_complete() {
+            votes.patient = Some(self.env().spawn(async move { quorum.read_votes().await }));
+        }
+        Ok(votes)
+    }
+
     async fn read_votes_to(&self, purpose: Purpose) -> Result<Votes> {
         let known = self.known_manifest()?;
         if known.places.version != self.version {
@@ -145,6 +157,7 @@ impl Quorum {
             known,
             held: self.ask_for_absence(Kind::Read, purpose, read, |_| false).await?,
             earlier: None,
+            patient: None,
         })
     }
 
@@ -271,12 +284,21 @@ impl Quorum {
     /// Returns `None`, after a pause, if this swap was outbid. Its change may be chosen all the same.
     pub async fn choose(
         &self,
-        Promise { ballot, found, votes }: Promise,
+        Promise { ballot, mut found, mut votes }: Promise,
         change: impl FnOnce(&Manifest) -> Option<Manifest>,
     ) -> Result<Option<Arc<Manifest>>> {
         // The promise may be from before a move.
         if votes.key != ObjectKey::Vote(self.version) {
             return Ok(None);
+        }
+        if let Some((patient, slow)) = votes.patient.take().zip(votes.held.unheard())
+            && let Some(held) = patient.await?.held.get(slow)
+        {
+            if held.outbids(ballot) {
+                return Ok(self.give_way().await);
+            }
+            votes.earlier.clone_from(&held.vote);
+            found = votes.newest(self.own().bucket())?;
         }
         let changed = (found.places.version == self.version).then(|| change(&found));
         let new = changed.flatten().map_or(found, Arc::new);
