@@ -16,8 +16,8 @@ use futures::future::{join_all, select_all};
 use tidemark_bucket::format::{JoinRequest, TideHeader};
 use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, JOIN_RESEND_INTERVAL, SLOW_READ};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Priority, Result, Task};
-use tidemark_log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
-use tidemark_places::Places;
+use tidemark_log::{Progress, Trouble, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
+use tidemark_places::{Places, majority};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -41,9 +41,18 @@ pub(crate) struct Requests {
 
 pub(crate) struct JoinWatcher {
     pub latest: watch::Receiver<Requests>,
-    /// Whether failed or slow reads keep the watcher from the requests. A failed listing does not.
-    pub trouble: TroubleReport,
+    /// One for each place.
+    troubles: Vec<TroubleReport>,
     _task: Task<()>,
+}
+
+impl JoinWatcher {
+    /// Whether failed or slow reads keep the watcher from a majority of the places. A failed listing does not.
+    pub fn trouble(&self) -> Option<Trouble> {
+        let mut troubles = Vec::from_iter(self.troubles.iter().filter_map(TroubleReport::get));
+        troubles.sort_by_key(|it| it.since);
+        troubles.get(majority(self.troubles.len()) - 1).copied()
+    }
 }
 
 /// Lists `joins/` until the watcher is dropped, and withdraws the join requests that a tide has
@@ -53,13 +62,14 @@ pub(crate) fn watch_joins(
     term: Nonce,
     progress: watch::Receiver<Progress>,
 ) -> JoinWatcher {
-    let Some(quorum) = places.quorum() else { return watch_place(places.home(), term, progress) };
+    if places.quorum().is_none() {
+        return watch_place(places.home(), term, progress);
+    }
     let start = |bucket| watch_place(bucket, term, progress.clone());
     let watchers = Vec::from_iter(places.deciding_places().map(start));
-    // A standby can do no better in any other place than this gatherer's own.
-    let trouble = watchers[quorum.own().index()].trouble.clone();
+    let troubles = watchers.iter().flat_map(|it| it.troubles.clone()).collect();
     let (sender, latest) = watch::channel(Requests::default());
-    JoinWatcher { latest, trouble, _task: places.env().spawn(merge(watchers, sender)) }
+    JoinWatcher { latest, troubles, _task: places.env().spawn(merge(watchers, sender)) }
 }
 
 /// Sends the requests that any of `watchers` has found lately.
@@ -152,7 +162,7 @@ fn watch_place(bucket: &Bucket, term: Nonce, progress: watch::Receiver<Progress>
             }
         }
     });
-    JoinWatcher { latest, trouble, _task: task }
+    JoinWatcher { latest, troubles: vec![trouble], _task: task }
 }
 
 /// Waits for `reads`. Slow ones are sent again if they `are_few`, since one slow answer does not show

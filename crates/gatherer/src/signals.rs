@@ -151,14 +151,16 @@ async fn send_heartbeat(places: &Places, tide: TideId, silent_since: Instant, ma
     places.put_signal(key, Signal(silent_ms | mark).encode(key)).await.ok();
 }
 
-/// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
+/// Records that a gatherer was replaced although it was alive. The count is read in `nearest`, and
+/// `caught_up` is from its last tide.
 pub(crate) async fn count_false_takeover(
     places: Places,
+    nearest: Bucket,
     caught_up: TideNo,
     has_failed: bool,
 ) -> Result<()> {
     let key = ObjectKey::FalseTakeovers(caught_up);
-    let count = read(places.home(), key).await?.unwrap_or(0);
+    let count = read(&nearest, key).await?.unwrap_or(0);
     places
         .put_signal(key, Signal(FalseTakeovers::decode(count).encode_next(has_failed)).encode(key))
         .await

@@ -10,7 +10,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::find::MayBeSilent;
 use crate::mirror::{Connect, Mirror};
-use crate::quorum::{Clients, Kind, Place, Quorum};
+use crate::quorum::{Clients, Quorum};
 
 /// The home and the mirrors, or else a quorum. Clones share their clients.
 ///
@@ -182,18 +182,6 @@ impl Places {
             None => List::of_home(change(&list.home)),
         };
         Self { first, ..self.clone() }
-    }
-
-    /// The places for a gatherer that begins a term now. In a quorum its home is the nearest place
-    /// that serves the requests of a gatherer.
-    pub fn for_new_term(&self) -> Self {
-        let list = self.list();
-        let Some(quorum) = &list.quorum else { return self.fixed_at(list.clone()) };
-        let nearest = quorum.nearest(Kind::TideRead);
-        let serves =
-            |it: &&&Place| !it.is_silent(Kind::TideWrite) && !it.is_silent(Kind::SegmentRead);
-        let home = nearest.iter().find(serves).unwrap_or(&nearest[0]);
-        self.fixed_at(List::of_quorum(quorum.beside(home.index())))
     }
 
     /// The version of the list of places.

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, RETURN_DELAY, SLOW_READ};
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, SLOW_READ};
 use tidemark_crdt::LogId;
 use tidemark_log::Trouble;
 use tokio::time::Instant;
@@ -26,8 +26,6 @@ const READ_SILENCE: Duration = Duration::from_secs(2);
 /// After this long it stops, since it could not even learn that it has been replaced. That is
 /// longer than the timeout of a request, so that slow answers never end a term.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
-/// A gatherer moves once its home has been silent for this long.
-const SILENT_HOME_TIMEOUT: Duration = Duration::from_secs(2);
 /// A tide that is not stored after this long is overdue.
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// A small tide is late after this long. A standby that passes its checks needs less for the two PUTs.
@@ -70,9 +68,6 @@ pub(crate) struct Measurements {
     /// Each live log, with whatever keeps its reader from its end.
     pub logs: Vec<(LogId, Option<Trouble>)>,
     pub trouble_with_joins: Option<Trouble>,
-    /// Whether a term that began now would have another home, and whether this one's is its own place.
-    pub has_better_home: bool,
-    pub is_displaced: bool,
     pub is_asked_to_stop: bool,
     /// Whether a stored tide shows that this term has read the backlog that it took over.
     pub has_caught_up: bool,
@@ -163,8 +158,6 @@ pub(crate) struct Fitness {
     offered: Option<(Instant, Instant)>,
     /// Whether the last tide that was cut is an offer.
     is_offering: bool,
-    /// Since when another place would be a better home.
-    misplaced_since: Option<Instant>,
 }
 
 /// A time in which the store has kept answering some of a gatherer's writes with 503.
@@ -194,7 +187,6 @@ impl Fitness {
             late: None,
             offered: None,
             is_offering: false,
-            misplaced_since: None,
         }
     }
 
@@ -245,14 +237,6 @@ impl Fitness {
         } else {
             self.offer(seen).map_or(Verdict::GoOn, Verdict::Offer)
         }
-    }
-
-    /// Whether the gatherer should begin a term in another place.
-    pub fn wants_other_home(&mut self, seen: &Measurements) -> bool {
-        self.misplaced_since =
-            seen.has_better_home.then(|| self.misplaced_since.unwrap_or(self.now));
-        let misplaced_for = self.misplaced_since.map(|it| self.now - it.max(self.running_since));
-        misplaced_for >= Some(if seen.is_displaced { RETURN_DELAY } else { SILENT_HOME_TIMEOUT })
     }
 
     /// The ending of a gatherer that was replaced although it is alive.

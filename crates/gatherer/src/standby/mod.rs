@@ -31,7 +31,7 @@ use tidemark_bucket::format::{Cuts, Role, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_crdt::TideNo;
 use tidemark_log::Progress;
-use tidemark_places::{Kind, Places};
+use tidemark_places::{Kind, Place, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -51,11 +51,12 @@ use crate::term::Term;
 #[derive(Clone)]
 pub(crate) struct Standby {
     /// The places as seen from the process's region.
-    pub in_region: Places,
-    /// The same, with the home of the term that this process runs, or would begin now.
+    in_region: Places,
+    /// The same, fixed at the list of the term that this process runs, or would begin now.
     pub places: Places,
-    /// The client of that home.
+    /// The client of the nearest of those that serves it, and whether that is not its own.
     pub bucket: Bucket,
+    pub is_displaced: bool,
     /// How far this process's tide reader has got.
     pub progress: watch::Receiver<Progress>,
     pub config: Config,
@@ -121,6 +122,7 @@ impl Standby {
             in_region: places.clone(),
             places,
             bucket,
+            is_displaced: false,
             progress,
             config,
             active,
@@ -145,7 +147,7 @@ impl Standby {
                 next => next,
             };
             let Some(takeover) = takeover else { continue };
-            self.choose_home();
+            self.choose_places();
             let (term, requests, (ending, last_stored, cuts)) = match self.take_over(takeover).await
             {
                 Ok(ended) => ended,
@@ -169,6 +171,7 @@ impl Standby {
             if ending.is_false_takeover {
                 let count = count_false_takeover(
                     self.places.clone(),
+                    self.bucket.clone(),
                     last_stored.caught_up,
                     ending.has_given_up,
                 );
@@ -211,9 +214,11 @@ impl Standby {
         Ok((term, requests, self.gather(term, gatherer).await))
     }
 
-    fn choose_home(&mut self) {
-        self.places = self.in_region.for_new_term();
-        self.bucket = self.places.home().clone();
+    fn choose_places(&mut self) {
+        self.places = self.in_region.fixed();
+        let serving = self.places.quorum().map(Quorum::nearest_for_gathering);
+        self.is_displaced = serving.is_some_and(|it| it.index() != self.places.own_index());
+        self.bucket = serving.map_or(self.places.home(), Place::bucket).clone();
     }
 
     /// Returns where the term of `at` ends, or `None` if it must not be sealed now. It has been silent since
@@ -254,26 +259,13 @@ impl Standby {
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
         let span = tracing::info_span!("term", id = %term);
-        let mut preparation = std::pin::pin!(self.run_move_preparation(term));
-        let mut ended = tokio::select! {
+        let ended = tokio::select! {
             biased;
             ended = gatherer.run().instrument(span) => ended,
-            never = &mut preparation => match never {},
+            never = self.run_move_preparation(term) => match never {},
         };
         self.set_active(false);
         tracing::info!(%term, why = ended.0.why, "no longer gathering");
-        if self.next_term.is_expected() {
-            self.begin_fence(term, &ended.1);
-        }
-        // A standby may have accepted an earlier offer. It would wait for a promise that is left unused.
-        let goes_on = tokio::select! {
-            biased;
-            is_promised = self.next_term.is_promised_for_home() => is_promised,
-            never = preparation => match never {},
-        };
-        if goes_on {
-            ended.0 = Ending { goes_on, has_failed: false, ..ended.0 };
-        }
         ended
     }
 
@@ -286,16 +278,15 @@ impl Standby {
         self.config.gatherer.role == Role::Compactor
     }
 
-    /// Whether the home is not this process's own place.
-    pub fn is_displaced(&self) -> bool {
-        self.places.own_index() != self.in_region.own_index()
+    fn has_one_voter(&self) -> bool {
+        self.places.deciding_places().count() == 1
     }
 
-    /// This process's [`Distance`]. In a quorum each has a place near it, and this is zero.
+    /// This process's [`Distance`]. With several voters each has one near it, and this is zero.
     pub fn distance(&self) -> Duration {
-        match self.places.quorum() {
-            Some(_) => Duration::ZERO,
-            None => self.distance.note(self.bucket.min_rtt()),
+        match self.has_one_voter() {
+            true => self.distance.note(self.bucket.min_rtt()),
+            false => Duration::ZERO,
         }
     }
 
@@ -312,8 +303,9 @@ impl Standby {
             jitter: self.jitter,
             is_overdue: self.is_overdue,
             home: self.places.own_index(),
-            is_displaced: self.is_displaced(),
+            is_displaced: self.is_displaced,
             is_in_quorum: self.places.quorum().is_some(),
+            has_one_voter: self.has_one_voter(),
             majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
                 quorum.nearest(Kind::TideWrite)[quorum.majority() - 1].distance()
             }),

@@ -114,7 +114,7 @@ impl Standby {
         put_delay: &mut PutDelay,
     ) -> Option<(Votes, Duration)> {
         let quorum = self.places.quorum()?;
-        let mut read_in = quorum.own();
+        let mut read_in = quorum.nearest_for_gathering();
         signals.read_in(read_in.bucket());
         loop {
             let (votes, delay, ()) =

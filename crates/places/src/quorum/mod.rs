@@ -151,11 +151,6 @@ impl Quorum {
         self.clients.quorum(list, self.own, self.own().bucket())
     }
 
-    /// The same places, for a process that works as if it were beside the one at `index`.
-    pub(crate) fn beside(&self, index: usize) -> Self {
-        Self { own: index, ..self.clone() }
-    }
-
     /// The same places, with each client replaced by what `change` makes of it.
     pub fn map_clients(&self, change: impl Fn(&Bucket) -> Bucket) -> Self {
         let places = self.places.iter().map(|place| place.with_client(change(place.bucket())));
@@ -191,6 +186,14 @@ impl Quorum {
         let mut places = Vec::from_iter(self.places());
         places.sort_by_cached_key(|it| (it.is_silent(kind), it.index() != self.own, it.distance()));
         places
+    }
+
+    /// The nearest place that serves the requests of a gatherer.
+    pub fn nearest_for_gathering(&self) -> &Place {
+        let nearest = self.nearest(Kind::TideRead);
+        let serves =
+            |it: &&&Place| !it.is_silent(Kind::TideWrite) && !it.is_silent(Kind::SegmentRead);
+        nearest.iter().find(serves).unwrap_or(&nearest[0])
     }
 
     /// The process's clock, random number generator and scheduler.

@@ -16,8 +16,6 @@ fn healthy(now: Instant) -> Measurements {
         is_fleet_throttled: false,
         logs: vec![(1, None), (2, None)],
         trouble_with_joins: None,
-        has_better_home: false,
-        is_displaced: false,
         is_asked_to_stop: false,
         has_caught_up: true,
         false_takeovers: FalseTakeovers::default(),
