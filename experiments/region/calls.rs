@@ -14,7 +14,7 @@ use tidemark_replica::Pull;
 use tidemark_sim::{Node, World};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Figures, millis};
+use crate::{Figures, Flags, millis};
 
 /// What 30,000 writes a second add to the tides.
 const BYTES_PER_SECOND: usize = 1_200_000;
@@ -75,14 +75,16 @@ impl<'a> Calls<'a> {
     }
 
     /// Keeps making calls of each kind.
-    pub async fn run(&self, has_strong_reads: bool) -> Infallible {
+    pub async fn run(&self, flags: &Flags) -> Infallible {
         futures::join!(
             join_all(self.world.replicas.iter().map(|it| self.write_steadily(it))),
             every(millis(10), async |_| self.note_applied()),
             every(millis(50), async |_| self.read("read", Pull::Recent).await),
             every(millis(100), async |turn| self.write_with_key("keyed", true, turn).await),
-            every(millis(200), async |turn| self.write_with_key("proposal", false, turn).await),
-            every(millis(300), async |_| if has_strong_reads {
+            every(millis(200), async |turn| if flags.proposals {
+                self.write_with_key("proposal", false, turn).await;
+            }),
+            every(millis(300), async |_| if flags.strong {
                 self.read("strong", Pull::Strong).await;
             }),
         );

@@ -47,6 +47,9 @@ struct Flags {
     first_seed: u64,
     #[arg(long, default_value_t = 4)]
     seeds: u64,
+    /// Adds keyed writes without a home. Each holds up its log until a new term has read all the others.
+    #[arg(long)]
+    proposals: bool,
     /// Adds strong reads.
     #[arg(long)]
     strong: bool,
@@ -154,7 +157,7 @@ async fn scenario(world: &World, flags: &Flags) -> Figures {
     let (began, back, end) = tokio::select! {
         biased;
         times = script => times,
-        never = calls.run(flags.strong) => match never {},
+        never = calls.run(flags) => match never {},
     };
     let phase_at = |at: Instant| match at {
         _ if at + millis(4_000) < began || at >= end => None,

@@ -14,7 +14,7 @@ use tidemark_bucket::format::{Role, TideId};
 use tidemark_bucket::timing::MAX_TIDES_IN_FLIGHT;
 use tidemark_crdt::TideNo;
 use tidemark_log::Progress;
-use tidemark_places::{Kind, Place};
+use tidemark_places::{Kind, Place, Quorum};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Standby, Takeover};
@@ -36,48 +36,49 @@ impl Standby {
         {
             return None;
         }
-        let last = timeout(3 * LOST_AFTER, self.last_tide_of_lost_region(at)).await.ok()??;
+        let places = self.places.of_term(at.term, &at.header)?;
+        let quorum = places.quorum()?;
+        let last = timeout(3 * LOST_AFTER, last_tide_of_lost_region(quorum, at)).await.ok()??;
         tracing::info!(last, "the gatherer and its place have both fallen silent");
         self.begin_fence(at.term, &at.header);
-        let end = self.find_end(at.clone(), last).await?;
+        let end = self.end_at(quorum, at.clone(), last).await?;
         let reads_logs = !self.standing().is_in_very_large_quorum(at);
         let readers = reads_logs.then(|| Readers::start(&self.places, &end.after.header));
         Some(Takeover { readers, ..Takeover::without_waiting(end) })
     }
+}
 
-    /// The last tide that the own place has, if all the signs are there.
-    async fn last_tide_of_lost_region(&self, at: &Progress) -> Option<TideNo> {
-        let places = self.places.of_term(at.term, &at.header)?;
-        let quorum = places.quorum()?;
-        let (own, home) = (quorum.own(), quorum.places().get(at.header.placement.home)?);
-        let others = |it: &&Place| ![own, home].iter().any(|one| one.index() == it.index());
-        let third = quorum.places().iter().find(others).filter(|_| own.index() != home.index())?;
-        let size = |place: &Place, slot: TideId| {
-            let bucket = place.bucket().clone();
-            async move { bucket.head(slot.key()).await }
-        };
-        let head = TideId { term: at.term, tide: at.header.tide + 1 };
-        let mut free = head;
-        while size(own, free).await.ok()?.is_some() {
-            free.tide += 1;
-            if free.tide > head.tide + MAX_TIDES_IN_FLIGHT as TideNo {
-                return None;
-            }
+/// The last tide that the own place has, if all the signs are there.
+async fn last_tide_of_lost_region(quorum: &Quorum, at: &Progress) -> Option<TideNo> {
+    let (own, home) = (quorum.own(), quorum.places().get(at.header.placement.home)?);
+    let others = |it: &&Place| ![own, home].iter().any(|one| one.index() == it.index());
+    let third = quorum.places().iter().find(others).filter(|_| own.index() != home.index())?;
+    let size = |place: &Place, slot: TideId| {
+        let bucket = place.bucket().clone();
+        async move { bucket.head(slot.key()).await }
+    };
+    let head = TideId { term: at.term, tide: at.header.tide + 1 };
+    let mut free = head;
+    while size(own, free).await.ok()?.is_some() {
+        free.tide += 1;
+        if free.tide > head.tide + MAX_TIDES_IN_FLIGHT as TideNo {
+            return None;
         }
-        let (sent, mut in_home) = (Instant::now(), quorum.env().spawn(size(home, free)));
-        let signs = || read_signs_of_life(own.bucket(), [head, free], at.header.caught_up);
-        let stays_silent = async {
-            let (before, in_third, ()) =
-                futures::join!(signs(), size(third, free), sleep_until(sent + LOST_AFTER));
-            let (after, in_own) = futures::join!(signs(), size(own, free));
-            (in_third.ok()?.or(in_own.ok()?).is_none() && before? == after?).then_some(())
-        };
-        tokio::select! {
-            biased;
-            true = (&mut in_home).map(|it| it.is_ok()) => return None,
-            silent = stays_silent => silent?,
-        }
-        home.note_failure(Kind::TideRead, sent);
-        Some(free.tide - 1)
     }
+    let (sent, mut in_home) = (Instant::now(), quorum.env().spawn(size(home, free)));
+    quorum.prepare_fence();
+    let signs = || read_signs_of_life(own.bucket(), [head, free], at.header.caught_up);
+    let stays_silent = async {
+        let (before, in_third, ()) =
+            futures::join!(signs(), size(third, free), sleep_until(sent + LOST_AFTER));
+        let (after, in_own) = futures::join!(signs(), size(own, free));
+        (in_third.ok()?.or(in_own.ok()?).is_none() && before? == after?).then_some(())
+    };
+    tokio::select! {
+        biased;
+        true = (&mut in_home).map(|it| it.is_ok()) => return None,
+        silent = stays_silent => silent?,
+    }
+    home.note_failure(Kind::TideRead, sent);
+    Some(free.tide - 1)
 }

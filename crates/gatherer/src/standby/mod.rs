@@ -29,7 +29,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Cuts, Role, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
-use tidemark_crdt::TideNo;
 use tidemark_log::Progress;
 use tidemark_places::{Kind, Place, Places, Quorum};
 use tokio::sync::watch;
@@ -221,13 +220,12 @@ impl Standby {
         self.bucket = serving.map_or(self.places.home(), Place::bucket).clone();
     }
 
-    /// Returns where the term of `at` ends, or `None` if it must not be sealed now. It has been silent since
-    /// the tide `last`.
-    async fn find_end(&self, at: Progress, last: TideNo) -> Option<End> {
+    /// Returns where the silent term ends, or `None` if it must not be sealed now.
+    async fn find_end(&self, at: Progress) -> Option<End> {
         let old = self.places.of_term(at.term, &at.header)?;
         let find = async {
             match old.quorum() {
-                Some(quorum) => self.find_end_in_quorum(quorum, at.clone(), last).await,
+                Some(quorum) => self.find_end_in_quorum(quorum, at.clone()).await,
                 None => self.at_home(old.clone()).find_end_in_bucket(at.clone()).await.map(End::at),
             }
         };

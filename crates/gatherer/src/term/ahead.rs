@@ -7,23 +7,29 @@
 //! that a replaced gatherer leaves behind its seal, and are swept with them.
 
 use std::pin::pin;
+use std::time::Duration;
 
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use super::Term;
 use crate::detector::Verdict;
+
+/// At this gap, the tides that may be in flight last as long as the wait for a silent place.
+const MIN_GAP: Duration = Duration::from_millis(100);
 
 impl Term<'_> {
     /// Cuts and sends tides, for as long as the pipeline has room, until the `choice` is made.
     pub async fn run_ahead<T>(&mut self, choice: impl Future<Output = T>) -> T {
         self.header_builder.doubt(&self.acknowledged);
-        let mut choice = pin!(choice);
+        let (mut choice, mut earliest) = (pin!(choice), Instant::now());
         loop {
             tokio::select! {
                 biased;
                 outcome = &mut choice => return outcome,
-                () = sleep_until(self.schedule.next_tick()) => self.on_tick(Verdict::GoOn),
+                () = sleep_until(self.schedule.next_tick().max(earliest)) => {}
             }
+            earliest = Instant::now() + MIN_GAP;
+            self.on_tick(Verdict::GoOn);
         }
     }
 }

@@ -15,6 +15,7 @@ use tidemark_bucket::{Nonce, ObjectKey, Result};
 use tokio::time::sleep;
 
 use super::lease::LEASE;
+use super::marks::Marks;
 use super::monitor::Monitor;
 use super::{Kind, Place, Quorum, Subset};
 
@@ -98,6 +99,13 @@ impl Quorum {
     pub(super) async fn fence(&self, places: Subset, writer: Writer) -> Result<()> {
         let fences = Vec::from_iter(self.places_in(places).map(|it| it.fence(writer)));
         try_join_all(fences).await.map(drop)
+    }
+
+    /// Reads the marks in the background, so that a fence which follows needs only one round trip.
+    pub fn prepare_fence(&self) {
+        for place in self.places().iter().cloned() {
+            self.env().spawn_detached(async move { drop(Marks::read(place).await) });
+        }
     }
 
     /// If a place is silent, begins to fence `writer` in the others, so that its seals will wait less.

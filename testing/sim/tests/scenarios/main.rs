@@ -60,6 +60,7 @@ mod quorum_sweeping;
 mod quorum_takeovers;
 mod quorum_throttling;
 mod quorum_tides;
+mod quorum_tides_ahead;
 mod quorum_twins;
 mod random_runs;
 mod replay;

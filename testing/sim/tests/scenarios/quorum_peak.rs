@@ -82,9 +82,7 @@ fn lose_us_east(world: &World, silent: bool) {
     world.nodes().filter(|it| it.region() == UsEast).for_each(Node::kill);
 }
 
-/// Still open. The takeover waits for its fence, and Sydney is over 3 s behind while it reads the backlog.
 #[test]
-#[should_panic(expected = "NotReady")]
 fn the_others_go_on_in_time_when_us_east_refuses_connections() {
     at_the_peak(3, async |world| {
         lose_us_east(world, false);
@@ -93,10 +91,7 @@ fn the_others_go_on_in_time_when_us_east_refuses_connections() {
     });
 }
 
-/// Still open. The takeover waits 2.5 s for the silent place, and slow start follows. In some seeds
-/// a write is refused as above, so the expected words are in the messages of both failures.
 #[test]
-#[should_panic(expected = "to show")]
 fn the_others_go_on_in_time_when_us_east_falls_silent() {
     at_the_peak(24, async |world| {
         lose_us_east(world, true);
@@ -106,7 +101,7 @@ fn the_others_go_on_in_time_when_us_east_falls_silent() {
 }
 
 #[test]
-fn us_east_returns_in_time_and_takes_the_gathering_back_once() {
+fn us_east_returns_in_time_and_causes_no_takeover() {
     at_the_peak(2, async |world| {
         lose_us_east(world, false);
         sleep(secs(17)).await;
@@ -120,7 +115,7 @@ fn us_east_returns_in_time_and_takes_the_gathering_back_once() {
         let current =
             expect(world, secs(10), "all are current", || world.replicas.iter().all(is_current));
         futures::join!(others_keep_deadlines(world, secs(25), 1_000, 2_500), current).1?;
-        assert_eq!(world.tally().terms, terms + 1);
+        assert_eq!(world.tally().terms, terms);
         Ok(())
     });
 }

@@ -86,7 +86,7 @@ fn every_replica_goes_on_in_time_when_any_bucket_is_destroyed() {
             sleep(secs(2)).await;
             world.bucket(region).destroy(world.rng().chance(0.5));
             keep_deadlines(world, secs(20), 3_000, shown_ms).await;
-            assert_eq!(gatherer(world).region(), if region == UsEast { London } else { UsEast });
+            assert_eq!(gatherer(world).region(), UsEast);
             drop(clients);
             world.quiesce().await
         });
@@ -110,7 +110,7 @@ fn no_cut_link_makes_the_compactors_replace_each_other() {
 }
 
 #[test]
-fn a_region_that_returns_catches_up_and_gets_the_gathering_back() {
+fn a_region_that_returns_catches_up_and_gets_the_gathering_back_once_writes_pause() {
     run_scenario(cloud(), async |world| {
         settle(world).await?;
         let clients = Workload::default().start(world);
@@ -131,8 +131,10 @@ fn a_region_that_returns_catches_up_and_gets_the_gathering_back() {
             assert!(behind < 20, "it is {behind} tides behind");
         };
         futures::join!(keep_deadlines(&others, secs(25), 1_000, 2_500), caught_up);
-        assert_eq!((home(world), world.tally().terms), (UsEast, terms + 1));
+        assert_eq!((home(world), world.tally().terms), (London, terms));
         drop(clients);
+        expect(world, secs(10), "it is back", || home(world) == UsEast).await?;
+        assert_eq!(world.tally().terms, terms + 1);
         world.quiesce().await
     });
 }
@@ -147,29 +149,19 @@ fn a_replica_takes_over_if_the_only_compactor_goes_with_its_region() {
 }
 
 #[test]
-fn the_only_compactor_moves_its_home_while_its_own_bucket_is_down() {
+fn the_only_compactor_keeps_its_term_while_its_own_bucket_is_down() {
     run_scenario(Plan { compactors: 1, ..cloud() }, async |world| {
         settle(world).await?;
+        let terms = world.tally().terms;
         world.bucket(UsEast).link().cut_off(Cut::BLACK_HOLE);
-        expect(world, secs(8), "it has moved", || home(world) == London).await?;
+        sleep(secs(4)).await;
         keep_deadlines(world, secs(20), 1_500, 2_500).await;
-        world.bucket(UsEast).heal();
-        expect(world, secs(20), "it is back", || home(world) == UsEast).await?;
-        world.quiesce().await
-    });
-}
-
-#[test]
-fn a_gatherer_that_goes_home_gathers_until_it_has_its_promise() {
-    run_scenario(Plan { compactors: 1, ..cloud() }, async |world| {
-        settle(world).await?;
-        world.bucket(UsEast).link().cut_off(Cut::BLACK_HOLE);
-        expect(world, secs(8), "it has moved", || home(world) == London).await?;
         world.bucket(UsEast).heal();
         world.bucket(Sydney).link().delay_answers(secs(2), reads_votes);
         keep_deadlines(world, secs(20), 1_000, 2_500).await;
-        assert_eq!(home(world), UsEast);
-        Ok(())
+        assert_eq!(world.tally().terms, terms);
+        world.bucket(Sydney).heal();
+        world.quiesce().await
     });
 }
 
