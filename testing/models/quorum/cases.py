@@ -48,6 +48,7 @@ TABLE = [
     ("segments", "forgets 0", "", "drain_by_two"),
     ("tides", "silent", "", "unconfirmed head_takes_seal no_fence no_snapshot_check"),
     ("tides", "silent", "", "adopt_over_seal no_adoption"),
+    ("tides", "silent", "", "ahead_acknowledges ahead_keeps_its_id"),
     ("register", "silent", "", "stored_in_one one_is_all no_promise newest_by_generation"),
     ("register", "forgets 0", "", "two_are_all"),
     *(

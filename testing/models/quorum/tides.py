@@ -1,4 +1,4 @@
-"""Every state of a takeover (Q5 to Q8).
+"""Every state of a takeover (Q5 to Q8, and Q36).
 
 There is a term with two tides in flight to all places at once, the standby that wins, any that
 lose, a reader, and a sweeper. The swap of the manifest is one step.
@@ -43,6 +43,9 @@ class Term(NamedTuple):
     # The tides that the manifest gives the term, once it has ended.
     end: int | None = None
     is_healed: bool = False
+    # The tide after which the standby has sent its own ahead, and the last that those acknowledge.
+    guess: int | None = None
+    claimed: int = 0
 
 
 def check(switch: str, faults: Faults) -> Outcome:
@@ -62,6 +65,10 @@ def check(switch: str, faults: Faults) -> Outcome:
             return None
         if term.applied > term.end:
             return "an applied tide is undone"
+        if term.guess not in (None, term.end):
+            return "the new term's tides follow a tide that is not the old term's last"
+        if term.claimed > term.end:
+            return "a tide of a term that was not chosen shows a fork"
         return "the history needs a tide that one place has" if term.is_weak else None
 
     return search(Term(), steps, broken)
@@ -99,7 +106,10 @@ def object_steps(term: Term, slot: int, place: int, switch: str, faults: Faults)
 
 def standby_steps(term: Term, switch: str, faults: Faults) -> Steps[Term]:
     fresh = term._replace(sealed=NOBODY, found=NOBODY)
-    yield "a standby begins", fresh._replace(at=term.applied, is_weak=False)
+    yield "a standby begins", fresh._replace(at=term.applied, is_weak=False, guess=None)
+    if term.guess is None and not term.sealed and not term.found:
+        claimed = term.at if switch == "ahead_acknowledges" else term.claimed
+        yield "tides are sent ahead", term._replace(guess=term.at, claimed=claimed)
     if term.found:
         # Storing the copy is one step, since nothing competes for its key.
         is_weak = switch == "no_adoption" and len(term.found) < 2 and term.at >= term.applied
@@ -107,4 +117,6 @@ def standby_steps(term: Term, switch: str, faults: Faults) -> Steps[Term]:
     elif (term.at == SLOTS or faults.are_all(term.sealed, switch)) and (
         term.snapshot <= term.at or switch == "no_snapshot_check"
     ):
-        yield f"the term ends after {term.at}", fresh._replace(end=term.at)
+        # With another id, the new term has sent nothing.
+        guess = term.guess if term.guess == term.at or switch == "ahead_keeps_its_id" else None
+        yield f"the term ends after {term.at}", fresh._replace(end=term.at, guess=guess)

@@ -40,13 +40,9 @@ struct Socket {
 pub(super) struct Lease(Arc<Pool>, Socket);
 
 impl Sockets {
-    pub fn new(round_trip: Duration, is_compactor: bool) -> Self {
-        let times: f64 = std::env::var("SPARES")
-            .ok()
-            .filter(|_| is_compactor)
-            .map_or(1.0, |it| it.parse().unwrap());
+    pub fn new(round_trip: Duration) -> Self {
         Self(READY_RATES.map(|rate| {
-            let spares = (times * rate * round_trip.as_secs_f64()).max(2.0) as usize;
+            let spares = (rate * round_trip.as_secs_f64()).max(2.0) as usize;
             let pool =
                 Pool { round_trip, spares, idle: Mutex::default(), ready: Semaphore::new(0) };
             (0..spares).for_each(|_| pool.add(INITIAL_WINDOW));
