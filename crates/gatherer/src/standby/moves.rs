@@ -6,11 +6,13 @@
 use std::convert::Infallible;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::Terms;
-use tidemark_bucket::{Backoff, Nonce, ObjectKey};
+use tidemark_bucket::format::{Terms, TideId};
+use tidemark_bucket::{Backoff, Nonce, ObjectKey, Task, UploadWatch};
 use tidemark_places::{Places, Promise};
+use tokio::time::Instant;
 
 use super::{Standby, Takeover};
+use crate::signals::{UploadAllowance, send_upload_heartbeats};
 
 const PROMISE_BACKOFF: Backoff = Backoff::from_millis(200);
 
@@ -42,7 +44,7 @@ impl Standby {
             let places = self.in_region.fixed();
             let quorum = places.quorum().expect("the manifest has named one");
             let (bid, writer) =
-                (self.bid(quorum, term), quorum.writer_of(ObjectKey::Tide(term, 0)));
+                (self.own_bid(quorum, term), quorum.writer_of(ObjectKey::Tide(term, 0)));
             // A standby is ending the term too, and this process may outbid it.
             if quorum.places().iter().any(|it| it.has_fenced(writer)) {
                 quorum.begin_fence(writer);
@@ -55,6 +57,19 @@ impl Standby {
             }
         }
         std::future::pending().await
+    }
+
+    /// Shows the standbys that this process is alive, although it leaves its slot `free`.
+    pub(super) fn start_own_heartbeats(&self, free: TideId) -> Task<()> {
+        let (places, allowance) = (self.places.clone(), UploadAllowance::for_takeover(0));
+        let upload = UploadWatch::default();
+        self.bucket.env().spawn(send_upload_heartbeats(
+            places,
+            free,
+            Instant::now(),
+            upload,
+            allowance,
+        ))
     }
 
     /// This standby, as it ends a term whose tides lie in the home of `places`.

@@ -67,7 +67,8 @@ impl QuorumAge {
                 let reached = (slot.tide <= head.tide).then_some(at);
                 self.confirmed_at = self.confirmed_at.max(reached).max(self.cut_time.cut_after());
             }
-            !counts
+            // The reader may be about to prove the tide before that slot.
+            !counts || slot.tide == head.tide + 1
         });
     }
 

@@ -1,11 +1,9 @@
 //! Turns the probes of a quorum that every place has missed into [`Absence`]s, on which a reader's age
 //! rests (rule Q25 in `docs/protocol.md`).
 
-use std::time::Duration;
-
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::timing::IDLE_PROBE_INTERVAL;
-use tidemark_places::{Answers, Kind, Place, Quorum, Rest, Subset};
+use tidemark_places::{Answers, Kind, Quorum, Rest, Subset};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -72,19 +70,17 @@ impl Absences {
     }
 
     /// While a place is silent, an absence also waits for its checks. An idle reader's age would then pass
-    /// a second, so its probe of `slot` is followed by two more before the next is due. Once `near` has
-    /// that tide, they go to the next slot without waiting for the proof.
-    pub fn make_up_for_checks(&self, near: &Place, slot: TideId) {
+    /// a second, so its probe of `slot` is followed by more before the next is due. Those ask for
+    /// the next slot too, since `slot` may be filled in some place by the time that they arrive.
+    pub fn make_up_for_checks(&self, slot: TideId) {
         if !self.quorum.places().iter().any(|it| it.is_silent(Kind::TideRead)) {
             return;
         }
-        for delay in [Duration::ZERO, IDLE_PROBE_INTERVAL / 3] {
-            let (this, near) = (self.clone(), near.clone());
+        for delay in [0, 1, 2].map(|third| IDLE_PROBE_INTERVAL * third / 3) {
+            let (this, next) = (self.clone(), TideId { tide: slot.tide + 1, ..slot });
             self.quorum.env().spawn_detached(async move {
                 sleep(delay).await;
-                let has_landed =
-                    matches!(near.bucket().head_expected(slot.key()).await, Ok(Some(_)));
-                this.probe(TideId { tide: slot.tide + u64::from(has_landed), ..slot }).await;
+                futures::join!(this.clone().probe(slot), this.probe(next));
             });
         }
     }

@@ -259,7 +259,7 @@ impl QuorumTides {
             _ => Lease::Unused,
         };
         if confirms && matches!(expected, Expected::Rare) {
-            self.absences.make_up_for_checks(near, self.id(tide));
+            self.absences.make_up_for_checks(self.id(tide));
         }
         let asked = self.ask(tide, first, request, lease, suffice);
         let (answers, ()) = futures::join!(asked, async {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Manifest, MirrorManifest, Seal, Segment, Terms};
+use tidemark_bucket::format::{Entry, Manifest, MirrorManifest, Seal, Segment, Terms, Tide};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, TideNo};
 
@@ -57,7 +57,15 @@ impl Oracle {
         key: ObjectKey,
         bytes: &Bytes,
     ) -> Result<bool, Violation> {
-        let Some(home) = &self.copies.former_home else { return Ok(false) };
+        let Some(home) = &mut self.copies.former_home else { return Ok(false) };
+        // A term of the quorum may send tides before it is chosen.
+        if let ObjectKey::Tide(term, _) = key
+            && !home.quorum_terms.contains(&term)
+            && Tide::decode(key, bytes.clone())
+                .is_ok_and(|it| it.header.placement.version >= home.last.places.version)
+        {
+            home.quorum_terms.insert(term);
+        }
         match key {
             ObjectKey::Tide(term, _) | ObjectKey::TideCopy(_, term)
                 if !home.quorum_terms.contains(&term) =>

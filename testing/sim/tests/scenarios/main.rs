@@ -96,7 +96,7 @@ use tidemark_sim::{
     Level, Node, Plan, Promise, Report, Violation, World, for_each_in_parallel, simulate,
 };
 
-/// The lines of a trace that are shown with a failure.
+/// The lines of a trace that are shown with a failure, unless `SCENARIO_TRACE` asks for all.
 const TRACE_SHOWN: usize = 80;
 /// An idle replica reads its clock every 10 s, in whole seconds, and the reading must reach a tide.
 const MAX_READING_AGE_MS: u64 = 13_000;
@@ -124,7 +124,10 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
     });
     if let Some((number, report)) = failure.into_inner() {
         let lines: Vec<_> = report.trace.lines().collect();
-        let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
+        let ending = lines[lines
+            .len()
+            .saturating_sub(std::env::var("SCENARIO_TRACE").map_or(TRACE_SHOWN, |_| usize::MAX))..]
+            .join("\n");
         panic!("{ending}\n\nin run {number}, {report}");
     }
 }

@@ -73,9 +73,7 @@ fn a_destroyed_bucket_is_replaced_under_load_and_then_another_can_be_lost() {
     }
 }
 
-/// Still open. A standby outbids the gatherer's own takeover into the new list, and waits for a fence.
 #[test]
-#[should_panic(expected = "to show")]
 fn writes_show_within_3_s_while_the_destroyed_first_bucket_is_replaced() {
     let scenario =
         async |world: &World| replace_and_lose_next(world, UsEast, London, false, 3_000).await;
