@@ -124,7 +124,7 @@ impl Listing {
         let copies = store.list(Prefix::Copies).await?;
         let marks = read_marks(store, copies.clone()).await?;
         let mut logs: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        for object in store.with_twinned_segments(store.list(Prefix::Logs).await?, &copies) {
+        for object in store.list(Prefix::Logs).await? {
             if let ObjectKey::Segment(Position { log, seq }) = object.key {
                 logs.entry(log).or_default().insert(seq);
             }
@@ -152,7 +152,7 @@ impl Listing {
             }
             let weak = store.weak_objects();
             let weak = weak.difference(&made_to_count).filter_map(|key| match *key {
-                ObjectKey::Segment(at) if slots.contains_key(&at) && !store.has_carriers() => {
+                ObjectKey::Segment(at) if slots.contains_key(&at) && !store.places().has_home() => {
                     Some(at)
                 }
                 _ => None,
@@ -281,9 +281,7 @@ impl Listing {
             Found::Segment(later) => Some(Witness::Acknowledged(later.acknowledged)),
             Found::Seal(seal) => Some(self.store.witness_of(*seal, seq)),
             // The listing had an object there. In a quorum, a single place may have had it.
-            Found::Free if seq == end.seq && self.store.has_carriers() => {
-                Some(Witness::Acknowledged(seq))
-            }
+            Found::Free if seq == end.seq => Some(Witness::Acknowledged(seq)),
             Found::Free | Found::Corrupt(_) => None,
         };
         last_stored(self.logs[&log].range(end.seq..).filter_map(witness)) >= end.seq

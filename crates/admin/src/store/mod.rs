@@ -235,21 +235,6 @@ impl Store {
         Ok(all)
     }
 
-    /// The listed `logs`, and each slot of a log whose twin alone is among the listed `copies`.
-    pub(crate) fn with_twinned_segments(
-        &self,
-        mut logs: Vec<Listed>,
-        copies: &[Listed],
-    ) -> Vec<Listed> {
-        if !self.has_carriers() {
-            let slots = copies.iter().map(|it| Listed { key: it.key.original(), size: it.size });
-            logs.extend(slots.filter(|it| matches!(it.key, ObjectKey::Segment(_))));
-            logs.sort_by_key(|it| it.key);
-            logs.dedup_by_key(|it| it.key);
-        }
-        logs
-    }
-
     /// The size of an object: the largest, if the places differ.
     pub(crate) async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         Ok(self.sizes(key).await?.into_iter().max())
@@ -373,10 +358,8 @@ impl Store {
 
     /// The twin of a slot, or of a tide's copy, if it has one in these places.
     pub(crate) fn slot_twin(&self, key: ObjectKey) -> Option<ObjectKey> {
-        key.twin().filter(|_| match key {
-            ObjectKey::Segment(_) => !self.has_carriers(),
-            ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => self.quorum().is_some(),
-            _ => false,
+        key.twin().filter(|_| {
+            self.quorum().is_some() && matches!(key, ObjectKey::Tide(..) | ObjectKey::TideCopy(..))
         })
     }
 
