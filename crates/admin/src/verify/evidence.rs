@@ -140,7 +140,11 @@ impl<'a> TidesEnd<'a> {
         let (walk, all) = (self.walk, self.tides.values().chain(self.copies.values()));
         all.filter_map(Content::header).filter(move |header| {
             let is_sealed = header.term != walk.term() && walk.terms.contains(&header.term);
-            header.tide > walk.head.tide && !is_sealed && !header.diverges_from(&walk.head)
+            let is_unchosen = header.may_be_ahead() && !walk.terms.contains(&header.term);
+            header.tide > walk.head.tide
+                && !is_sealed
+                && !is_unchosen
+                && !header.diverges_from(&walk.head)
         })
     }
 

@@ -224,14 +224,16 @@ impl History {
                 _ => None,
             })
             .collect();
-        // Any takeover can leave such tides behind its seal, which may be newer than the listing.
+        // Any takeover can leave such tides behind its seal, which may be newer than the listing. One
+        // that has failed leaves those that it has sent ahead.
         if !suspects.is_empty() {
             let listed = store.list(Prefix::Tides).await?;
             let seals = listed.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key);
             let seals: BTreeSet<_> = seals.chain(self.old_seals().map(|(key, _)| key)).collect();
             suspects.retain(|(_, header)| {
                 let up_to_tide = ObjectKey::Tide(header.term, 0)..=header.id().key();
-                header.shows_fork_from(head) || seals.range(up_to_tide).next().is_none()
+                header.shows_fork_from(head)
+                    || !header.may_be_ahead() && seals.range(up_to_tide).next().is_none()
             });
         }
 

@@ -3,7 +3,7 @@
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, UsEast};
-use tidemark_sim::{Cut, Plan, Request, Workload, World};
+use tidemark_sim::{Cut, Node, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::quorum_takeovers::{quorum, settle};
@@ -21,7 +21,9 @@ fn terms_ahead(world: &World) -> Vec<Nonce> {
 
 #[test]
 fn the_tides_of_a_term_that_is_never_chosen_are_swept_without_an_alarm() {
-    run_scenario(quorum(), async |world| {
+    let mut plan = quorum();
+    plan.settings.keep = secs(20);
+    run_scenario(plan, async |world| {
         settle(world).await?;
         let (clients, terms) = (Workload::default().start(world), world.tally().terms);
         let [old, standby] = world.compactors.first_chunk().unwrap();
@@ -32,8 +34,13 @@ fn the_tides_of_a_term_that_is_never_chosen_are_swept_without_an_alarm() {
         let unchosen = terms_ahead(world)[0];
         assert_eq!(world.tally().terms, terms);
         standby.kill();
+        // No replica takes over meanwhile.
+        world.replicas.iter().for_each(Node::pause);
+        assert!(world.verify().await.unwrap().is_empty());
+        world.replicas.iter().for_each(Node::resume);
         old.start();
         world.flows_within(secs(10)).await?;
+        assert!(world.verify().await.unwrap().is_empty());
         let is_left = |key: &_| matches!(*key, ObjectKey::Tide(term, _) if term == unchosen);
         let is_swept = || !world.bucket(London).objects().iter().any(is_left);
         expect(world, secs(60), "they are swept", is_swept).await?;
