@@ -218,11 +218,18 @@ impl<T: Entry> Held<T> {
 
     async fn seal(place: Place, key: ObjectKey, seal: Seal) -> Result<Self> {
         let puts = key.and_any_twin().map(|at| place.bucket().create(at, seal.encode(key)));
-        if !try_join_all(puts).await?.contains(&false) {
+        let created = try_join_all(puts).await?;
+        if !created.contains(&false) {
             return Ok(Self::Seal);
         }
         place.note_progress();
-        match Self::read(place, key).await? {
+        // The place may already have lost the seal that it has just taken.
+        let other_is_seal = async || {
+            let other = key.with_twin()[usize::from(created[0])];
+            matches!(Self::read_object(&place, other).await, Ok(Self::Seal))
+        };
+        match Self::read(place.clone(), key).await? {
+            Self::HalfSealed if created.contains(&true) && other_is_seal().await => Ok(Self::Seal),
             Self::Free | Self::HalfSealed => {
                 Err(Error::Unreachable(format!("a conflict at {key} stored nothing")))
             }

@@ -36,22 +36,12 @@ fn no_answer_of_a_healthy_idle_quorum_is_stale() {
     check_stale_answers(Latency::Standard, None, 0);
 }
 
-/// Still open. Without the third place, a probe counts only after a check of the other two.
 #[test]
-#[should_panic(expected = "are stale")]
 fn nearly_all_answers_are_fresh_while_a_bucket_is_silent() {
     check_stale_answers(Latency::Standard, Some(London), 30);
 }
 
-/// The loose form of the test above.
 #[test]
-fn most_answers_are_fresh_while_a_bucket_is_silent() {
-    check_stale_answers(Latency::Standard, Some(London), 210);
-}
-
-/// Still open. Three probes in turn and one slow answer take just over a second.
-#[test]
-#[should_panic(expected = "are stale")]
 fn no_answer_is_stale_while_a_bucket_is_silent() {
     check_stale_answers(Latency::Cloud, Some(Sydney), 0);
 }

@@ -60,23 +60,16 @@ async fn unnoticed(world: &World, command: impl Future, saved_ms: u64, shown_ms:
 
 #[test]
 fn a_destroyed_bucket_is_replaced_under_load_and_then_another_can_be_lost() {
-    // An early move meets the takeover by which London's compactor relieves the displaced one.
-    for (region, next, is_early, shown_ms) in [
-        (UsEast, London, true, 6_000),
-        (UsEast, London, false, 6_000),
-        (London, UsEast, false, 3_000),
-        (Sydney, UsEast, false, 3_000),
-    ] {
+    for (region, next) in [(London, UsEast), (Sydney, UsEast)] {
         run_scenario(in_cloud(quorum()), async |world| {
-            replace_and_lose_next(world, region, next, is_early, shown_ms).await
+            replace_and_lose_next(world, region, next).await
         });
     }
 }
 
 #[test]
 fn writes_show_within_3_s_while_the_destroyed_first_bucket_is_replaced() {
-    let scenario =
-        async |world: &World| replace_and_lose_next(world, UsEast, London, false, 3_000).await;
+    let scenario = async |world: &World| replace_and_lose_next(world, UsEast, London).await;
     check_each(0..30, |seed| simulate(seed, in_cloud(quorum()), Level::INFO, scenario));
 }
 
@@ -84,17 +77,13 @@ async fn replace_and_lose_next(
     world: &World,
     region: Region,
     next: Region,
-    is_early: bool,
-    shown_ms: u64,
 ) -> Result<(), Violation> {
     settle(world).await?;
     let clients = Workload::default().start(world);
     sleep(secs(12)).await;
     world.bucket(region).destroy(world.rng().chance(0.5));
     sleep(secs(8)).await;
-    let is_settled = || is_early || !world.newest_tide().placement.is_displaced;
-    expect(world, secs(20), "the loss has caused its last takeover", is_settled).await?;
-    unnoticed(world, replace(world, region), 1_500, shown_ms).await;
+    unnoticed(world, replace(world, region), 1_500, 3_000).await;
     world.bucket(next).destroy(true);
     unnoticed(world, sleep(secs(8)), 3_000, 6_000).await;
     drop(clients);
