@@ -63,6 +63,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
 | [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
 | [quorum-fences](quorum-fences.md) | Leases and fences, so that a replaced writer cannot save through an emptied place. |
+| [losing-a-region](losing-a-region.md) | Tides sent ahead, an early fence, and a gatherer that needs no home. |
 | [replacing-places](replacing-places.md) | Marks, and why a place that has forgotten is replaced by a move and not refilled. |
 | [moves](moves.md) | Replacing a bucket of a quorum, and making mirrors a quorum, with no pause of any log. |
 

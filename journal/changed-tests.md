@@ -1551,3 +1551,16 @@ This has had no second reader yet.
 | `commands_do_not_stall…` | Since the checks, `snapshot create` beside a destroyed place took 16.1 s in 1 of 6 seeds. That run was not traced, but each swap has two more round trips. | Looser: 17 s and not 16 s in that case. A third of the runs must still take under 16 s. `a_snapshot_is_made_within_16_s…` keeps 16 s, on the same seeds and more, and is expected to fail. |
 | `a_quorum_survives_each_fault…` | Seed 47 passed with the fences alone, and fails after later changes to the requests. London is rolled back and both compactors die. A replica takes over after 8.5 s, and the other then refuses a write. The fence's wait is the likely cause, but that was not shown. | The other 59 seeds run as before. Seed 47 is a test of its own, which is expected to fail with that refusal. So it skips the checks at a run's end. |
 | `random_moves_keep_every_promise` | In seed 4 a file still holds metadata at the deadline. [Format 4 did that too](rare-failures.md), in rare seeds. This one comes and goes with changes to the requests, and was not traced. | The other 7 seeds run as before. Seed 4 is a test of its own, which is expected to fail in that way. |
+
+## Losing a region
+
+This has had no second reader yet. [The journal](losing-a-region.md) has the changes.
+
+| Test | Why | State |
+|---|---|---|
+| Both of `quorum_peak`, both of `quorum_idle`, both on a slow home in `quorum_deadlines`, and `writes_show_within_3_s…` | They pass. | Ordinary tests again, with the same limits and seeds. The loose form `most_answers…` is gone, and seed 0 of the slow home is back among its siblings. |
+| `a_destroyed_bucket_is_replaced_under_load…` | Its two cases for US-East allowed 6 s, and differed by whether the move met the takeover that followed the bucket's loss. There is no such takeover now. | Stricter. `writes_show_within_3_s…` has that case with 3 s, on 30 seeds. |
+| `every_replica_goes_on_in_time_when_any_bucket_is_destroyed` | It demanded that London gather after the loss of US-East's bucket. | It demands that the gatherer stay. The deadlines are the same. |
+| `a_region_that_returns…` and `us_east_returns_in_time…` | They demanded one takeover under load. | They demand none, with the same deadlines. The first then stops its writes, and demands that one. |
+| `the_only_compactor_moves_its_home…` and `a_gatherer_that_goes_home…` | A term no longer moves its home. | Replaced by `the_only_compactor_keeps_its_term…`, with both faults and both sets of deadlines. It allows 4 s for the loss, where they allowed 8, and no takeover. |
+| The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |
