@@ -107,7 +107,7 @@ use tidemark_sim::{
     Level, Node, Plan, Promise, Report, Violation, World, for_each_in_parallel, simulate,
 };
 
-/// The lines of a trace that are shown with a failure, unless `SCENARIO_TRACE` asks for all.
+/// The lines of a trace that are shown with a failure.
 const TRACE_SHOWN: usize = 80;
 /// An idle replica reads its clock every 10 s, in whole seconds, and the reading must reach a tide.
 const MAX_READING_AGE_MS: u64 = 13_000;
@@ -135,10 +135,8 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
     });
     if let Some((number, report)) = failure.into_inner() {
         let lines: Vec<_> = report.trace.lines().collect();
-        let ending = lines[lines
-            .len()
-            .saturating_sub(std::env::var("SCENARIO_TRACE").map_or(TRACE_SHOWN, |_| usize::MAX))..]
-            .join("\n");
+        let shown = if std::env::var("SCENARIO_TRACE").is_ok() { usize::MAX } else { TRACE_SHOWN };
+        let ending = lines[lines.len().saturating_sub(shown)..].join("\n");
         panic!("{ending}\n\nin run {number}, {report}");
     }
 }

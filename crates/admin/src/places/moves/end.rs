@@ -32,7 +32,9 @@ pub(super) async fn end_move(places: &Places, progress: &dyn Progress) -> Result
             return Err(OVERTAKEN);
         }
         progress.begin("sealing", None);
-        copy_seals(places, &covering, old).await?;
+        if !old.has_home() {
+            copy_seals(places, &covering, old).await?;
+        }
         quorum.close_votes(&covering).await?;
     }
     let end = |it: &mut Manifest| _ = it.places.leaving.take_if(|leaving| **leaving == *old);
