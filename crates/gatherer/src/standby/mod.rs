@@ -13,6 +13,7 @@
 //!
 //! Safety does not depend on the timeouts. A needless takeover only delays the tides.
 
+mod lost_region;
 mod lost_tides;
 mod moves;
 mod one_bucket;
@@ -29,7 +30,7 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Cuts, Role, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Nonce, Priority, Task};
 use tidemark_log::Progress;
-use tidemark_places::{Kind, Places};
+use tidemark_places::{Kind, Place, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -40,7 +41,7 @@ use self::wait::Watch;
 use crate::Config;
 use crate::clock::{OwnClocks, SteadyTime};
 use crate::detector::{Distance, Ending, FalseTakeovers, Fitness, Standing, StayOut};
-use crate::joins::{JoinWatcher, watch_joins};
+use crate::joins::{Requests, watch_joins};
 use crate::reader::Readers;
 use crate::signals::count_false_takeover;
 use crate::term::Term;
@@ -49,11 +50,12 @@ use crate::term::Term;
 #[derive(Clone)]
 pub(crate) struct Standby {
     /// The places as seen from the process's region.
-    pub in_region: Places,
-    /// The same, with the home of the term that this process runs, or would begin now.
+    in_region: Places,
+    /// The same, fixed at the list of the term that this process runs, or would begin now.
     pub places: Places,
-    /// The client of that home.
+    /// The client of the nearest of those that serves it, and whether that is not its own.
     pub bucket: Bucket,
+    pub is_displaced: bool,
     /// How far this process's tide reader has got.
     pub progress: watch::Receiver<Progress>,
     pub config: Config,
@@ -83,18 +85,25 @@ pub(crate) struct Takeover {
     pub false_takeovers: FalseTakeovers,
     /// Whether the standby has waited as a replica.
     follows_long_silence: bool,
+    /// Present if tides are sent ahead. They are of no use if the end moves, and the term then gets this id.
+    other_id: Option<Nonce>,
 }
+
+/// Why a term has ended, with its last stored tide and its cuts.
+type Ended = (Ending, Arc<TideHeader>, Cuts);
 
 /// Where the silent term ends, as far as is known.
 pub(crate) struct End {
     /// The seal goes in the slot after this.
     pub after: Progress,
     prepared: quorum::Prepared,
+    /// Whether the seals have met a further tide.
+    has_moved: bool,
 }
 
 impl End {
     fn at(after: Progress) -> Self {
-        Self { after, prepared: quorum::Prepared::default() }
+        Self { after, prepared: quorum::Prepared::default(), has_moved: false }
     }
 }
 
@@ -112,6 +121,7 @@ impl Standby {
             in_region: places.clone(),
             places,
             bucket,
+            is_displaced: false,
             progress,
             config,
             active,
@@ -135,25 +145,23 @@ impl Standby {
                 None => self.wait_for_occasion(&mut watch).await,
                 next => next,
             };
-            let Some(mut takeover) = takeover else { continue };
-            self.choose_home();
-            // Finding the join requests takes as long as sealing, so it starts now.
-            let term = Nonce(self.bucket.env().random());
-            let joins = watch_joins(&self.places, term, self.progress.clone());
-            let fitness = Fitness::new(Instant::now());
-            let Some(_publishing) = self.begin(&mut takeover, term).await else {
-                watch.not_begun = Some(term);
-                continue;
+            let Some(takeover) = takeover else { continue };
+            self.choose_places();
+            let (term, requests, (ending, last_stored, cuts)) = match self.take_over(takeover).await
+            {
+                Ok(ended) => ended,
+                Err(term) => {
+                    watch.not_begun = Some(term);
+                    continue;
+                }
             };
-            let requests = joins.latest.clone();
-            let (ending, last_stored, cuts) = self.gather(term, takeover, joins, fitness).await;
             self.handed_over = requests.borrow().handover.then_some(term);
             watch = Watch::default();
             let promise = self.next_term.take();
             if ending.goes_on {
                 let last = Progress::after(last_stored.clone(), self.progress.borrow().send_timing);
                 let prepared = quorum::Prepared::after_own_term(promise, ending.is_idle);
-                let end = End { after: Progress { term, cuts, ..last }, prepared };
+                let end = End { prepared, ..End::at(Progress { term, cuts, ..last }) };
                 next = Some(Takeover::without_waiting(end));
             }
             if ending.has_failed {
@@ -162,6 +170,7 @@ impl Standby {
             if ending.is_false_takeover {
                 let count = count_false_takeover(
                     self.places.clone(),
+                    self.bucket.clone(),
                     last_stored.caught_up,
                     ending.has_given_up,
                 );
@@ -170,9 +179,45 @@ impl Standby {
         }
     }
 
-    fn choose_home(&mut self) {
-        self.places = self.in_region.for_new_term();
-        self.bucket = self.places.home().clone();
+    /// Ends the old term, and runs a new one until that ends too. Returns its id, which is an error if it
+    /// has not begun.
+    async fn take_over(
+        &self,
+        mut takeover: Takeover,
+    ) -> Result<(Nonce, watch::Receiver<Requests>, Ended), Nonce> {
+        let term = Nonce(self.bucket.env().random());
+        // Finding the join requests takes as long as sealing, so it starts now.
+        let watch_joins = |term| watch_joins(&self.places, term, self.progress.clone());
+        let (joins, fitness) = (watch_joins(term), Fitness::new(Instant::now()));
+        let mut requests = joins.latest.clone();
+        let (term, gatherer, _publishing) = if let Some(guess) = self.guess(term, &mut takeover) {
+            let mut ahead = Term::new(self, term, guess, joins, fitness);
+            let publishing = ahead.run_ahead(self.begin(&mut takeover, term)).await.ok_or(term)?;
+            match takeover.other_id.filter(|_| takeover.end.has_moved) {
+                None => (term, ahead, publishing),
+                Some(other) => {
+                    let (joins, fitness) = (watch_joins(other), Fitness::new(Instant::now()));
+                    requests = joins.latest.clone();
+                    (other, Term::new(self, other, takeover, joins, fitness), publishing)
+                }
+            }
+        } else {
+            let publishing = self.begin(&mut takeover, term).await.ok_or(term)?;
+            // A replica that gathers may itself be waiting for a log. If the first tide does not admit
+            // it, it must wait for a second drain, so it first waits briefly for the join requests.
+            if !self.is_compactor() {
+                timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
+            }
+            (term, Term::new(self, term, takeover, joins, fitness), publishing)
+        };
+        Ok((term, requests, self.gather(term, gatherer).await))
+    }
+
+    fn choose_places(&mut self) {
+        self.places = self.in_region.fixed();
+        let serving = self.places.quorum().map(Quorum::nearest_for_gathering);
+        self.is_displaced = serving.is_some_and(|it| it.index() != self.places.own_index());
+        self.bucket = serving.map_or(self.places.home(), Place::bucket).clone();
     }
 
     /// Returns where the silent term ends, or `None` if it must not be sealed now.
@@ -206,43 +251,19 @@ impl Standby {
     }
 
     /// Runs `term`, which has begun, until it ends.
-    async fn gather(
-        &self,
-        term: Nonce,
-        takeover: Takeover,
-        joins: JoinWatcher,
-        fitness: Fitness,
-    ) -> (Ending, Arc<TideHeader>, Cuts) {
-        // A replica that gathers may itself be waiting for a log. If the first tide does not admit
-        // it, it must wait for a second drain, so it first waits briefly for the join requests.
-        if !self.is_compactor() {
-            timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
-        }
+    async fn gather(&self, term: Nonce, gatherer: Term<'_>) -> Ended {
         let home = self.places.quorum().map(|quorum| quorum.own().name());
-        tracing::info!(%term, home, after_tide = takeover.end.after.header.tide, "gathering");
+        tracing::info!(%term, home, after_tide = gatherer.first_tide - 1, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
         let span = tracing::info_span!("term", id = %term);
-        let mut preparation = std::pin::pin!(self.run_move_preparation(term));
-        let mut ended = tokio::select! {
+        let ended = tokio::select! {
             biased;
-            ended = Term::new(self, term, takeover, joins, fitness).run().instrument(span) => ended,
-            never = &mut preparation => match never {},
+            ended = gatherer.run().instrument(span) => ended,
+            never = self.run_move_preparation(term) => match never {},
         };
         self.set_active(false);
         tracing::info!(%term, why = ended.0.why, "no longer gathering");
-        if self.next_term.is_expected() {
-            self.begin_fence(term, &ended.1);
-        }
-        // A standby may have accepted an earlier offer. It would wait for a promise that is left unused.
-        let goes_on = tokio::select! {
-            biased;
-            is_promised = self.next_term.is_promised_for_home() => is_promised,
-            never = preparation => match never {},
-        };
-        if goes_on {
-            ended.0 = Ending { goes_on, has_failed: false, ..ended.0 };
-        }
         ended
     }
 
@@ -255,16 +276,15 @@ impl Standby {
         self.config.gatherer.role == Role::Compactor
     }
 
-    /// Whether the home is not this process's own place.
-    pub fn is_displaced(&self) -> bool {
-        self.places.own_index() != self.in_region.own_index()
+    fn has_one_voter(&self) -> bool {
+        self.places.deciding_places().count() == 1
     }
 
-    /// This process's [`Distance`]. In a quorum each has a place near it, and this is zero.
+    /// This process's [`Distance`]. With several voters each has one near it, and this is zero.
     pub fn distance(&self) -> Duration {
-        match self.places.quorum() {
-            Some(_) => Duration::ZERO,
-            None => self.distance.note(self.bucket.min_rtt()),
+        match self.has_one_voter() {
+            true => self.distance.note(self.bucket.min_rtt()),
+            false => Duration::ZERO,
         }
     }
 
@@ -281,8 +301,9 @@ impl Standby {
             jitter: self.jitter,
             is_overdue: self.is_overdue,
             home: self.places.own_index(),
-            is_displaced: self.is_displaced(),
+            is_displaced: self.is_displaced,
             is_in_quorum: self.places.quorum().is_some(),
+            has_one_voter: self.has_one_voter(),
             majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
                 quorum.nearest(Kind::TideWrite)[quorum.majority() - 1].distance()
             }),
