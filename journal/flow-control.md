@@ -44,11 +44,20 @@ Nobody needs to know the capacity, or what limits it. Three details were needed.
 
 ## Requests that lateness adds
 
-Thirty replicas of a quorum and their compactors were confined to one core, at 3,000 writes a second. The fleet's requests fell by a third to a half.
-But the gatherer's GETs for each segment rose from about 2 to about 5, since each late probe is sent again to all places. With 300 logs that can feed itself.
+A quorum of 300 replicas that was short of CPU had cost far more for each write than a healthy one. **This was not reproduced, and is not fixed.**
+Thirty replicas of a quorum and their compactors were confined to one core, at 3,000 writes a second. The machine was busy, and each row is one run.
 
-A process cannot tell from a request whether the store or its own CPU is late. It can tell from its timer. So a hedge is sent only by [a timer that fires on time](../crates/bucket/src/hedge_timer.rs).
-That one rule serves repeated requests, the third place of a write, and the gatherer's probes, and replaces `HEDGE_DELAY`. `Backpressure` keeps its cases, and has two more: new logs, and large tides.
+| Requests a second | The compactors' GETs of logs and twins | The replicas' PUTs | The gatherer's hedges |
+|---|--:|--:|--:|
+| Before the shortage | 528 | 1,023 | |
+| In it | 323 to 562 | 286 to 416 | Under 3 |
+| In it, with the patch below | 353 to 588 | 330 to 368 | Under 1 |
+
+So at that size lateness adds almost no requests. The gatherer goes on probing at its rate while segments become fewer, which raises the price of each write.
+
+The guess was that hedges feed the shortage. A process cannot tell from a request whether the store or its own CPU is late, but it can tell from its timer.
+[A patch](../experiments/late-timers.patch) sends a hedge only from a timer that fires on time. It gained nothing here, and is left out. It is the first thing to try with 300 replicas.
+`Backpressure` keeps its cases, and has two more: it ignores the CPU of new logs, and does not stretch the gap of large tides for CPU.
 
 ## A tide's PUT
 

@@ -104,7 +104,7 @@ impl QuorumSegments {
         let Some(place) = self.expected_place() else { return ask_all().await };
         let sent = Instant::now();
         let late = async {
-            tidemark_bucket::until_hedge_is_due(sent + place.distance() + HEDGE_MARGIN).await;
+            sleep(place.distance() + HEDGE_MARGIN).await;
             while place.bucket().is_downloading() {
                 sleep(HEDGE_MARGIN).await;
             }

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use metrics::Counter;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::class::{Direction, RequestClass};
 use super::clock::{InvalidClock, while_clock_is_valid};
@@ -24,7 +24,7 @@ use super::credentials::CredentialFlags;
 use super::download::Downloads;
 use super::monitor::{Monitor, SILENCE_TIMEOUT};
 use super::upload::{is_moving, note_overdue};
-use crate::{Env, Error, Result, until_hedge_is_due};
+use crate::{Env, Error, Result};
 
 /// A request fails after this many failed attempts.
 const MAX_FAILURES: u32 = 4;
@@ -219,7 +219,7 @@ impl Sender {
                 biased;
                 result = &mut original => result,
                 Some(result) = async { hedges.as_mut()?.next().await } => result,
-                () = until_hedge_is_due(next) => {
+                () = sleep_until(next) => {
                     if slow_rounds >= 2 && failures == 0 && self.is_held_up_by_size(size, began) {
                         return None;
                     }

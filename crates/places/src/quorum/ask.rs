@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidemark_bucket::{Error, Result, until_hedge_is_due};
-use tokio::time::Instant;
+use tidemark_bucket::{Error, Result};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::lateness::{Transfer, until_late};
 use super::place::DOWN_AFTER;
@@ -20,7 +20,9 @@ use super::{Kind, Place, Quorum, Subset};
 
 /// A place that was not asked at first is asked once the others have taken this much longer than a
 /// round trip.
-const HEDGE_MARGIN: Duration = Duration::from_millis(300);
+const HEDGE_MARGIN: Duration = Duration::from_millis(250);
+/// A second timer follows that one. A process that was short of CPU reads its sockets meanwhile.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// A request that fails after this long, and before it is late, may have timed out in a pause of this
 /// process.
 const MIN_PAUSE: Duration = Duration::from_secs(3);
@@ -165,7 +167,13 @@ impl Quorum {
             }
         }
         let hedge_at = Instant::now() + farthest + HEDGE_MARGIN;
-        let mut hedge_timer = pin!(until_hedge_is_due(hedge_at).fuse());
+        let mut hedge_timer = pin!(
+            async {
+                sleep_until(hedge_at).await;
+                sleep(HEDGE_DELAY).await;
+            }
+            .fuse()
+        );
         let mut answers = Answers(self.places().iter().map(|_| None).collect());
         let mut first_error = None::<(usize, Error)>;
         while !suffice(&answers) && !round.is_complete() {
