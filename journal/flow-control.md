@@ -23,7 +23,7 @@ The window is what the tides took from the log in the last 2 s, plus a share of 
 Nobody needs to know the capacity, or what limits it. Three details were needed.
 
 - **A write waits while the backlog is young.** A window that begins small would otherwise refuse a burst in a healthy fleet.
-- **The window grows without tides,** by its own size in every 2 s. So writes go on at their rate through a takeover.
+- **The window grows without tides,** by what it last carried in 2 s, and a little more. So writes go on at their rate through a takeover.
 - **Small writes have a reserve,** in the window and in memory. Before they had one in memory, up to a quarter of them were refused beside a flood.
 
 ## What failed
@@ -33,6 +33,7 @@ Nobody needs to know the capacity, or what limits it. Three details were needed.
 | Judging the age when a tide arrives, except in a new term's first tides | A dead gatherer's last tide comes seconds late, from its copy. It made the backlog old, and writes were refused after the takeover. The age is now judged by when a tide was due. |
 | Refusing at once only after a second of old backlog | With a slow link in a quorum, every refusal came after a wait of 2.5 s. |
 | Refusing writes that were already waiting once the backlog became old | A burst of 32 MB on a slow link lost writes that had a minute to spare. |
+| Shares of up to 8 MiB, which grew in full while no tide came | A gatherer whose link carried 3 MB of tides a second was silent for seconds. Three replicas then filled their 32 MiB. |
 | Stretching the gap for a shortage of CPU while tides are large | Tides fell to 4 a second and grew to 6 MB, which saved no CPU. |
 | Checking a late segment for loss only if the tides stand still in its log | It saves up to six requests a second for each late log, but a lost segment came back a second later. Taken out again. |
 

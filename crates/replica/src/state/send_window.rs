@@ -22,7 +22,10 @@ const MAX_HALVINGS: u64 = 4;
 /// The live logs share this many bytes, which the tides carry in about a second.
 const FLEET_ALLOWANCE: usize = 64 << 20;
 const MIN_SHARE: usize = 256 << 10;
-const MAX_SHARE: usize = 8 << 20;
+const MAX_SHARE: usize = 4 << 20;
+/// Without tides, a share counts as at most this much for the window's growth. A gatherer with a slow
+/// link is silent for seconds too, and could not carry more.
+const MAX_GROWING_SHARE: usize = 512 << 10;
 /// Writes of up to this size have so many shares for themselves, which large ones cannot use up.
 pub(crate) const SMALL_WRITE: usize = 1 << 10;
 const SHARES_FOR_SMALL_WRITES: usize = 4;
@@ -51,12 +54,13 @@ pub(crate) struct SendWindow {
     /// What the tides of a takeover have included. It is added to `gathered` at their end.
     just_gathered: usize,
     share: usize,
-    /// The window that the last tide has set, and when it came.
-    window: (f64, Instant),
+    /// The window that the last tide has set, and when that was due.
+    window: f64,
+    set_at: Instant,
+    /// What each [`TARGET_AGE`] without a tide adds to the window. It is zero after an old backlog.
+    growth: f64,
     /// When a tide last took from the backlog, or found none.
     served_at: Instant,
-    /// Whether the last tide has left an old backlog. The window then does not grow without tides.
-    was_old: bool,
 }
 
 impl SendWindow {
@@ -68,22 +72,21 @@ impl SendWindow {
             gathered: RecentSum::new(TARGET_AGE, now),
             just_gathered: 0,
             share: MIN_SHARE,
-            window: (MIN_SHARE as f64, now),
+            window: MIN_SHARE as f64,
+            set_at: now,
+            growth: MIN_SHARE as f64,
             served_at: now,
-            was_old: false,
         }
     }
 
     /// Whether a write of `size` bytes may be stamped. It may overfill the window, so that none is
     /// too large for it.
     pub fn has_room_for(&self, size: usize, now: Instant) -> bool {
-        let grown = |(bytes, since): (f64, Instant)| {
-            bytes * (1.0 + (now - since).div_duration_f64(TARGET_AGE))
-        };
-        let window = if self.was_old { self.window.0 } else { grown(self.window) };
-        let reserve = ((SHARES_FOR_SMALL_WRITES * self.share) as f64, self.served_at);
-        (self.bytes as f64) < window
-            || size <= SMALL_WRITE && (self.small_bytes as f64) < grown(reserve)
+        let periods = |since: Instant| (now - since).div_duration_f64(TARGET_AGE);
+        let window = self.window + self.growth * periods(self.set_at);
+        let reserve =
+            (SHARES_FOR_SMALL_WRITES * self.share) as f64 * (1.0 + periods(self.served_at));
+        (self.bytes as f64) < window || size <= SMALL_WRITE && (self.small_bytes as f64) < reserve
     }
 
     /// Whether the backlog was old `at` that time. A write that came then does not wait for room.
@@ -122,15 +125,16 @@ impl SendWindow {
         if self.backlog.is_empty() {
             self.served_at = at;
         }
-        if at != self.window.1 {
+        if at != self.set_at {
             self.gathered.add(std::mem::take(&mut self.just_gathered), at);
         }
         let excess = self.backlog.front().and_then(|it| (at - it.since).checked_sub(TARGET_AGE));
-        self.was_old = excess.is_some();
         self.share = (FLEET_ALLOWANCE / vector.logs.len().max(1)).clamp(MIN_SHARE, MAX_SHARE);
         let halvings = excess.unwrap_or_default().as_secs().min(MAX_HALVINGS);
-        self.window =
-            (((self.share >> halvings) + self.just_gathered) as f64 + self.gathered.at(at), at);
+        let gathered = self.gathered.at(at) + self.just_gathered as f64;
+        (self.window, self.set_at) = ((self.share >> halvings) as f64 + gathered, at);
+        let growth = self.share.min(MAX_GROWING_SHARE) as f64 + gathered;
+        self.growth = if excess.is_some() { 0.0 } else { growth };
     }
 }
 

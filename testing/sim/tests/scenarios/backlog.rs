@@ -58,8 +58,7 @@ fn flood(plan: Plan) {
             async |turn: u32| write_large(world, &world.replicas[turn as usize % 3], turn).await;
         let small = async |turn: u32| {
             let replica = &world.replicas[turn as usize % world.replicas.len()];
-            let saved = world.client().write(replica, set(replica.name(), "booked")).await;
-            saved.map(drop).inspect_err(|_| println!("{} fails turn {turn}", replica.name()))
+            world.client().write(replica, set(replica.name(), "booked")).await.map(drop)
         };
         let (large, small) = futures::join!(
             failures_of(7200, secs(1) / 600, large),
