@@ -32,7 +32,8 @@ impl Standby {
             && at.send_timing.pressure == 0
             && at.link_delay.is_zero()
             && !at.header.next_may_be_large;
-        if self.rank() != Role::Compactor || !is_punctual || at.received_at?.elapsed() < gap * 3 / 2
+        let is_well_placed = self.rank() == Role::Compactor && !self.is_displaced;
+        if !is_well_placed || !is_punctual || at.received_at?.elapsed() < gap * 3 / 2
         {
             return None;
         }
