@@ -33,8 +33,7 @@ impl Standby {
             && at.link_delay.is_zero()
             && !at.header.next_may_be_large;
         let is_well_placed = self.rank() == Role::Compactor && !self.is_displaced;
-        if !is_well_placed || !is_punctual || at.received_at?.elapsed() < gap * 3 / 2
-        {
+        if !is_well_placed || !is_punctual || at.received_at?.elapsed() < gap * 3 / 2 {
             return None;
         }
         let places = self.places.of_term(at.term, &at.header)?;
