@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Result, read_confirmed};
 
-use super::restore::{read_copy, read_intact};
+use tidemark_places::{read_copy, read_intact};
 use super::{PUT_BACKOFF, PutOutcome, put_slot_reporting};
 
 /// Tries to put a tide or a seal in `slot`, and retries until the slot is filled. Returns `true`

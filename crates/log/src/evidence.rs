@@ -12,7 +12,7 @@ use tidemark_bucket::format::{Seal, Segment, Slot, Tide, TideId, may_be_seal};
 use tidemark_bucket::timing::EVIDENCE_WINDOW;
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 
-use super::restore::read_intact;
+use tidemark_places::read_intact;
 
 /// The header of a tide with a few thousand logs lies within this many bytes of its start.
 const HEADER_READ_SIZE: u64 = 128 << 10;

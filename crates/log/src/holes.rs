@@ -17,7 +17,7 @@ use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
 use super::evidence::{LaterObjects, later_slots};
 use super::read_slot;
-use super::restore::{FreeSlot, read_copy, restore_slot, restore_slot_by};
+use tidemark_places::{FreeSlot, read_copy, restore_slot, restore_slot_by};
 use super::rollback::check_same_chain;
 
 /// Examines the slot that follows the tide `last` in the log of `term`, which was found free before

@@ -27,7 +27,6 @@ mod passed_tides;
 mod prefetch;
 mod quorum_segments;
 mod rebuild;
-mod restore;
 mod rollback;
 mod saved_mark;
 mod schedule;
@@ -63,7 +62,7 @@ pub use self::overlap::{
 pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rebuild::KnownCuts;
-pub use self::restore::{FreeSlot, read_copy, restore_slot};
+pub use tidemark_places::{FreeSlot, read_copy, restore_slot};
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{mark_saved, read_saved_mark, store_saved_mark};
 pub use self::seal::{is_exactly_seal, seal_term, seal_watched_term};

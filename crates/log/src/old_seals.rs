@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Seal, TideId};
 use tidemark_bucket::{Bucket, Nonce, Result};
 
-use super::restore::read_intact;
+use tidemark_places::read_intact;
 use super::seal_repair::restore_seal;
 
 /// Stores each such seal or copy that is missing or damaged from the other, and raises an alarm.

@@ -17,7 +17,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId, may_be_seal};
 use tidemark_bucket::{
@@ -27,7 +27,7 @@ use tidemark_crdt::{LogId, Position, VersionVector};
 use tokio::time::{Instant, timeout_at};
 
 use super::evidence::later_slots;
-use super::restore::{read_copy, read_intact, second_keys};
+use tidemark_places::{read_copy, read_intact, second_keys};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A store that throttles would need seconds for the probes, so it is asked to list this often.
@@ -211,30 +211,28 @@ async fn find_next(bucket: &Bucket, previous: Nonce, expected: TideId) -> Result
     if is_cut_off(&manifest, expected) {
         return Ok(Next::Other);
     }
-    let mut is_damaged = false;
-    for key in [expected.key()].into_iter().chain(second_keys(bucket, expected)) {
-        match bucket.head(key).await? {
-            Some(size) if !may_be_seal(size) => return Ok(Next::Expected),
-            // The size alone does not tell a seal from a truncated tide.
-            Some(_) => {
-                match read_confirmed(bucket, key, |it| Slot::<Tide>::decode(expected.key(), it))
-                    .await
-                {
-                    Ok(Some((Slot::Filled(_), _))) => return Ok(Next::Expected),
-                    Ok(_) => {}
-                    Err(Error::Corrupt { .. }) => is_damaged = true,
-                    Err(error) => return Err(error),
-                }
-            }
-            None => {}
+    let size = bucket.head(expected.key()).await?;
+    if size.is_some_and(|size| !may_be_seal(size)) {
+        return Ok(Next::Expected);
+    }
+    // The size alone does not tell a seal from a truncated tide.
+    let in_slot = async {
+        match OptionFuture::from(size.map(|_| read_slot(bucket, expected.key()))).await {
+            Some(Ok(Some(Slot::Filled(_)))) => Ok(Some(Next::Expected)),
+            Some(Err(Error::Corrupt { .. })) => Ok(Some(Next::Blocked)),
+            held => held.transpose().map(|_| None),
         }
-    }
-    if is_damaged {
-        return Ok(Next::Blocked);
-    }
-    let is_known_lost = manifest.terms.last_id() != expected.term
-        || later_slots(bucket, expected).await?.last_acknowledged().await? >= expected.tide;
-    Ok(if is_known_lost { Next::Lost } else { Next::Other })
+    };
+    let is_attested = async {
+        Ok(manifest.terms.last_id() != expected.term
+            || later_slots(bucket, expected).await?.last_acknowledged().await? >= expected.tide)
+    };
+    Ok(match futures::try_join!(in_slot, read_copy(bucket, expected), is_attested)? {
+        (_, Some((Slot::Filled(_), _)), _) => Next::Expected,
+        (Some(next), ..) => next,
+        (None, _, true) => Next::Lost,
+        (None, _, false) => Next::Other,
+    })
 }
 
 /// Whether `manifest` has a takeover that ended the term of `id` before that tide.

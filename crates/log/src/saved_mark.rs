@@ -13,7 +13,7 @@ use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_places::{Kind, Place, Places};
 
-use super::restore::read_intact;
+use tidemark_places::read_intact;
 
 /// Records in a majority of `places` that the log of `owner` is saved up to `last`. This `is_first` until
 /// it has once succeeded.

@@ -10,7 +10,7 @@ use tidemark_bucket::format::{Seal, Slot, Tide};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 
 use super::old_seals::restore_seals_and_copies;
-use super::restore::read_intact;
+use tidemark_places::read_intact;
 
 /// If a sole place has only one of such a seal and its twin, stores the other again. Several places
 /// heal each other's seals.

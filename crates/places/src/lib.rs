@@ -39,6 +39,7 @@ mod restore;
 mod root;
 mod silence;
 mod spill;
+mod tide_copies;
 
 pub use self::find::{ANSWER_TIMEOUT, Baseline, Found, MayBeSilent, Objection, Survey};
 pub use self::find::{find_database, find_with_objections, wait_for_database};
@@ -51,3 +52,4 @@ pub use self::quorum::{
 };
 pub use self::read::{ReadLimits, patience_for, until_late};
 pub use self::root::Root;
+pub use self::tide_copies::{FreeSlot, put_back, read_copy, read_intact, restore_slot, restore_slot_by, second_keys};

@@ -222,6 +222,7 @@ impl Standby {
         tracing::info!(%term, home, after_tide = takeover.end.after.header.tide, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
+        let _restoring = self.restore_old_seals();
         let span = tracing::info_span!("term", id = %term);
         let mut preparation = std::pin::pin!(self.run_move_preparation(term));
         let mut ended = tokio::select! {
@@ -244,6 +245,13 @@ impl Standby {
             ended.0 = Ending { goes_on, has_failed: false, ..ended.0 };
         }
         ended
+    }
+
+    /// With one voter no reader needs a seal, and there may be no compactor to notice its loss.
+    fn restore_old_seals(&self) -> Option<Task<tidemark_bucket::Result<()>>> {
+        let bucket = self.bucket.clone();
+        let is_due = self.places.quorum()?.own().is_sole() && !bucket.limits(Priority::Background);
+        is_due.then(|| self.bucket.env().spawn(async move { tidemark_log::restore_old_seals(&bucket).await }))
     }
 
     fn set_active(&self, active: bool) {

@@ -13,7 +13,7 @@ use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::restore::second_keys;
+use tidemark_places::second_keys;
 use crate::tide_source::download_anywhere;
 use crate::{FreeSlot, Progress, check_reachable, restore_slot, rollback};
 

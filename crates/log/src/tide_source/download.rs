@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{Entry, Slot, Tide, TideId};
 use tidemark_bucket::{DownloadWatch, Error, Result, twice_if_corrupt};
-use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Verdict, until_late};
+use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Verdict, put_back, until_late};
 use tokio::time::sleep;
 
 use super::Held;
-use crate::restore_slot;
 
 /// A download is late if no byte comes for this long, besides the place's round trip.
 const LATE_MARGIN: Duration = Duration::from_millis(300);
@@ -55,15 +54,15 @@ pub(crate) async fn probe_anywhere(quorum: &Quorum, id: TideId) -> Result<Option
 pub(crate) async fn download_and_restore(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
     let found = search(quorum, id, true).await?;
     if found.as_ref().is_some_and(|it| !it.is_in_slot) {
-        put_back(quorum, id);
+        put_back(quorum.nearest(Kind::TideWrite)[0].bucket(), id);
     }
     Ok(found.map(|found| found.tide))
 }
 
-/// Puts the tide `id`, which counts, into its slot in the nearest place. Nothing waits for that.
-pub(super) fn put_back(quorum: &Quorum, id: TideId) {
-    let bucket = quorum.nearest(Kind::TideWrite)[0].bucket().persistent();
-    quorum.env().spawn_detached(async move { drop(restore_slot(&bucket, id, true).await) });
+/// The tide `id`, if `place` has it in the slot's twin.
+pub(super) async fn download_twin(place: &Place, id: TideId) -> Option<Tide> {
+    let bytes = place.bucket().get(id.key().twin()?).await.ok()??;
+    Tide::decode(id.key(), bytes).ok()
 }
 
 /// A tide that some place has.

@@ -26,13 +26,13 @@ use tidemark_bucket::format::{Slot, Tide, TideId, Writer, may_be_seal};
 use tidemark_bucket::timing::{SLOW_READ, VERIFY_404_AFTER};
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Answers, Kind, Place, Quorum, Subset};
+use tidemark_places::{Answers, Kind, Place, Quorum, Subset, put_back};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
-use super::download::{download_settled, probe_beyond, put_back, unless_late};
+use super::download::{download_settled, download_twin, probe_beyond, unless_late};
 use super::early::EarlyTides;
 use super::requests::{Answer, Expected, Lease, Request};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
@@ -312,7 +312,10 @@ impl QuorumTides {
             // An adopted tide may be left only as its copy.
             return if counts { self.probe_beyond(near, id).await.0 } else { Ok(None) };
         };
-        let is_coming = !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
+        if near.is_sole() && at_near == Some(Held::Damage) {
+            Error::corrupt(id.key(), "it fails its checksum").raise_alarm();
+        }
+        let is_coming = !counts && !near.is_sole() && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
             (Some(tide), Some(Held::Nothing)) => {
                 self.detours[near.index()].record(false);
@@ -348,6 +351,11 @@ impl QuorumTides {
 
     /// See [`probe_beyond`].
     async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
+        // A far reader of a sole place would fall seconds behind during the whole search.
+        if near.is_sole() && let Some(tide) = download_twin(near, id).await {
+            self.out_of_slot.lock().insert(id.tide);
+            return (Ok(Some(tide)), true);
+        }
         let (found, has_arrived) = probe_beyond(&self.quorum, near, id).await;
         if matches!(&found, Ok(Some(found)) if !found.is_in_slot) {
             self.out_of_slot.lock().insert(id.tide);
@@ -484,7 +492,7 @@ impl TermSource for QuorumTides {
         self.sightings.lock().passed(tide.header.tide);
         self.early.iter().for_each(|it| it.on_returned(tide));
         if self.out_of_slot.lock().remove(&tide.header.tide) {
-            put_back(&self.quorum, tide.header.id());
+            put_back(self.pair()[0].bucket(), tide.header.id());
         }
         for (place, detour) in self.quorum.places().iter().zip(&*self.detours) {
             detour.try_again(place.bucket(), tide.header.id().key(), place.distance() + MAX_LAG);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
-use tidemark_bucket::format::{File, Manifest, may_be_seal};
+use tidemark_bucket::format::{File, Manifest, TideId, may_be_seal};
 use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, twice_if_corrupt};
 use tokio::time::Instant;
 
@@ -74,6 +74,13 @@ impl Quorum {
             (Err(error), ObjectKey::Tide(term, tide)) => {
                 let copy = ObjectKey::TideCopy(tide, term);
                 match self.fetch_or_twin(copy, range, decode).await {
+                    // A false seal may have come and gone since the tide was swept.
+                    Err(Error::Gone(_))
+                        if matches!(error, Error::Corrupt { .. })
+                            && self.own().bucket().manifest().await?.value.header.tide >= tide =>
+                    {
+                        Err(Error::Gone(key))
+                    }
                     Err(Error::Gone(_)) => Err(error),
                     result => result,
                 }
@@ -99,6 +106,11 @@ impl Quorum {
         let Some(twin) = key.twin() else { return Err(error) };
         match Box::pin(self.fetch_from_nearest(twin, range, decode)).await {
             Err(Error::Gone(_)) => Err(error),
+            // Tide readers that have passed the tide would never notice its loss.
+            result @ Ok(_) if let ObjectKey::Tide(term, tide) = key => {
+                crate::put_back(self.own().bucket(), TideId { term, tide });
+                result
+            }
             result => result,
         }
     }

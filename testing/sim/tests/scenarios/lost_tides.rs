@@ -297,7 +297,7 @@ fn the_seal_before_a_term_without_tides_is_put_back() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        second.pause_at(true, seals_term).await;
+        crate::pause_before_first_tide(world, second).await;
         second.kill();
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(10), "a replica gathers", has_gatherer).await?;
@@ -337,7 +337,7 @@ fn verify_names_the_lost_seal_of_an_old_term_without_tides() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        second.pause_at(true, seals_term).await;
+        crate::pause_before_first_tide(world, second).await;
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(10), "a replica gathers", has_gatherer).await?;
         let slot = world.newest_tide().lineage.last().unwrap().tide + 1;
@@ -382,7 +382,8 @@ fn a_gatherer_that_resumes_at_a_lost_seal_does_not_fork_the_history() {
             });
             old_gatherer.resume();
             sleep(secs(3)).await;
-            assert!(world.is_seal(seal));
+            assert!(world.is_seal(if world.has_voters() { world.copy_of(seal) } else { seal }));
+            assert_ne!(world.newest_tide().term, old_term);
             world.heal();
             world.converge().await
         });
@@ -405,7 +406,9 @@ fn a_standby_that_resumes_at_a_lost_tide_does_not_seal_it() {
 
         second.resume();
         sleep(secs(3)).await;
-        assert!(world.objects().contains(&slot) && !world.is_seal(slot));
+        let holder = if world.has_voters() { world.copy_of(slot) } else { slot };
+        assert!(world.objects().contains(&holder) && !world.is_seal(holder));
+        assert!(world.newest_tide().descends_from(TideId { tide: last.tide + 1, ..last.id() }));
         world.converge().await
     });
 }
@@ -454,8 +457,9 @@ fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
         second.pause_at(false, seals_term).await;
         second.kill();
         let terms = world.tally().terms;
-        expect(world, millis(2_400), "the seal is in its slot", || world.tally().terms > terms)
-            .await?;
+        // Where the manifest lists the terms, half a seal begins none.
+        let is_whole = || world.has_voters() || world.tally().terms > terms;
+        expect(world, millis(2_400), "the seal is in its slot", is_whole).await?;
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(5), "a replica gathers", has_gatherer).await
     });

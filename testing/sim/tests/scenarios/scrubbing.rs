@@ -5,7 +5,7 @@ use tidemark_sim::{Damage, Node};
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, expect, files_and_twins, gatherer, run_scenario, seals_term, secs, set,
+    all_ready, expect, files_and_twins, gatherer, run_scenario, secs, set,
     short_timers, shows,
 };
 
@@ -17,7 +17,7 @@ fn the_seal_of_an_old_term_and_its_copy_are_put_back() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        second.pause_at(true, seals_term).await;
+        crate::pause_before_first_tide(world, second).await;
         second.kill();
         expect(world, secs(10), "a replica gathers", || world.newest_tide().term != old_term)
             .await?;

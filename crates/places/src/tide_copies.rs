@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tidemark_bucket::format::{Manifest, Slot, Tide, TideId};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result, read_confirmed};
 
@@ -17,7 +18,7 @@ pub enum FreeSlot {
     /// The slot has just been given the tide or the seal that it had lost, or may have lost.
     Restored,
     /// These slots have copies, and the first is this slot. Nothing shows that it was ever filled.
-    /// Whoever wants to seal the term must first [fill them](super::store_from_copies).
+    /// Whoever wants to seal the term must first fill them.
     Unconfirmed(Vec<TideId>),
     /// This manifest covers the slot, so it may have been swept.
     Covered(Arc<Manifest>),
@@ -27,7 +28,7 @@ pub enum FreeSlot {
 
 /// The other keys under which `bucket` may have the bytes of `slot`: its twin, and the copies of a
 /// takeover that has adopted it.
-pub(super) fn second_keys(bucket: &Bucket, slot: TideId) -> Vec<ObjectKey> {
+pub fn second_keys(bucket: &Bucket, slot: TideId) -> Vec<ObjectKey> {
     if bucket.quorum_version().is_none() {
         return vec![slot.copy_key()];
     }
@@ -36,18 +37,13 @@ pub(super) fn second_keys(bucket: &Bucket, slot: TideId) -> Vec<ObjectKey> {
 
 /// The contents and bytes of an intact second object of `slot`, which is a tide if any is.
 pub async fn read_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Slot<Tide>, Bytes)>> {
-    let mut seal = None;
-    for key in second_keys(bucket, slot) {
-        match read_intact(bucket, key, |bytes| Slot::decode(slot.key(), bytes)).await? {
-            tide @ Some((Slot::Filled(_), _)) => return Ok(tide),
-            other => seal = seal.or(other),
-        }
-    }
-    Ok(seal)
+    let read = |key| read_intact(bucket, key, |bytes| Slot::decode(slot.key(), bytes));
+    let held = try_join_all(second_keys(bucket, slot).into_iter().map(read)).await?;
+    Ok(held.into_iter().flatten().min_by_key(|(it, _)| matches!(it, Slot::Sealed(_))))
 }
 
 /// The decoded object at `key` and its bytes, unless it is missing or is damaged in the bucket.
-pub(super) async fn read_intact<T>(
+pub async fn read_intact<T>(
     bucket: &Bucket,
     key: ObjectKey,
     decode: impl Fn(Bytes) -> Result<T>,
@@ -67,7 +63,7 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
 }
 
 /// As [`restore_slot`]. It reads the slot and its copy while that `evidence` is still being sought.
-pub(super) async fn restore_slot_by(
+pub async fn restore_slot_by(
     bucket: &Bucket,
     slot: TideId,
     evidence: impl Future<Output = Result<bool>>,
@@ -102,4 +98,9 @@ pub(super) async fn restore_slot_by(
         None => bucket.create_or_get(key, &bytes).await? == bytes,
     };
     Ok(if is_restored { FreeSlot::Restored } else { FreeSlot::Filled })
+}
+/// Puts the tide `id`, which counts, into its slot in `bucket`. Nothing waits for that.
+pub fn put_back(bucket: &Bucket, id: TideId) {
+    let patient = bucket.persistent();
+    bucket.env().spawn_detached(async move { drop(restore_slot(&patient, id, true).await) });
 }
