@@ -10,7 +10,7 @@
 
 **Tests.** `the_loss_of_a_whole_short_backlog_raises_an_alarm_even_if_the_store_has_throttled`, and for the other side `a_marked_backlog_survives_the_loss_of_its_last_carrier`.
 
-**Left.** A younger backlog, as in `losses/lost_backlog_without_a_mark_is_silent.py`, and any in a quorum. A mark may only follow the segments that it vouches for. To close the gap, every answer would have to wait for
+**Left.** A younger backlog, as in `losses/lost_backlog_without_a_mark_is_silent.py`. A mark may only follow the segments that it vouches for. To close the gap, every answer would have to wait for
 a second round trip and [a third object](last_segment_is_lost_with_its_carrier.md), under a key that some stores take only once a second. That was not built.
 
-A quorum's older backlog does have a fix: the same mark, in every place, which a sealer would read beside its listing. It would delay no write, but costs three PUTs a second for each replica just while a region fails. It is not built.
+**In a quorum** the same mark goes to every place, and a sealer reads it beside its listing. It delays no write, but costs three PUTs a second for each replica while no tides come. The test is `the_loss_of_every_copy_of_a_dead_replicas_backlog_raises_an_alarm`.
