@@ -15,8 +15,8 @@ use futures::future::try_join_all;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
 use tidemark_bucket::{Bucket, Error, Result, read_confirmed};
 
-use tidemark_places::{read_copy, read_intact};
 use super::{PUT_BACKOFF, PutOutcome, put_slot_reporting};
+use tidemark_places::{read_copy, read_intact};
 
 /// Tries to put a tide or a seal in `slot`, and retries until the slot is filled. Returns `true`
 /// only if it holds `bytes`. Calls `on_failure` before each retry.

@@ -17,8 +17,8 @@ use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
 use super::evidence::{LaterObjects, later_slots};
 use super::read_slot;
-use tidemark_places::{FreeSlot, read_copy, restore_slot, restore_slot_by};
 use super::rollback::check_same_chain;
+use tidemark_places::{FreeSlot, read_copy, restore_slot, restore_slot_by};
 
 /// Examines the slot that follows the tide `last` in the log of `term`, which was found free before
 /// this call, and fills it if the copies show that it has lost its tide or seal.

@@ -62,7 +62,6 @@ pub use self::overlap::{
 pub use self::passed_tides::{passed_tides, read_passed_tide};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rebuild::KnownCuts;
-pub use tidemark_places::{FreeSlot, read_copy, restore_slot};
 pub use self::rollback::check_reachable;
 pub use self::saved_mark::{mark_saved, read_saved_mark, store_saved_mark};
 pub use self::seal::{is_exactly_seal, seal_term, seal_watched_term};
@@ -77,6 +76,7 @@ pub use self::tide_reader::{CatchUp, Progress, Rechecks, Step, TideReader};
 pub use self::tide_writer::TideWriter;
 pub use self::trouble::{Trouble, TroubleReport};
 pub use self::withdraw::{WITHDRAWN_JOIN, withdraw_joins};
+pub use tidemark_places::{FreeSlot, read_copy, restore_slot};
 
 const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
 

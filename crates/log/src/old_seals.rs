@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Seal, TideId};
 use tidemark_bucket::{Bucket, Nonce, Result};
 
-use tidemark_places::read_intact;
 use super::seal_repair::restore_seal;
+use tidemark_places::read_intact;
 
 /// Stores each such seal or copy that is missing or damaged from the other, and raises an alarm.
 pub(super) async fn restore_seals_and_copies(bucket: &Bucket) -> Result<()> {

@@ -253,6 +253,7 @@ impl QuorumSegments {
         let loss = match (this, next) {
             _ if stored > slot.seq => Error::lost(key),
             (Free, Free) if stored == slot.seq && hears_all => Error::lost(key),
+            (_, Entry(_, later, _)) if later.acknowledged >= slot.seq => Error::lost(key),
             // A segment that carries nothing is from `repair`, and keeps the owner out as a seal does.
             (Sealed, Sealed | Entry(..) | Damaged(_)) | (Damaged(_), Sealed) => {
                 return Ok(LogEnd::Closed);

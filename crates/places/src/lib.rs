@@ -52,4 +52,6 @@ pub use self::quorum::{
 };
 pub use self::read::{ReadLimits, patience_for, until_late};
 pub use self::root::Root;
-pub use self::tide_copies::{FreeSlot, put_back, read_copy, read_intact, restore_slot, restore_slot_by, second_keys};
+pub use self::tide_copies::{
+    FreeSlot, put_back, read_copy, read_intact, restore_slot, restore_slot_by, second_keys,
+};

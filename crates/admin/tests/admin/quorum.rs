@@ -87,7 +87,7 @@ async fn after_the_repair_of_an_emptied_place_another_may_fail() {
         let last = rig.ungathered[2];
         for folder in Prefix::OF_DATABASE {
             for object in rig.direct(emptied).list(folder, usize::MAX).await.unwrap() {
-                if object.key != ObjectKey::Segment(last) {
+                if ![last, last.next()].map(ObjectKey::Segment).contains(&object.key) {
                     rig.lose(&[emptied], object.key).await;
                 }
             }
@@ -145,9 +145,13 @@ async fn a_segment_that_no_place_shows_costs_only_its_own_writes() {
         } else {
             lose_all(&rig, key).await
         }
+        assert_eq!(rig.exported().await.unwrap(), WHOLE, "its carrier has it");
+        lose_all(&rig, ObjectKey::Segment(rig.ungathered[1].next())).await;
         rig.cut_off(down);
         assert!(rig.exported().await.unwrap_err().to_string().contains(&key.to_string()));
-        assert!(matches!(rig.repaired().await[..], [Remedy::Skip { .. }]));
+        let losses =
+            Vec::from_iter(rig.repaired().await.into_iter().filter(Remedy::loses_anything));
+        assert!(matches!(losses[..], [Remedy::Skip { .. }]), "{losses:?}");
         rig.goes_on_with([1, 1, 1, 1, 1, 0, 1]).await;
     }
 }
@@ -359,19 +363,19 @@ async fn the_repair_of_many_logs_takes_no_longer_than_that_of_a_few() {
 #[tokio::test(start_paused = true)]
 async fn verify_names_a_last_segment_that_one_place_has_lost() {
     let rig = Rig::new().await;
-    let [slot, twin] = ObjectKey::Segment(rig.ungathered[2]).with_twin();
+    let [before, slot] = [1, 2].map(|it| ObjectKey::Segment(rig.ungathered[it]));
+    rig.lose(&[0], before).await;
+    assert!(rig.verify().await.problems.iter().map(|it| it.key).eq([before]));
+    rig.repaired().await;
+    // No later segment says that the owner has stored this one twice.
     rig.lose(&[0], slot).await;
-    assert!(rig.verify().await.problems.iter().map(|it| it.key).eq([slot]));
-    // Its owner may have died before it stored this one twice.
-    rig.lose(&[0], twin).await;
     assert_eq!(rig.verify().await.in_one_place, [slot].into());
 }
 
 #[tokio::test(start_paused = true)]
-async fn verify_names_a_last_segment_of_which_only_twins_are_left() {
+async fn verify_names_a_segment_of_which_only_carriers_are_left() {
     let rig = Rig::new().await;
-    let logs = rig.direct(0).list(Prefix::Logs, usize::MAX).await.unwrap();
-    let last = logs.last().unwrap().key;
+    let last = ObjectKey::Segment(rig.ungathered[1]);
     rig.lose(ALL, last).await;
     let problems = rig.verify().await.problems;
     assert!(!problems.is_empty() && problems.iter().all(|it| it.key == last), "{problems:?}");

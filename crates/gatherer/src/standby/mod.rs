@@ -251,7 +251,9 @@ impl Standby {
     fn restore_old_seals(&self) -> Option<Task<tidemark_bucket::Result<()>>> {
         let bucket = self.bucket.clone();
         let is_due = self.places.quorum()?.own().is_sole() && !bucket.limits(Priority::Background);
-        is_due.then(|| self.bucket.env().spawn(async move { tidemark_log::restore_old_seals(&bucket).await }))
+        is_due.then(|| {
+            self.bucket.env().spawn(async move { tidemark_log::restore_old_seals(&bucket).await })
+        })
     }
 
     fn set_active(&self, active: bool) {

@@ -13,9 +13,9 @@ use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use tidemark_places::second_keys;
 use crate::tide_source::download_anywhere;
 use crate::{FreeSlot, Progress, check_reachable, restore_slot, rollback};
+use tidemark_places::second_keys;
 
 /// If writes wait, a tide's copy is probed too once its slot's answer is this late. It lies under
 /// another prefix, and a store can fail for one prefix alone.

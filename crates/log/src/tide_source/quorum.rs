@@ -315,7 +315,8 @@ impl QuorumTides {
         if near.is_sole() && at_near == Some(Held::Damage) {
             Error::corrupt(id.key(), "it fails its checksum").raise_alarm();
         }
-        let is_coming = !counts && !near.is_sole() && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
+        let is_coming =
+            !counts && !near.is_sole() && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
             (Some(tide), Some(Held::Nothing)) => {
                 self.detours[near.index()].record(false);
@@ -352,7 +353,9 @@ impl QuorumTides {
     /// See [`probe_beyond`].
     async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
         // A far reader of a sole place would fall seconds behind during the whole search.
-        if near.is_sole() && let Some(tide) = download_twin(near, id).await {
+        if near.is_sole()
+            && let Some(tide) = download_twin(near, id).await
+        {
             self.out_of_slot.lock().insert(id.tide);
             return (Ok(Some(tide)), true);
         }

@@ -70,7 +70,12 @@ impl Log {
     /// Whether the slot `at` has been given `segment`, apart from what that carries.
     fn was_given(&self, at: Position, segment: &Segment) -> bool {
         let Ok(Some(first)) = self.segment(at) else { return false };
-        *segment == Segment { carried: segment.carried.clone(), next_places: segment.next_places, ..first }
+        *segment
+            == Segment {
+                carried: segment.carried.clone(),
+                next_places: segment.next_places,
+                ..first
+            }
     }
 
     /// Whether a segment that is still among `objects` says that the slot `at` was filled.
@@ -93,7 +98,8 @@ impl Log {
             return true;
         };
         // The places of the next segment are only a hint, which no carrier repeats.
-        carrier.previous(at).ok().flatten() == Some(Segment { carried: Vec::new(), next_places: 0, ..before })
+        carrier.previous(at).ok().flatten()
+            == Some(Segment { carried: Vec::new(), next_places: 0, ..before })
     }
 
     /// The segment after those that count, if its slot or the next has had it.

@@ -227,7 +227,8 @@ fn seals_term(request: &tidemark_sim::Request) -> bool {
 /// Pauses `standby` once it has begun a term, and before that term has a tide.
 async fn pause_before_first_tide(world: &World, standby: &Node) {
     let is_tide = |it: &tidemark_sim::Request| {
-        matches!(it, tidemark_sim::Request::Put { key: ObjectKey::Tide(..) | copies!(), .. }) && !it.is_seal()
+        matches!(it, tidemark_sim::Request::Put { key: ObjectKey::Tide(..) | copies!(), .. })
+            && !it.is_seal()
     };
     match world.has_voters() {
         true => standby.pause_at(false, is_tide).await,

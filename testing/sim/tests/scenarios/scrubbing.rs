@@ -5,8 +5,7 @@ use tidemark_sim::{Damage, Node};
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, expect, files_and_twins, gatherer, run_scenario, secs, set,
-    short_timers, shows,
+    all_ready, expect, files_and_twins, gatherer, run_scenario, secs, set, short_timers, shows,
 };
 
 #[test]
