@@ -13,7 +13,18 @@ import sys
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from quorum.search import DAMAGED, ENTRY, FREE, NOBODY, SEAL, Outcome, Steps, replaced, search
+from quorum.search import (
+    DAMAGED,
+    ENTRY,
+    FREE,
+    NOBODY,
+    SEAL,
+    Outcome,
+    Steps,
+    replaced,
+    report,
+    search,
+)
 
 SWITCHES = {
     "shown_on_one": "One object proves a tide.",
@@ -151,18 +162,5 @@ class Model:
         return search(State(), self.steps, self.broken)
 
 
-def main() -> int:
-    surprises = 0
-    for switch in sys.argv[1:] or ["design", *SWITCHES]:
-        outcome = Model(switch).check()
-        is_surprise = outcome.is_broken != (switch in SWITCHES)
-        surprises += is_surprise
-        verdict = ("FAILS" if outcome.is_broken else "passes") + ", UNEXPECTED" * is_surprise
-        print(f"{switch}: {verdict}: {outcome.text}", flush=True)
-        if sys.argv[1:] and outcome.trace:
-            print(f"    {outcome.trace}")
-    return surprises
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(report(SWITCHES, lambda switch: Model(switch).check()))

@@ -15,7 +15,7 @@ def kind(path, size):
         return "log-seal" if seal else "segment"
     if key.startswith("tides/"):
         return "tide-seal" if seal else "tide"
-    if re.match(r"copies/\w+/(tide|seal)-", key):
+    if re.match(r"copies/\w+/(twins/\d+/)?(tide|seal)-", key):
         return "tide-seal-copy" if seal else "tide-copy"
     if re.match(r"copies/\w+/manifest-", key):
         return "manifest-copy"
