@@ -120,7 +120,7 @@ pub(super) async fn restore_places(
         let remedy = match problem.key {
             _ if act && !applied => HAS_CHANGED,
             _ if problem.place.is_some() => Remedy::RestoreInPlace,
-            key if history.walk.manifest.terms.seals().any(|it| it == key) => Remedy::Reseal,
+            key if history.sole_seals().any(|it| it == key) => Remedy::Reseal,
             ObjectKey::Tide(..) => Remedy::RestoreTide,
             key if matches!(key.original(), ObjectKey::Vote(_)) => Remedy::CopyManifest,
             _ => Remedy::CopyTide,
@@ -138,13 +138,16 @@ pub(super) async fn restore_places(
     findings.extend(weaknesses.into_iter().map(|it| finding(it, applied)));
 
     let mend = |WeakSlot { problem, cure, .. }| async move {
-        let Some(Cure { place, key, old, new }) = cure else {
+        let Some(Cure { place, key, old, new, twin }) = cure else {
             return Result::<_>::Ok(Finding { problem, remedy: Remedy::Unneeded, applied: false });
         };
         // A failed condition may be due to our own earlier attempt.
         let applied = act
             && (place.bucket().swap_or_create(key, new.clone(), old).await?.is_some()
-                || place.bucket().get(key).await? == Some(new));
+                || place.bucket().get(key).await? == Some(new.clone()));
+        if let Some(twin) = twin.filter(|_| applied) {
+            place.bucket().put(twin, new).await?;
+        }
         Ok(finding(problem, applied))
     };
     let mut weak = find_weak_slots(store, history).await?;

@@ -4,6 +4,7 @@
 mod features;
 mod fence;
 mod migrate;
+mod old_twins;
 mod one_bucket;
 
 pub use self::features::{Job, Outdated, Upgrade, upgrade};

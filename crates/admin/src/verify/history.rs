@@ -232,7 +232,10 @@ impl History {
         if !suspects.is_empty() {
             let listed = store.list(Prefix::Tides).await?;
             let seals = listed.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key);
-            let seals: BTreeSet<_> = seals.chain(self.old_seals().map(|(key, _)| key)).collect();
+            let seals: BTreeSet<_> = seals
+                .chain(self.old_seals().map(|(key, _)| key))
+                .chain(self.sole_seals())
+                .collect();
             suspects.retain(|(_, header)| {
                 let up_to_tide = ObjectKey::Tide(header.term, 0)..=header.id().key();
                 header.shows_fork_from(head) || seals.range(up_to_tide).next().is_none()
@@ -273,9 +276,16 @@ impl History {
         Ok(suspects.into_iter().map(|(key, _)| key).chain(others.map(|(&key, _)| key)).collect())
     }
 
+    /// The seals that end the terms of a sole voter. [`find_weak_slots`](super::find_weak_slots) checks them.
+    pub fn sole_seals(&self) -> impl Iterator<Item = ObjectKey> {
+        let manifest = &self.walk.manifest;
+        manifest.terms.seals().filter(|_| manifest.places.has_home())
+    }
+
     /// Adds a problem for each damaged or foreign object that has none yet.
     fn report(&mut self, joins: &BTreeMap<ObjectKey, Content>, foreign: &BTreeSet<ObjectKey>) {
-        let named: BTreeSet<_> = self.problems.iter().map(|problem| problem.key).collect();
+        let named = self.problems.iter().map(|problem| problem.key);
+        let named = BTreeSet::from_iter(named.chain(self.sole_seals()));
         let objects = self.tides.iter().chain(&self.copies).chain(&self.segments).chain(joins);
         let problems =
             objects.filter(|(key, _)| !named.contains(key)).filter_map(|(&key, content)| {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Seal, TideId, may_be_seal};
+use tidemark_bucket::format::{Manifest, Seal, Term, TideId, may_be_seal};
 use tidemark_bucket::{ObjectKey, Revision};
 use tidemark_places::{Place, Quorum};
 
@@ -32,6 +32,8 @@ pub(crate) struct Cure {
     pub key: ObjectKey,
     pub old: Option<Revision>,
     pub new: Bytes,
+    /// The twin, if that gets the same bytes afterwards.
+    pub twin: Option<ObjectKey>,
 }
 
 /// What the places that answer have in a slot, and as its copy if it is a tide's.
@@ -49,7 +51,12 @@ pub(crate) async fn find_weak_slots(store: &Store, history: &History) -> Result<
     let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
     let terms = history.walk.manifest.terms.list.windows(2);
     let is_sole = quorum.own().is_sole();
-    let terms = terms.filter(|pair| is_sole || pair[0].version == quorum.version());
+    let is_reached =
+        |next: &Term| history.walk.damage.is_none() || next.first <= history.walk.head.tide;
+    let terms = terms.filter(|pair| match is_sole {
+        true => is_reached(&pair[1]),
+        false => pair[0].version == quorum.version(),
+    });
     let fences = BTreeSet::from_iter(terms.map(|pair| ObjectKey::Tide(pair[0].id, pair[1].first)));
     let slots = store.weak_objects().into_iter().filter_map(|key| match key.original() {
         slot @ ObjectKey::Segment(_) if !is_sole => Some(slot),
@@ -143,7 +150,15 @@ impl Holders {
                 count += 1;
                 // The PUTs of both objects are sent at once, and their sender may have died meanwhile.
                 let is_certain = object.is_some() || ends_term || need == Need::TwoPlaces;
-                weak.push(WeakSlot { is_certain, ..WeakSlot::new(key, held, bytes.clone()) });
+                let mut lack = WeakSlot { is_certain, ..WeakSlot::new(key, held, bytes.clone()) };
+                // The finding about a seal stands for its twin too.
+                if let Some(cure) =
+                    lack.cure.as_mut().filter(|_| ends_term && key == self.key && count < 2)
+                {
+                    cure.twin = key.twin();
+                    return vec![lack];
+                }
+                weak.push(lack);
             }
         }
         weak
@@ -221,7 +236,7 @@ impl WeakSlot {
             Some(_) => Damage::Corrupt("it fails its checksums".into()),
             None => Damage::Missing,
         };
-        let cure = new.map(|new| Cure { place: place.clone(), key, old, new });
+        let cure = new.map(|new| Cure { place: place.clone(), key, old, new, twin: None });
         Self { problem: Problem::in_place(place, key, damage), cure, is_certain: true }
     }
 }

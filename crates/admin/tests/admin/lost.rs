@@ -175,7 +175,13 @@ async fn repairing_a_log_does_not_seal_over_a_lost_last_tide() {
     db.push_behind(1, 1, vec![incr("later", 1)]).await;
     db.lose(&[last, segment]).await;
     assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
-    assert_eq!(db.bytes(last).await, original);
+    if db.has_voter() {
+        // The repair has adopted the tide, as a takeover does.
+        assert_eq!(db.stored_manifest().await.terms.last().unwrap().first, db.header.tide + 1);
+        assert_eq!(db.bytes(db.header.id().copy_key()).await, original);
+    } else {
+        assert_eq!(db.bytes(last).await, original);
+    }
 }
 
 #[tokio::test]
@@ -245,7 +251,7 @@ async fn lose_end_of_term(db: &mut TestDb) -> [ObjectKey; 2] {
 async fn the_tides_after_lost_ones_are_kept_although_the_seal_between_is_lost() {
     let mut db = TestDb::in_use().await;
     lose_end_of_term(&mut db).await;
-    assert_eq!(db.repaired().await, [Remedy::Rebuild]);
+    assert_eq!(db.repaired().await, db.rebuild_and_reseal());
     assert!(db.export().await.unwrap() == db.expected());
 }
 
@@ -494,7 +500,10 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     let lost = [other.tide().await, other.take_over().await];
     let log = other.admit("london-3");
     let tide = other.tide().await;
-    let foreign = [tide, other.copy(tide).await, other.push(log, vec![incr("a", 1)]).await];
+    let copy = other.copy(tide).await;
+    let mut foreign = vec![tide, copy, other.push(log, vec![incr("a", 1)]).await];
+    // A twin is named and deleted with its slot.
+    foreign.retain(|key| key.original() == *key);
     other.lose(&lost).await;
     db.take_over().await;
     db.tide().await;
@@ -502,8 +511,15 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     let rows = [row("a")].into();
     assert_eq!(
         db.repaired().await,
-        [Remedy::Discard { objects: 3, writes: 1, rows, has_snapshot: false, marks: vec![] }]
+        [Remedy::Discard {
+            objects: foreign.len(),
+            writes: 1,
+            rows,
+            has_snapshot: false,
+            marks: vec![]
+        }]
     );
+    assert_eq!(db.bucket.get(copy).await.unwrap(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -565,7 +581,8 @@ async fn the_plan_shows_the_losses_behind_a_lost_manifest_and_a_lost_tide() {
     db.bucket = connect();
     let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap();
     assert!(plan.iter().any(|it| it.to_string().contains("from sydney-2")), "{plan:?}");
-    assert_eq!(db.repaired().await.len(), 3);
+    // A voter's tide is adopted from its twin, which takes no remedy of its own.
+    assert_eq!(db.repaired().await.len(), if db.has_voter() { 2 } else { 3 });
 }
 
 #[tokio::test(start_paused = true)]
@@ -573,7 +590,8 @@ async fn a_loss_that_the_plan_could_not_show_is_left_for_another_run() {
     let mut db = TestDb::in_use().await;
     let log = db.admit("london-3");
     let tide = db.tide().await;
-    db.copy(tide).await;
+    // A voter's twin would be read at once, so there the tide must be made again.
+    _ = if db.has_voter() { db.tide().await } else { db.copy(tide).await };
     let segment = db.push(log, vec![incr("gone", 1)]).await;
     db.push(log, vec![incr("kept", 1)]).await;
     db.lose(&[segment, tide]).await;
@@ -627,6 +645,7 @@ async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named(
         db.compact().await;
         db.put_back(old).await;
         (db.bucket, second.bucket) = (connect(), connect());
+        second.omits_copies = true;
         second.take_over().await;
         let log = second.admit("london-3");
         second.tide().await;

@@ -89,6 +89,10 @@ async fn the_lost_copy_of_a_tide_is_named() {
     db.push(1, vec![incr("a", 1)]).await;
     let tide = db.tide().await;
     let copy = db.copy(tide).await;
+    // Until a later tide acknowledges it, the twin may never have been stored.
+    if db.has_voter() {
+        db.tide().await;
+    }
     db.lose(&[copy]).await;
     assert!(db.named().await.contains(&copy), "the copy is not named");
 }
@@ -99,9 +103,14 @@ async fn the_bad_copy_of_a_tide_or_of_a_seal_fails_verify_until_it_is_stored_aga
     let old_seal = db.take_over().await;
     db.tide().await;
     db.compact().await;
-    for slot in [old_seal, db.take_over().await, db.tide().await] {
-        let other_seal = Seal { successor: Nonce(9) }.encode(slot);
-        for bad in [None, Some("damaged".into()), Some(other_seal)] {
+    let slots = [old_seal, db.take_over().await, db.tide().await];
+    if db.has_voter() {
+        db.tide().await;
+    }
+    for slot in slots {
+        // With a voter all seals mean the same, and one may lie beside an adopted tide.
+        let other_seal = (!db.has_voter()).then(|| Some(Seal { successor: Nonce(9) }.encode(slot)));
+        for bad in [None, Some("damaged".into())].into_iter().chain(other_seal) {
             let copy = db.copy(slot).await;
             match bad {
                 Some(bytes) => db.bucket.put(copy, bytes).await.unwrap(),
@@ -113,6 +122,18 @@ async fn the_bad_copy_of_a_tide_or_of_a_seal_fails_verify_until_it_is_stored_aga
             assert_eq!(db.bytes(copy).await, db.bytes(slot).await);
         }
     }
+}
+
+#[tokio::test]
+async fn a_tide_with_a_seal_for_its_second_object_gets_a_copy() {
+    let mut db = TestDb::in_use().await;
+    let (slot, id) = (db.tide().await, db.header.id());
+    db.tide().await;
+    db.bucket.put(db.copy_key(slot), Seal::FINAL.encode(slot)).await.unwrap();
+    db.bucket.put(id.copy_key(), "damaged".into()).await.unwrap();
+    assert!(!passes(&db).await);
+    assert!(db.repaired().await.contains(&Remedy::CopyTide));
+    assert_eq!(db.bytes(id.copy_key()).await, db.bytes(slot).await);
 }
 
 #[tokio::test]

@@ -227,9 +227,7 @@ async fn check_late_mend(tide_delay: Duration) {
         }
         sleep(tide_delay).await;
         // The repair has ended the first gatherer's term.
-        let seal = ObjectKey::Tide(db.header.term, db.header.tide + 1);
-        db.header.lineage.push(db.header.id());
-        db.header.term = Seal::decode(seal, &db.bytes(seal).await).unwrap().successor;
+        db.follow_takeover().await;
         db.retire(1);
         db.tide().await;
     };

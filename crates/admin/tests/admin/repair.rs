@@ -219,7 +219,12 @@ async fn a_seal_gets_its_successor_back_from_its_own_bytes_or_from_the_tides() {
     db.lose(&[db.copy(seal).await]).await;
     db.truncate(seal, 7).await;
     let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0);
-    assert!(matches!(plan.remedy, Remedy::Truncate { .. }), "its successor may yet resume");
+    // A voter's manifest names the successor.
+    let is_known = plan.remedy == Remedy::Reseal && db.has_voter();
+    assert!(
+        is_known || matches!(plan.remedy, Remedy::Truncate { .. }),
+        "its successor may yet resume"
+    );
 
     db.take_over().await;
     db.tide().await;

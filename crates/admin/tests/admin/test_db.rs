@@ -40,6 +40,8 @@ pub struct TestDb {
     cuts: Vec<Cut>,
     /// Whether tides have no cuts, as in format 4.
     pub omits_cuts: bool,
+    /// Whether a takeover stores no copy of its manifest.
+    pub omits_copies: bool,
     /// The slots whose copies survive their loss. See [`Self::copy`].
     spared: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// Every row, as of the last tide.
@@ -74,6 +76,7 @@ impl TestDb {
             dropped: Vec::new(),
             cuts: Vec::new(),
             omits_cuts: false,
+            omits_copies: false,
             pipelined: false,
             pushed: [].into(),
             waiting: vec![],
@@ -226,9 +229,23 @@ impl TestDb {
             self.terms.push(Term { id, first, version: 0, home: 0 });
             let old = self.stored_manifest().await;
             let terms = Terms { takeovers: old.terms.takeovers + 1, list: self.terms.clone() };
-            self.choose(&Manifest { terms, ..old }, true).await;
+            self.choose(&Manifest { terms, ..old }, !self.omits_copies).await;
         }
         key
+    }
+
+    /// Goes on in the term that someone else has begun after the last tide.
+    pub async fn follow_takeover(&mut self) {
+        let seal = ObjectKey::Tide(self.header.term, self.header.tide + 1);
+        self.header.lineage.push(self.header.id());
+        self.terms = self.stored_manifest().await.terms.list;
+        let named = Seal::decode(seal, &self.bytes(seal).await).unwrap().successor;
+        self.header.term = self.terms.last().map_or(named, |it| it.id);
+    }
+
+    /// The remedies for lost tides and a lost seal among them. A voter's seals are stored again apart.
+    pub fn rebuild_and_reseal(&self) -> Vec<Remedy> {
+        [Remedy::Rebuild].into_iter().chain(self.has_voter().then_some(Remedy::Reseal)).collect()
     }
 
     /// Rewrites the snapshot as one file with small blocks, and sweeps at once.
@@ -244,8 +261,17 @@ impl TestDb {
         let runs = vec![Run { span, tidemark: 1, keys: KeyRange::ALL, files: vec![file] }];
         let compactor = "compactor-0".into();
         self.cuts.clear();
-        self.publish(|old| Manifest { opened: true, epoch: 1, compactor, header, runs, ..old })
-            .await;
+        let terms = Terms { list: self.terms.clone(), ..self.stored_manifest().await.terms };
+        self.publish(|old| Manifest {
+            opened: true,
+            epoch: 1,
+            compactor,
+            header,
+            runs,
+            terms,
+            ..old
+        })
+        .await;
         for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs] {
             for object in self.bucket.list(folder, usize::MAX).await.unwrap() {
                 if object.size > Seal::SIZE && !name.keys().contains(&object.key) {

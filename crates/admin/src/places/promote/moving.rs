@@ -205,9 +205,12 @@ async fn may_have_lost_writes(
 /// Fails if the database has damage that only `repair` at the old home can get past.
 async fn check_can_move(home: &Bucket, manifest: &Manifest, target: &Target<'_>) -> Result<()> {
     check_is_mirror(manifest, target)?;
+    // This comes first, since the votes would hide that the published manifest is an old one.
+    home.manifest().await?;
+    home.require_listed_copies().await?;
     let walk = Walk::to_end(&home.into(), &mut ()).await?;
     if walk.problem().is_some() || !walk.head.damaged_logs.is_empty() {
         return Err(Error::BadPlaces("the home has damaged objects; run `tidemark repair`".into()));
     }
-    Ok(home.require_listed_copies().await?)
+    Ok(())
 }
