@@ -108,7 +108,9 @@ impl Quorum {
             Err(Error::Gone(_)) => Err(error),
             // Tide readers that have passed the tide would never notice its loss.
             result @ Ok(_) if let ObjectKey::Tide(term, tide) = key => {
-                crate::put_back(self.own().bucket(), TideId { term, tide });
+                Box::pin(crate::restore_slot(self.own().bucket(), TideId { term, tide }, true))
+                    .await
+                    .ok();
                 result
             }
             result => result,

@@ -3,7 +3,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::pending;
 use object_store::memory::InMemory;
-use tidemark_bucket::format::{PlaceInfo, Seal, Segment, Tide, TideHeader};
+use tidemark_bucket::format::{PlaceInfo, Seal, Segment, SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Error, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +16,7 @@ const TIDE: ObjectKey = ObjectKey::Tide(Nonce(2), 2);
 
 fn new_tide() -> bytes::Bytes {
     let header = TideHeader { tide: 2, ..TideHeader::first(Nonce(2)) };
-    Tide::encode(&header, Default::default(), [].into_iter())
+    Tide::encode(&header, SendTiming::default(), [].into_iter())
 }
 
 async fn new_quorum() -> (Quorum, bytes::Bytes) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_admin::repair::{Finding, Remedy};
+use tidemark_admin::repair::Finding;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_crdt::{Condition, Test, TideNo};
@@ -157,11 +157,7 @@ fn the_last_tides_of_a_dead_gatherer_are_not_sealed_over_while_their_cuts_are_le
             sleep(secs(10)).await;
             assert!(world.has_alarm_about(lost));
             compactor.kill();
-            if world.plan().has_three_voters() {
-                assert_eq!(world.plan_repair().await.unwrap()[0].remedy, Remedy::Rebuild);
-            } else {
-                assert!(before == tides(world, last));
-            }
+            assert!(before == tides(world, last));
             Ok(())
         });
     }
