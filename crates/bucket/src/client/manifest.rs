@@ -281,7 +281,7 @@ impl Bucket {
 pub fn check_follows(earlier: &Manifest, later: &Manifest) -> Result<()> {
     let follows = earlier == later
         || later.rank() > earlier.rank()
-            && later.terms.takeovers >= earlier.terms.takeovers
+            && later.terms.may_follow(&earlier.terms)
             && later.epoch >= earlier.epoch
             && later.header.tide >= earlier.header.tide
             && !later.header.conflicts_with(earlier.header.id());

@@ -56,6 +56,14 @@ impl Terms {
         Some(self.takeovers.saturating_sub(later as u64))
     }
 
+    /// Whether takeovers can have led from the `earlier` terms to these, as far as both show.
+    pub fn may_follow(&self, earlier: &Self) -> bool {
+        self.takeovers.checked_sub(earlier.takeovers).is_some_and(|since| {
+            let then = self.list.iter().rev().nth(since as usize);
+            then.zip(earlier.last()).is_none_or(|(then, last)| then.id == last.id)
+        })
+    }
+
     /// The term in whose log `tide` lies, as far as these terms show.
     pub fn holding(&self, tide: TideNo) -> Option<&Term> {
         self.list.iter().rfind(|term| term.first <= tide)
@@ -183,6 +191,17 @@ mod tests {
         let terms = Terms { takeovers: 2, list: vec![term(1, 4), term(2, 9), term(3, 9)] };
         let holders = [3, 8, 9].map(|tide| terms.holding(tide).map(|term| term.id.0));
         assert_eq!(holders, [None, Some(1), Some(3)]);
+    }
+
+    #[test]
+    fn more_takeovers_in_another_history_do_not_follow() {
+        let terms = |takeovers, ids: &[u64]| {
+            let term = |&id| Term { id: Nonce(id), first: 1, version: 0, home: 0 };
+            Terms { takeovers, list: ids.iter().map(term).collect() }
+        };
+        let earlier = terms(1, &[1, 2]);
+        assert!(terms(2, &[1, 2, 3]).may_follow(&earlier) && terms(9, &[7]).may_follow(&earlier));
+        assert!(!terms(2, &[1, 4, 3]).may_follow(&earlier) && !terms(0, &[1]).may_follow(&earlier));
     }
 
     #[test]

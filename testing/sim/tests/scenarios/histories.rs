@@ -421,7 +421,7 @@ fn a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one() {
         let others = || world.nodes().filter(|it| it.name() != name);
         others().for_each(Node::pause);
         sleep(secs(3)).await;
-        let (backup, next) = (world.back_up(), world.manifest().generation + 1);
+        let (backup, next) = (world.back_up(), world.manifest().copy_number() + 1);
         let has_copy = || world.objects().contains(&ObjectKey::ManifestCopy(next));
         expect(world, secs(30), "a newer manifest has its copy", has_copy).await?;
         compactor.kill();

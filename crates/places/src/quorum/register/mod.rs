@@ -405,11 +405,15 @@ impl Quorum {
         new: Manifest,
         check: BoxFuture<'_, Result<()>>,
     ) -> Result<Option<Arc<Manifest>>> {
-        let votes = self.read_votes().await?;
+        let is_newest = self.own().bucket().check_before_promise();
+        let (votes, ()) = futures::try_join!(self.read_votes_to(Purpose::Prepare), is_newest)?;
         let can_follow = |chosen: &Manifest| chosen.generation < new.generation;
-        let Some(promise) = self.promise(votes, USUAL_PRIORITY, can_follow).await? else {
-            return Ok(None);
+        let promise = if self.own().is_sole() && rules::opens(votes.intact(), &votes.known, &new) {
+            Some(Promise { ballot: Ballot::default(), found: votes.known.clone(), votes })
+        } else {
+            self.promise(votes, USUAL_PRIORITY, can_follow).await?
         };
+        let Some(promise) = promise else { return Ok(None) };
         check.await?;
         let mut is_ours = false;
         let change =
