@@ -59,8 +59,8 @@ impl Terms {
     /// Whether takeovers can have led from the `earlier` terms to these, as far as both show.
     pub fn may_follow(&self, earlier: &Self) -> bool {
         self.takeovers.checked_sub(earlier.takeovers).is_some_and(|since| {
-            let then = self.list.iter().rev().nth(since as usize);
-            then.zip(earlier.last()).is_none_or(|(then, last)| then.id == last.id)
+            let is_listed = |last: &Term| self.number_of(last.id).is_some();
+            since >= self.list.len() as u64 || earlier.last().is_none_or(is_listed)
         })
     }
 
