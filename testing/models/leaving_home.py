@@ -58,7 +58,10 @@ class Model(NamedTuple):
                 yield f"the tide of {TERMS[term]} lands in {name}", put(state, term, place, ENTRY)
             by_mirrors = self.switch == "mirrors_prove" and state.is_moved
             if cells[0] == ENTRY or (by_mirrors and cells.count(ENTRY) > 1):
-                yield f"the tide of {TERMS[term]} is SHOWN", state._replace(shown=state.shown | {term})
+                yield (
+                    f"the tide of {TERMS[term]} is SHOWN",
+                    state._replace(shown=state.shown | {term}),
+                )
         yield "the standby's seal lands at home", put(state, 0, 0, SEAL)
         has_moved = state.is_moved and self.switch != "old_votes_go_on"
         if state.slots[0][0] == SEAL and not state.are_votes_closed and not has_moved:

@@ -16,7 +16,11 @@ def run_until_change(fleet: Fleet, last: int, *arguments: str) -> tuple[int, str
 
     def rule(request: Request, forward: Callable[[], Answer]) -> Answer | None:
         number = 0 if request.method in ("GET", "HEAD") else next(changes)
-        answer = forward() if number <= last else None
+        if number > last:
+            # It was sent beside the last change. Its failure must not end the command first.
+            process.wait()
+            return None
+        answer = forward()
         if number == last:
             process.kill()
             return None

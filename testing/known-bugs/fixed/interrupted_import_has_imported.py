@@ -14,6 +14,7 @@ import subprocess
 import threading
 
 from launcher import DATABASE_URL
+from losing import is_manifest_copy
 from proxy import Proxy
 from rig import Rig, premise, verdict
 
@@ -21,11 +22,13 @@ rig = Rig("none", limit=90)
 rig.init()
 file = rig.folder / "rows.jsonl"
 file.write_text('{"table":"t","key":"k","counters":{"n":1}}\n')
-folder, reached = "snapshots/" if os.environ.get("CONTROL") else "copies/", threading.Event()
+reached = threading.Event()
 
 
 def rule(request, forward):
-    is_last = request.method == "PUT" and request.key.startswith(folder)
+    is_file = request.key.startswith("snapshots/")
+    is_chosen = is_file if os.environ.get("CONTROL") else is_manifest_copy(request.key)
+    is_last = request.method == "PUT" and is_chosen
     return reached.set() if is_last else forward()
 
 

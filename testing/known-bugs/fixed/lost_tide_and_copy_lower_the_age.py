@@ -23,7 +23,8 @@ def lose_next_tide(request, forward):
     if request.method != "PUT" or not (is_copy or is_in_tides(request.key)):
         return forward()
     if is_copy and not lost:
-        lost.append(slot(request.key))
+        # The slot of this one may have been stored already.
+        lost.append(slot(request.key) + 1)
     if [slot(request.key)] != lost or (is_copy and CONTROL):
         return forward()
     if not is_copy:

@@ -8,7 +8,7 @@ import os
 import time
 
 from _places import is_ready, save
-from losing import BUSY, tides
+from losing import BUSY, holds_manifest, is_generation_mark, tides
 from proxy import Proxy
 from rig import Rig, premise, until, verdict
 
@@ -24,7 +24,7 @@ time.sleep(3)
 premise(until(lambda: snapshot_tide() > 1, 30), "a snapshot has a tide")
 compactor.freeze()
 time.sleep(0.5)
-keys = [key for key in rig.listing() if "manifest" in key or key.endswith("/newest")]
+keys = [key for key in rig.listing() if holds_manifest(key)]
 old = {key: rig.s3("GET", key)[1] for key in keys}
 compactor.thaw()
 time.sleep(1)
@@ -38,7 +38,7 @@ compactor.kill()
 for key, body in old.items():
     rig.s3("PUT", key, body)
 for key in rig.listing():
-    if "/reached-" in key and not os.environ.get("CONTROL"):
+    if is_generation_mark(key) and not os.environ.get("CONTROL"):
         rig.lose(key)
 via = Proxy(rig, lambda request, forward: BUSY if request.is_list else forward())
 second = rig.replica("b", env=via.env)

@@ -11,6 +11,7 @@ import threading
 import time
 
 from _places import HOME, LONDON, Places, save
+from losing import is_manifest_copy
 from proxy import Proxy
 from rig import premise, verdict
 
@@ -22,7 +23,7 @@ file.write_text('{"table":"t","key":"imported","counters":{"n":1}}\n')
 
 
 def rule(request, forward):
-    is_copy = request.method == "PUT" and request.key.startswith("copies/")
+    is_copy = request.method == "PUT" and is_manifest_copy(request.key)
     return swapped.set() if is_copy else forward()
 
 

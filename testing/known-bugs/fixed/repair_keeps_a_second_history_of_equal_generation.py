@@ -6,7 +6,18 @@ import time
 
 from _faults import CONTROL, restart_fleet, strong_rows
 from _places import save
-from losing import BUSY, create, is_in_tides, kill_all, lose, repair, slot, tides
+from losing import (
+    BUSY,
+    create,
+    holds_manifest,
+    is_generation_mark,
+    is_in_tides,
+    kill_all,
+    lose,
+    repair,
+    slot,
+    tides,
+)
 from proxy import Proxy
 from rig import Rig, premise, until, verdict
 
@@ -21,7 +32,7 @@ last = rig.status()["snapshot"]["tide"]
 old = {
     key: rig.s3("GET", key)[1]
     for key in rig.listing()
-    if "manifest" in key or key.endswith("/newest") or (is_in_tides(key) and slot(key) == last)
+    if holds_manifest(key) or (is_in_tides(key) and slot(key) == last)
 }
 compactor.thaw()
 time.sleep(1)
@@ -31,7 +42,7 @@ premise(until(lambda: not old_tides & tides(rig).keys(), 60, 1), "the old tides 
 kill_all(rig)
 for key, body in old.items():
     rig.s3("PUT", key, body)
-lose(rig, *(key for key in rig.listing() if "/reached-" in key))
+lose(rig, *(key for key in rig.listing() if is_generation_mark(key)))
 
 via = Proxy(rig, lambda request, forward: BUSY if request.is_list else forward())
 second = rig.replica("b", env=via.env)

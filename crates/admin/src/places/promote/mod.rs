@@ -280,6 +280,13 @@ impl Target<'_> {
         // A client halts if such a swap comes first, so this has its own.
         let home = places.connect(self.place)?.into();
         let settled = Box::pin(read_before_change(&home, is_home)).await;
+        // A final manifest does not go through the votes, so the published one needs a new revision too.
+        if let Some(held) = self.bucket.get_versioned(ObjectKey::Manifest).await?
+            && let Ok(manifest) = Manifest::decode(&held.value)
+        {
+            let marked = manifest.encode_marked(Nonce(places.env().random()));
+            self.bucket.swap(ObjectKey::Manifest, marked, &held.revision).await?;
+        }
         match self.read_root().await? {
             Root::Home(it) if is_home(&it) => settled.map(|_| Root::Home(it)),
             root => Ok(root),
