@@ -71,6 +71,7 @@ mod quorum_sweeping;
 mod quorum_takeovers;
 mod quorum_throttling;
 mod quorum_tides;
+mod quorum_tides_ahead;
 mod quorum_twins;
 mod random_runs;
 mod replay;
@@ -106,7 +107,7 @@ use tidemark_sim::{
     Level, Node, Plan, Promise, Report, Violation, World, for_each_in_parallel, simulate,
 };
 
-/// The lines of a trace that are shown with a failure.
+/// The lines of a trace that are shown with a failure, unless `SCENARIO_TRACE` asks for all.
 const TRACE_SHOWN: usize = 80;
 /// An idle replica reads its clock every 10 s, in whole seconds, and the reading must reach a tide.
 const MAX_READING_AGE_MS: u64 = 13_000;
