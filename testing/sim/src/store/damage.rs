@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Manifest;
 
 use super::{Damage, Network, Objects};
 use crate::machine::Process;
@@ -61,6 +62,13 @@ impl Network {
     pub fn replace_manifest(&self, old: &Objects) {
         self.lose(ObjectKey::Manifest);
         self.replace(ObjectKey::Manifest, old);
+    }
+
+    /// Whether the manifest has come at least as far as the one that was last lost.
+    pub fn has_regained_manifest(&self) -> bool {
+        let rank = |bytes: &Bytes| Manifest::decode(bytes).ok().map(|it| it.rank());
+        let lost = self.lost.lock().get(&ObjectKey::Manifest).and_then(|it| rank(&it.bytes));
+        lost.is_some() && self.objects.lock().bytes_of(ObjectKey::Manifest).and_then(rank) >= lost
     }
 
     /// Stores `key` as it is in `old`.

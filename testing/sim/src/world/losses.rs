@@ -181,7 +181,11 @@ impl World {
     }
 
     /// Checks that `verify` notices an old manifest, and that `repair` overcomes it with no loss.
+    /// A swap may have published the newest one again, from the votes. `verify` must then find nothing.
     pub async fn recover_from_old_manifest(&self) -> Result<(), Violation> {
+        if self.has_voters() && self.context.home().has_regained_manifest() {
+            return self.is_intact().await;
+        }
         let problems = self.verify().await;
         ensure!(problems.is_ok_and(|all| !all.is_empty()), Loss, "verify trusts an old manifest");
         let findings = self.repair().await;

@@ -156,10 +156,15 @@ impl World {
         tracing::info!("FAULT: an old manifest is put back");
         self.context.home().replace_manifest(&backup.objects);
         if self.has_voters() && self.rng().chance(0.5) {
-            let votes = ObjectKey::Vote(self.manifest().places.version).with_twin();
-            let old = votes.into_iter().filter(|&key| backup.objects.contains(key));
-            old.for_each(|key| self.put_back_old_object(backup, key));
+            self.put_back_old_votes(backup);
         }
+    }
+
+    /// Puts the votes of `backup` in the bucket, if it has any.
+    pub fn put_back_old_votes(&self, backup: &Backup) {
+        let votes = ObjectKey::Vote(self.manifest().places.version).with_twin();
+        let old = votes.into_iter().filter(|&key| backup.objects.contains(key));
+        old.for_each(|key| self.put_back_old_object(backup, key));
     }
 
     /// Puts the object `key` of `backup` in the bucket, and changes nothing else.

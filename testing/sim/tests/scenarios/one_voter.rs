@@ -311,8 +311,8 @@ fn no_process_starts_on_a_manifest_and_votes_from_before_a_takeover() {
         world.nodes().for_each(Node::kill);
         sleep(secs(1)).await;
         world.put_back_old_manifest(&backup);
-        let others = ObjectKey::Vote(0).with_twin().into_iter().chain([ObjectKey::NewestCopy]);
-        others.for_each(|key| world.put_back_old_object(&backup, key));
+        world.put_back_old_votes(&backup);
+        world.put_back_old_object(&backup, ObjectKey::NewestCopy);
         let terms = world.tally().terms;
         world.nodes().for_each(Node::start);
         sleep(secs(15)).await;

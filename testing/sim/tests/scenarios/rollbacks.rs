@@ -496,6 +496,7 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
             world.nodes().for_each(Node::kill);
             sleep(secs(1)).await;
             world.put_back_old_manifest(&backup);
+            world.put_back_old_votes(&backup);
             world.put_back_old_object(&backup, ObjectKey::NewestCopy);
             if has_old_copy {
                 world.put_back_old_object(&backup, copy);

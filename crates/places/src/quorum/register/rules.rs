@@ -95,7 +95,11 @@ pub(super) fn newest<'a>(
 
 /// Whether `new` may have the lowest ballot, which every vote has promised from its start (rule Q9). That
 /// ballot has one value in each list: its first manifest, marked as opened.
-pub(super) fn opens<'a>(mut votes: impl Iterator<Item = &'a Vote>, known: &Manifest, new: &Manifest) -> bool {
+pub(super) fn opens<'a>(
+    mut votes: impl Iterator<Item = &'a Vote>,
+    known: &Manifest,
+    new: &Manifest,
+) -> bool {
     let opened = || Manifest { generation: known.generation + 1, opened: true, ..known.clone() };
     !known.opened && votes.all(|vote| vote.promised == Ballot::default()) && *new == opened()
 }
