@@ -201,6 +201,8 @@ impl Oracle {
     ) -> Result<(), Violation> {
         self.note_file(key, bytes);
         let is_mark = matches!(key.original(), ObjectKey::Mark(_));
+        // A move to three voters stores its marks before it begins.
+        let is_mark = is_mark && &*sender.name != crate::world::OPERATOR;
         ensure!(!is_mark || !self.copies.is_sole, Bounded, "a sole place has been given {key}");
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());

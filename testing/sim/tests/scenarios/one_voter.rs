@@ -319,6 +319,6 @@ fn no_process_starts_on_a_manifest_and_votes_from_before_a_takeover() {
         assert!(world.has_alarm_about(ObjectKey::Manifest));
         assert_eq!(world.tally().terms, terms);
         world.recover_from_old_manifest().await?;
-        world.quiesce().await
+        world.converge().await
     });
 }
