@@ -1,6 +1,6 @@
 # One protocol for one bucket and for a quorum
 
-**The first of four stages is built.** The quorum's code runs with one voter in the simulator. Users cannot create such a database, and one bucket keeps its own protocol.
+**Stage 1 is built, and most of stage 2.** `TIDEMARK_ONE_VOTER=1` creates a database with one voter, and `SCENARIO_VOTERS=1` runs the scenarios of one bucket and of mirrors on one. One bucket is not switched over, and keeps its own protocol.
 [An earlier attempt](#the-first-attempt), which made one bucket a quorum of two prefixes, was given up.
 
 ## The problem
@@ -77,28 +77,47 @@ With three voters, and with one bucket, nothing has changed: 15 runs of five kin
 | An alarm named a tide that never counted (`loss`, seed 28; `quorum-takeovers`, seeds 21, 57 and 58). | The term's seal was in that slot. A late standby had just listed or read the cuts, and `may_seal` takes those of the next term for a sign of a lost tide. This is from the traces, and no fix was tried. | **Open.** No write is affected. That code is the same with three voters. |
 | A replica took no writes 10 s after the faults had ended (`loss`, seed 85). | It resynced after 3 s, and stored nothing in the log that it had been given. That was retired 6 s later, and it had just joined again. Why it waited was not traced. | **Open** |
 
-## What stage 2 must still match
+## Stage 2: matching one bucket
 
-| What one bucket has | What a quorum of one does today |
+### What is stored
+
+A sole voter has no name or URL in the list. It is the bucket in which the manifest lies, so a database can still be copied. `home` and `mirrors` mean what they did, and the mirrors are the learners.
+
+| Object | With one voter |
 |---|---|
-| Copies of the manifest (X3b), and the checks for an old one (X5) | The published manifest has no twin, and no run loses it. The votes have it twice. |
-| Checks for a rollback around a swap (X4d, X6) | `check_before_swap` skips every quorum. With one voter no mark shows a rollback either. The kind `restore` does not run yet. |
-| Rechecks of the tides, and the signal of a rollback (X4b, X4e to X4g) | That code runs, but has met no rollback with one voter. |
-| A check that the bucket is this database's | A sole place's identity is taken as known. |
-| Carriers (X8), and the mark of a backlog (X2c) | Each segment has a twin, which doubles a busy log's PUTs. There is no mark. |
-| One damaged object may stand for a seal (X8d). | One that is larger than a seal stops its log or term if the other object lacks the entry. That is the model's switch `damage_stops`. It cannot go while old entries without twins may be read. |
-| A lost tide or seal is put back (X3b), and old seals are scrubbed. | Only a file is stored again from its twin. The other object of a slot stays alone until it is swept. |
-| Lost tides are rebuilt from their cuts (X9). | There is an alarm, and they wait for `repair`. |
-| A takeover goes on while the manifest cannot be stored (X6d). | It needs the votes, and the published manifest. |
-| Recovery needs only GET and PUT. | The simulator does not ask that of a quorum. |
-| A gatherer near the bucket, by handovers | Every process counts as beside the only place. The standbys have the quorum's timeouts. |
-| Twins of tides in shards, and stores that allow one write a second to a key | All twins are under `copies/`, and a swap writes each vote twice. |
-| Mirrors and promotion | There are no learners. |
-| `init`, `upgrade`, `verify`, `repair`, `status` and `places` | Only the history's commands have run with one voter. Others may still ask for a mark. A move to or from one voter has no model. |
-| The scrubber's rate, and the metric of spare places | They are the quorum's. |
-| The 660 other scenarios, the planted bugs and the benchmark | None has run with one voter. The trial needed 60% more GETs. |
+| Segments | Carriers, two seals and saved marks, as one bucket has them. Three voters now carry too. |
+| Tides | A slot and its twin, sent at once. The twins are in four shards. The manifest says where a term ends. |
+| The manifest | A vote and its twin choose it. It is then published, and gets one bucket's copy, pointer and generation marks. |
+| Files | A file and its twin, swept, read and healed by one bucket's code. Mirrors get them as before. |
 
-Twins of files and cold reads from twins belong to this stage too, and are done.
+### The manifest
+
+| Option | For | Against |
+|---|---|---|
+| The votes are the only second copy. | X5 could go, which is about 620 lines. | Someone who copies a backup over the bucket takes back every key that is overwritten: the manifest, the vote and its twin. Only an object that never changes shows that. |
+| No votes: a takeover is one compare-and-swap of the manifest. | One write for each swap, so Google's limit costs nothing. | The register would have two protocols for good. Nothing could take over while the manifest's key refuses PUTs, and a crowd of replicas has no promise to take turns by. |
+| **The votes, with X5 as it is.** | The faults, alarms and repairs stay those of one bucket. | X5 cannot be deleted. A swap has seven round trips, and had five. |
+
+None of the first two was built. [X10](../docs/protocol/losses.md#with-one-voter) has the rules of the third. The scenarios found these gaps in it:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A snapshot whose files a rollback had taken was published. | The first guess was that the promise is X4d's new revision. But a rollback can also come between the acceptance and the publication, whose revision had not changed. | The compactor changes that revision too, and a publication that meets another checks the votes. |
+| A reader went on in another history. | A manifest with more takeovers was taken to follow, whatever its terms. | A known term must stay listed. This holds for three voters too. |
+| In a new database, Sydney was not up after a second. | The swap that opens it was published at 0.60 s, after Sydney's second read at 0.46 s. Sydney then began a swap of its own. | That swap has the lowest ballot, which needs no promise. |
+| No replica stood in for a compactor that could choose but not publish. | Each claim only completed that compactor's last swap, which then looked like a sign of life. | Such a claim is repeated at once, as a compactor's is. |
+
+A swap with no promise at all, in which the revisions of the two votes stand for it, would save two round trips and Google's second. It was not built. It needs a model, since a lost vote that is stored again has its old revision.
+
+### Learners
+
+A sole voter uses the mirrors' healer and their reader of files as they are. So the quorum's code for a sole place's files is gone, but there are still two healers and two readers: one for mirrors, and one for three voters.
+Tides come from a mirror as before, beside a HEAD of the slot and one of its twin. The GET is sent about 15 ms and half a local round trip later, since a voter no longer has a tide later than its mirror.
+Promotion keeps its own steps, and closes the votes. It is not a move. The scrubber's rate and `tidemark_spare_places` are those of one bucket.
+
+### What stands before the switch
+
+RESULTS
 
 ## The first attempt
 
