@@ -1551,3 +1551,20 @@ This has had no second reader yet.
 | `commands_do_not_stall…` | Since the checks, `snapshot create` beside a destroyed place took 16.1 s in 1 of 6 seeds. That run was not traced, but each swap has two more round trips. | Looser: 17 s and not 16 s in that case. A third of the runs must still take under 16 s. `a_snapshot_is_made_within_16_s…` keeps 16 s, on the same seeds and more, and is expected to fail. |
 | `a_quorum_survives_each_fault…` | Seed 47 passed with the fences alone, and fails after later changes to the requests. London is rolled back and both compactors die. A replica takes over after 8.5 s, and the other then refuses a write. The fence's wait is the likely cause, but that was not shown. | The other 59 seeds run as before. Seed 47 is a test of its own, which is expected to fail with that refusal. So it skips the checks at a run's end. |
 | `random_moves_keep_every_promise` | In seed 4 a file still holds metadata at the deadline. [Format 4 did that too](rare-failures.md), in rare seeds. This one comes and goes with changes to the requests, and was not traced. | The other 7 seeds run as before. Seed 4 is a test of its own, which is expected to fail in that way. |
+
+## Carriers in a quorum, and lost tides with one voter
+
+This has had no second reader yet. No limit, seed or workload has changed, except where a row says so.
+
+| Test | Why | State |
+|---|---|---|
+| Scenarios that lose, damage or hold back a tide's copy | With one voter they would have hit nothing. | They name the second object by its role. |
+| `lose_both`, `…saved_write_that_has_lost_its_carrier`, `a_log_does_not_end_at_a_damaged_segment_while…`, and two in `one_voter` | A segment has no twin. | They hit its carrier. The random losses hit every other slot of a log. |
+| `a_segment_and_its_carrier_go_to…` | It asserted that there is no carrier. | It asserts one, in the same places, and no third segment. |
+| Two tests of twins in `places` | The same | They use a tide's slot. |
+| `a_gatherer_that_resumes_at_a_lost_seal…`, `a_standby_that_resumes_at_a_lost_tide…` | With one voter the latecomer gets the lost object's key, and the twin stops it. | They assert the twin, and now also the history. |
+| `…two_puts_does_not_double_the_wait` | With one voter, half a seal begins no term. | The 5 s count from the standby's death, without the first 2.4 s. |
+| Three scenarios with a term without tides | A seal no longer begins a term. | The standby stops before its first tide. |
+| `the_last_tides_of_a_dead_gatherer…` | A quorum waited for `repair`. | Stricter: it must have the same bytes again, without an operator. |
+| Four tests of `admin` in `quorum.rs` | They named a segment's twin, or lost a segment without its carrier. | They lose both. `verify` no longer knows that a log's last segment was in two places, which its twin had shown. |
+| The oracle | With three voters, a segment counts only with its carrier, and a log needs two seals. | Stricter. It ignores `next_places` in a carried segment, and allows one seal in a run with damage. |

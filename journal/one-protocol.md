@@ -74,7 +74,7 @@ With three voters, and with one bucket, nothing has changed: 15 runs of five kin
 | Twins of live files were deleted, in most runs. | A quorum's sweeper took every twin of a file for a leftover of a former home. | Fixed |
 | A replica stopped, and said that the bucket was rolled back (`loss`, 1 of 63 runs). | A tide's slot was lost, and its twin was garbled in transit twice. A damaged twin beside a free slot counted as free, since with three voters another place has the entry. A standby could have sealed that tide. | Fixed: in a sole place, only a twin of a seal's size counts so. |
 | An alarm named the twin of a file. | That twin had been lost. The oracle had allowed such an alarm only for the file itself. | The oracle now allows it for a twin that a sole place has lost. |
-| An alarm named a tide that never counted (`loss`, seed 28; `quorum-takeovers`, seeds 21, 57 and 58). | The term's seal was in that slot. A late standby had just listed or read the cuts, and `may_seal` takes those of the next term for a sign of a lost tide. This is from the traces, and no fix was tried. | **Open.** No write is affected. That code is the same with three voters. |
+| An alarm named a tide that never counted (`loss`, seed 28; `quorum-takeovers`, seeds 21, 57 and 58). | The term's seal was in that slot. A late standby had just listed or read the cuts, and `may_seal` takes those of the next term for a sign of a lost tide. | Fixed in stage 2: where the manifest lists the terms, only the same term's cuts count. |
 | A replica took no writes 10 s after the faults had ended (`loss`, seed 85). | It resynced after 3 s, and stored nothing in the log that it had been given. That was retired 6 s later, and it had just joined again. Why it waited was not traced. | **Open** |
 
 ## Stage 2: matching one bucket
@@ -89,6 +89,27 @@ A sole voter has no name or URL in the list. It is the bucket in which the manif
 | Tides | A slot and its twin, sent at once. The twins are in four shards. The manifest says where a term ends. |
 | The manifest | A vote and its twin choose it. It is then published, and gets one bucket's copy, pointer and generation marks. |
 | Files | A file and its twin, swept, read and healed by one bucket's code. Mirrors get them as before. |
+
+### Tides that are lost
+
+[carriers](carriers.md) has the segments. The rules about lost tides are one bucket's, with the twin in place of the copy.
+
+| What one bucket has | With one voter |
+|---|---|
+| A lost or damaged slot is put back (X3b). | A reader takes the twin, and stores it in the slot once the tide has its proof. A cold read does so too. Three voters do it if no place has the slot. |
+| A seal is put back by the reader that needs it, or by the scrubber. | No reader needs one. So each new gatherer checks the ends of the recent terms, as does the scrubber. |
+| One damaged object may stand for a seal (X8d). | So it does, of any size, if the other object is a seal. Damage counts only if the same bytes come twice. Beside a free object it still stops the term. |
+| A hole is not taken for the end (X2a). | A reader whose tides stall probes four later slots, and its own last tide. So does a standby. |
+| Rollbacks (X4b, X4e to X4g) | The same checks. The manifest's terms replace the chain of seals, and four listings of twins replace one of copies. |
+| Lost tides are made again from their cuts (X9). | The same, and with three voters too, unless a place is silent. That one may have the old bytes. |
+
+The twins' keys are `copies/DB/twins/SHARD/tide-N-TERM`. Under `tides/`, every listing of that folder would have had to tell them from slots. A copy of format 4 has the key of an adopted tide, so one bucket's upgrade rewrites no tide.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| The twins of seals were swept. | Three places drop them once all have the seal, and a sole place was all. | It keeps them. The oracle now checks that. |
+| Sydney fell 5 s behind at one damaged tide, and refused a write at a lost one. | It waited for the slot to arrive, and then searched every place: six round trips or more. | It reads the twin next. |
+| Far replicas went on for over 10 s after a rollback. | Probably because the twin and both copies of an adoption were read in turn, three times. The traces show only the delay. | They are read at once. |
 
 ### The manifest
 
