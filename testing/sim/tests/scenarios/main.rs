@@ -71,6 +71,7 @@ mod quorum_sweeping;
 mod quorum_takeovers;
 mod quorum_throttling;
 mod quorum_tides;
+mod quorum_tides_ahead;
 mod quorum_twins;
 mod random_runs;
 mod replay;
@@ -106,7 +107,7 @@ use tidemark_sim::{
     Level, Node, Plan, Promise, Report, Violation, World, for_each_in_parallel, simulate,
 };
 
-/// The lines of a trace that are shown with a failure.
+/// The lines of a trace that are shown with a failure, unless `SCENARIO_TRACE` asks for all.
 const TRACE_SHOWN: usize = 80;
 /// An idle replica reads its clock every 10 s, in whole seconds, and the reading must reach a tide.
 const MAX_READING_AGE_MS: u64 = 13_000;
@@ -228,7 +229,8 @@ fn seals_term(request: &tidemark_sim::Request) -> bool {
 /// Pauses `standby` once it has begun a term, and before that term has a tide.
 async fn pause_before_first_tide(world: &World, standby: &Node) {
     let is_tide = |it: &tidemark_sim::Request| {
-        matches!(it, tidemark_sim::Request::Put { key: ObjectKey::Tide(..) | copies!(), .. }) && !it.is_seal()
+        matches!(it, tidemark_sim::Request::Put { key: ObjectKey::Tide(..) | copies!(), .. })
+            && !it.is_seal()
     };
     match world.has_voters() {
         true => standby.pause_at(false, is_tide).await,
