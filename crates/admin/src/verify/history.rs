@@ -40,7 +40,7 @@ pub(crate) struct History {
     pub segments: BTreeMap<ObjectKey, Content>,
     /// The intact marks of the logs.
     pub marks: BTreeMap<LogId, SavedMark>,
-    /// The slots of the tides that were listed without their twins, or only by those.
+    /// The slots of the tides that may have fewer than two objects.
     pub unpaired: BTreeSet<ObjectKey>,
     /// The copies that could not take the place of their intact slots, each with that slot.
     pub bad_copies: BTreeMap<ObjectKey, TideId>,
@@ -288,9 +288,14 @@ impl History {
     fn report(&mut self, joins: &BTreeMap<ObjectKey, Content>, foreign: &BTreeSet<ObjectKey>) {
         let named = self.problems.iter().map(|problem| problem.key);
         let named = BTreeSet::from_iter(named.chain(self.sole_seals()));
+        // `find_weak_slots` also checks the adopted copies of a sole voter.
+        let is_sole = !self.walk.follows_seals() && self.store.places().has_home();
+        let is_left = |key: &ObjectKey| {
+            is_sole && matches!(key, ObjectKey::TideCopy(..)) && !foreign.contains(key)
+        };
         let objects = self.tides.iter().chain(&self.copies).chain(&self.segments).chain(joins);
-        let problems =
-            objects.filter(|(key, _)| !named.contains(key)).filter_map(|(&key, content)| {
+        let problems = objects.filter(|(key, _)| !named.contains(key) && !is_left(key)).filter_map(
+            |(&key, content)| {
                 let (damage, needed) = match content {
                     _ if foreign.contains(&key) => {
                         (Damage::Foreign, matches!(key, ObjectKey::Segment(_)))
@@ -303,7 +308,8 @@ impl History {
                     _ => return None,
                 };
                 Some(Problem { needed, ..Problem::new(key, damage) })
-            });
+            },
+        );
         let problems: Vec<_> = problems.collect();
         self.problems.extend(problems);
     }
@@ -370,7 +376,7 @@ impl History {
 }
 
 /// Adds to the listed `tides` each slot whose twin alone is listed, since a read of it finds that twin.
-/// Returns the slots of which one object is listed. Those that the snapshot covers are left out.
+/// Returns the slots after the snapshot of which one object is listed, or whose twin may be a seal.
 fn add_lone_twins(
     store: &Store,
     tides: &mut Vec<Listed>,
@@ -381,7 +387,8 @@ fn add_lone_twins(
     let slots = BTreeSet::from_iter(tides.iter().map(|it| it.key).filter(is_needed));
     let twins = BTreeSet::from_iter(copies.iter().map(|it| it.key.original()).filter(is_needed));
     tides.extend(twins.difference(&slots).map(|&key| Listed { key, size: 0 }));
-    &slots ^ &twins
+    let seals = copies.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key.original());
+    (&slots ^ &twins).into_iter().chain(seals.filter(is_needed)).collect()
 }
 
 /// Checks each tide against the one before.

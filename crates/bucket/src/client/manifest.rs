@@ -145,7 +145,10 @@ impl Bucket {
             let chosen = register.swap(self, new, check).await?;
             return Ok(chosen.map(|value| Versioned { value, revision: Revision::NONE }));
         }
-        assert!(!old.value.places.is_quorum(), "only the votes may change this manifest");
+        if old.value.places.is_quorum() {
+            let why = "only its voters may change this manifest; use the database's `Places`";
+            return Err(Error::Misconfigured(why.into()));
+        }
         check.await?;
         Box::pin(self.check_copies_before_swap()).await?;
         let revision = self.swap_checked(new.encode(), &old.revision).await?;

@@ -118,8 +118,13 @@ impl Bucket {
     /// Fails if this place has been promoted by force since `manifest`, and has lost its new manifest.
     async fn check_has_no_successor(&self, manifest: &Manifest) -> Result<()> {
         let root = self.get(ObjectKey::Manifest).await?;
-        if root.is_some_and(|bytes| MirrorManifest::decode(&bytes).is_ok()) {
-            return Ok(());
+        match root.and_then(|bytes| MirrorManifest::decode(&bytes).ok()) {
+            // A promotion has frozen this home before its move to three voters was published.
+            Some(last) if last.is_former_home() => {
+                return Err(last.not_the_home()).inspect_err(|error| self.halt_if_fatal(error));
+            }
+            Some(_) => return Ok(()),
+            None => {}
         }
         for id in self.stored_databases().await?.into_iter().filter(|&id| id != manifest.database) {
             if let Some(copy) = self.for_database(id).newest_manifest_copy().await?

@@ -65,6 +65,8 @@ impl Clients {
             place.with_client(self.register_with(client))
         };
         let places = (0..list.quorum.len()).map(place).collect();
+        // The list that three voters leave may have only one.
+        let own = own.min(list.quorum.len() - 1);
         Quorum { places, own, version: list.version, clients: self.clone() }
     }
 
