@@ -178,6 +178,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | Entry | Subject |
 |---|---|
 | [one-protocol](one-protocol.md) | One bucket as a quorum of one: what runs, what must still be matched, and an earlier attempt. |
+| [one-voter-commands](one-voter-commands.md) | Promotion, the upgrade, `verify` and `repair` of a database with one voter. |
 | [values-by-reference](values-by-reference.md) | Leaving long values out of the tides. It needs a new kind of garbage collection. |
 
 ## Superseded decisions

@@ -1551,3 +1551,21 @@ This has had no second reader yet.
 | `commands_do_not_stall…` | Since the checks, `snapshot create` beside a destroyed place took 16.1 s in 1 of 6 seeds. That run was not traced, but each swap has two more round trips. | Looser: 17 s and not 16 s in that case. A third of the runs must still take under 16 s. `a_snapshot_is_made_within_16_s…` keeps 16 s, on the same seeds and more, and is expected to fail. |
 | `a_quorum_survives_each_fault…` | Seed 47 passed with the fences alone, and fails after later changes to the requests. London is rolled back and both compactors die. A replica takes over after 8.5 s, and the other then refuses a write. The fence's wait is the likely cause, but that was not shown. | The other 59 seeds run as before. Seed 47 is a test of its own, which is expected to fail with that refusal. So it skips the checks at a run's end. |
 | `random_moves_keep_every_promise` | In seed 4 a file still holds metadata at the deadline. [Format 4 did that too](rare-failures.md), in rare seeds. This one comes and goes with changes to the requests, and was not traced. | The other 7 seeds run as before. Seed 4 is a test of its own, which is expected to fail in that way. |
+
+## The commands with one voter
+
+This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in Rust assert what they did. [The differences](one-voter-commands.md#what-verify-and-repair-do-differently) have the reasons.
+
+| Test | Change |
+|---|---|
+| `a_second_history_on_an_old_manifest…`, `with_first_manifest_put_back`, `a_manifest_that_is_older_than_its_copy…`, and three scripts about an old manifest | The votes go back with the manifest. |
+| `a_rejected_claim…`, `a_rejected_publication…` | The store also rejects a vote that holds the manifest. |
+| `the_lost_copy_of_a_tide_is_named`, `the_bad_copy_of_a_tide_or_of_a_seal…` | With one voter a later tide acknowledges the tide. Another seal in a seal's twin is no damage there, and one in a tide's twin has a test of its own. |
+| `a_lost_seal_before_later_tides_fails_the_export`, `a_seal_gets_its_successor_back…` | With one voter the export must be right, and the seal is stored again. |
+| Three tests that lose a seal among tides | With one voter the seal has a remedy of its own. |
+| `repairing_a_log_does_not_seal_over_a_lost_last_tide`, `the_plan_shows_the_losses_behind…` | With one voter the tide must be adopted, where it was put back. |
+| `a_loss_that_the_plan_could_not_show…`, `a_gap_that_a_crash_can_leave…` | With one voter the tide's twin is gone too. |
+| `tides_and_logs_of_another_chain…` | A twin is not named apart, but must be deleted. |
+| `interrupted_import_has_imported.py`, `promotion_takes_a_mirror_that_missed_the_import.py` | They stop at the PUT of the manifest's copy, and not at any under `copies/`, where the votes lie too. |
+| `lost_tide_and_copy_lower_the_age.py` | It loses the tide after the first that it sees, since slot and twin are sent at once. |
+| `upgrade/interrupter.py` | A request that is sent beside the last change now waits for the kill. Dropping it could end the command with an error first. |

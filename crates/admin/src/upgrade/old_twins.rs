@@ -1,9 +1,12 @@
 //! The twins that a quorum of format 4 had of its slots. A tide's twin has another key now, and a
 //! segment has none.
 
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Bucket, ObjectKey, Prefix, Result};
+use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix, Result};
 use tidemark_places::{Kind, Place};
 
 use crate::Store;
@@ -15,15 +18,21 @@ const MAX_CONCURRENT_COPIES: usize = 32;
 pub(super) async fn copy_old_twins(store: &Store) -> Result<()> {
     let Some(quorum) = store.places().several() else { return Ok(()) };
     let manifest = store.manifest().await?;
-    let copy = |place: Place| {
-        let manifest = manifest.clone();
-        async move { copy_in(place.bucket(), &manifest).await }
+    let list = |place: Place| async move {
+        let list = |folder| place.bucket().list(folder, usize::MAX);
+        Ok(try_join_all([Prefix::Copies, Prefix::Logs].map(list)).await?.concat())
     };
-    store.ask(quorum, Kind::List, copy).await.map(drop)
+    let listings = store.ask(quorum, Kind::List, list).await?;
+    let copies = listings.iter().map(|(place, listed)| copy_in(place.bucket(), listed, &manifest));
+    try_join_all(Vec::from_iter(copies)).await.map(drop)
 }
 
-async fn copy_in(place: &Bucket, Manifest { header, .. }: &Manifest) -> Result<()> {
-    let listed = place.list(Prefix::Copies, usize::MAX).await?;
+async fn copy_in(
+    place: &Bucket,
+    listed: &[Listed],
+    Manifest { header, .. }: &Manifest,
+) -> Result<()> {
+    let held = BTreeSet::from_iter(listed.iter().map(|it| it.key));
     let pairs = listed.iter().filter_map(|it| match it.key {
         ObjectKey::OldTideTwin(term, tide) if tide > header.tide => {
             Some((it.key, ObjectKey::Tide(term, tide).twin()?))
@@ -39,6 +48,6 @@ async fn copy_in(place: &Bucket, Manifest { header, .. }: &Manifest) -> Result<(
             None => Ok(()),
         }
     };
-    let copies = stream::iter(Vec::from_iter(pairs)).map(copy);
-    copies.buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await
+    let missing = Vec::from_iter(pairs.filter(|(_, new)| !held.contains(new)));
+    stream::iter(missing).map(copy).buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await
 }

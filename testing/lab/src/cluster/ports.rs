@@ -12,8 +12,13 @@ const FIRST_UNPRIVILEGED: u16 = 1024;
 const USUAL_END: u16 = 32_000;
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a node that is down
-/// or has yet to start.
+/// or has yet to start. `TEST_PORTS=FIRST-LAST` names other ports, for a machine that is shared.
 fn candidates() -> Range<u16> {
+    if let Ok(given) = std::env::var("TEST_PORTS") {
+        let ends = given.split_once('-').map(|(first, last)| (first.parse(), last.parse::<u16>()));
+        let Some((Ok(first), Ok(last))) = ends else { panic!("TEST_PORTS looks like 23000-23999") };
+        return first..last.saturating_add(1);
+    }
     let ephemeral = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok();
     let first_ephemeral = ephemeral.and_then(|range| range.split_whitespace().next()?.parse().ok());
     let leaves_room = |&first: &u16| first >= FIRST_UNPRIVILEGED + CANDIDATES;
