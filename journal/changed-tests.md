@@ -1568,3 +1568,43 @@ This has had no second reader yet. No limit, seed or workload has changed, excep
 | `the_last_tides_of_a_dead_gatherer…` | A quorum waited for `repair`. | Stricter: it must have the same bytes again, without an operator. |
 | Four tests of `admin` in `quorum.rs` | They named a segment's twin, or lost a segment without its carrier. | They lose both. `verify` no longer knows that a log's last segment was in two places, which its twin had shown. |
 | The oracle | With three voters, a segment counts only with its carrier, and a log needs two seals. | Stricter. It ignores `next_places` in a carried segment, and allows one seal in a run with damage. |
+## The commands with one voter
+
+This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in Rust assert what they did. [The differences](one-voter-commands.md#what-verify-and-repair-do-differently) have the reasons.
+
+| Test | Change |
+|---|---|
+| `a_second_history_on_an_old_manifest…`, `with_first_manifest_put_back`, `a_manifest_that_is_older_than_its_copy…`, and three scripts about an old manifest | The votes go back with the manifest. |
+| `a_rejected_claim…`, `a_rejected_publication…` | The store also rejects a vote that holds the manifest. |
+| `the_lost_copy_of_a_tide_is_named`, `the_bad_copy_of_a_tide_or_of_a_seal…` | With one voter a later tide acknowledges the tide. Another seal in a seal's twin is no damage there, and one in a tide's twin has a test of its own. |
+| `a_lost_seal_before_later_tides_fails_the_export`, `a_seal_gets_its_successor_back…` | With one voter the export must be right, and the seal is stored again. |
+| Three tests that lose a seal among tides | With one voter the seal has a remedy of its own. |
+| `repairing_a_log_does_not_seal_over_a_lost_last_tide`, `the_plan_shows_the_losses_behind…` | With one voter the tide must be adopted, where it was put back. |
+| `a_loss_that_the_plan_could_not_show…`, `a_gap_that_a_crash_can_leave…` | With one voter the tide's twin is gone too. |
+| `tides_and_logs_of_another_chain…` | A twin is not named apart, but must be deleted. |
+| `interrupted_import_has_imported.py`, `promotion_takes_a_mirror_that_missed_the_import.py` | They stop at the PUT of the manifest's copy, and not at any under `copies/`, where the votes lie too. |
+| `lost_tide_and_copy_lower_the_age.py` | It loses the tide after the first that it sees, since slot and twin are sent at once. |
+| `upgrade/interrupter.py` | A request that is sent beside the last change now waits for the kill. Dropping it could end the command with an error first. |
+## Conflicts by field
+
+This has had no second reader yet. [The design](busy-rows.md) has the reasons.
+
+| Test | Why | State |
+|---|---|---|
+| The oracle's and the model's verdicts | They demanded that an answer be true of the tide before its own, and that the write had seen all of its rows. Many writes to one counter now share a tide. | The promise has changed. An answer must be true at its place, the write must take effect there as on one thread, and it must have seen all that it replaces. A refusal that names the tide before must still be true of that. |
+| The oracle's drain before a refusal on a missing row | The gatherer can now refuse a bound that held on the missing row. The row then exists. | It applies to each condition that was false in the write's past, which is all that it covered before. |
+| The random kind `conditions` | Half of its runs now have a busy row, so each seed is another run. | The limits are the same. |
+| `rows_expire_in_time_after_the_stores_clock_was_behind` | It was seed 47 of that kind, which no longer shows [the open bug](bugs/clock_behind_at_the_start_delays_expiry.md). | A directed scenario is the expected failure now, with a control that passes. Seed 47 is back among the others, and must pass. |
+
+## Losing a region
+
+This has had no second reader yet. [The journal](losing-a-region.md) has the changes.
+
+| Test | Why | State |
+|---|---|---|
+| Both of `quorum_peak`, both of `quorum_idle`, both on a slow home in `quorum_deadlines`, and `writes_show_within_3_s…` | They pass. | Ordinary tests again, with the same limits and seeds. The loose form `most_answers…` is gone, and seed 0 of the slow home is back among its siblings. |
+| `a_destroyed_bucket_is_replaced_under_load…` | Its two cases for US-East allowed 6 s, and differed by whether the move met the takeover that followed the bucket's loss. There is no such takeover now. | Stricter. `writes_show_within_3_s…` has that case with 3 s, on 30 seeds. |
+| `every_replica_goes_on_in_time_when_any_bucket_is_destroyed` | It demanded that London gather after the loss of US-East's bucket. | It demands that the gatherer stay. The deadlines are the same. |
+| `a_region_that_returns…` and `us_east_returns_in_time…` | They demanded one takeover under load. | They demand none, with the same deadlines. The first then stops its writes, and demands that one. |
+| `the_only_compactor_moves_its_home…` and `a_gatherer_that_goes_home…` | A term no longer moves its home. | Replaced by `the_only_compactor_keeps_its_term…`, with both faults and both sets of deadlines. It allows 4 s for the loss, where they allowed 8, and no takeover. |
+| The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |

@@ -22,6 +22,7 @@ mod clocks;
 mod cold_reads;
 mod compactors;
 mod conditions;
+mod conditions_on_busy_rows;
 mod cuts;
 mod damage;
 mod disk;
@@ -107,7 +108,7 @@ use tidemark_sim::{
     Level, Node, Plan, Promise, Report, Violation, World, for_each_in_parallel, simulate,
 };
 
-/// The lines of a trace that are shown with a failure, unless `SCENARIO_TRACE` asks for all.
+/// The lines of a trace that are shown with a failure.
 const TRACE_SHOWN: usize = 80;
 /// An idle replica reads its clock every 10 s, in whole seconds, and the reading must reach a tide.
 const MAX_READING_AGE_MS: u64 = 13_000;
