@@ -96,7 +96,7 @@ A sole voter has no name or URL in the list. It is the bucket in which the manif
 
 | What one bucket has | With one voter |
 |---|---|
-| A lost or damaged slot is put back (X3b). | A reader takes the twin, and stores it in the slot once the tide has its proof. A cold read does so too. Three voters do it if no place has the slot. |
+| A lost or damaged slot is put back (X3b). | A reader takes the twin, and stores it in the slot once the tide has its proof. A cold read does so too. Three voters do it if a twin is found before any slot. |
 | A seal is put back by the reader that needs it, or by the scrubber. | No reader needs one. So each new gatherer checks the ends of the recent terms, as does the scrubber. |
 | One damaged object may stand for a seal (X8d). | So it does, of any size, if the other object is a seal. Damage counts only if the same bytes come twice. Beside a free object it still stops the term. |
 | A hole is not taken for the end (X2a). | A reader whose tides stall probes four later slots, and its own last tide. So does a standby. |

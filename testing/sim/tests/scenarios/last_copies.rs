@@ -74,7 +74,10 @@ fn a_segment_that_returns_with_its_region_is_kept_without_an_alarm() {
         settle(world).await?;
         let owner = &regions(world)[2];
         let saved = world.client().write(owner, set("before", "x")).await.unwrap().position;
-        sleep(secs(1)).await;
+        // A probe that is on its way at the cut would still find the segment.
+        sleep(millis(600)).await;
+        world.compactors[0].link_to(Sydney).cut_off(Cut::BLACK_HOLE);
+        sleep(millis(400)).await;
         [UsEast, London].into_iter().for_each(|it| world.link(Sydney, it).cut_off(Cut::BLACK_HOLE));
         world.client().write(owner, set("a", "booked")).await.unwrap_err();
         owner.kill();
