@@ -256,6 +256,7 @@ impl Standby {
         tracing::info!(%term, home, after_tide = gatherer.first_tide - 1, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
+        let _restoring = self.restore_old_seals();
         let span = tracing::info_span!("term", id = %term);
         let ended = tokio::select! {
             biased;
@@ -265,6 +266,15 @@ impl Standby {
         self.set_active(false);
         tracing::info!(%term, why = ended.0.why, "no longer gathering");
         ended
+    }
+
+    /// With one voter no reader needs a seal, and there may be no compactor to notice its loss.
+    fn restore_old_seals(&self) -> Option<Task<tidemark_bucket::Result<()>>> {
+        let bucket = self.bucket.clone();
+        let is_due = self.places.quorum()?.own().is_sole() && !bucket.limits(Priority::Background);
+        is_due.then(|| {
+            self.bucket.env().spawn(async move { tidemark_log::restore_old_seals(&bucket).await })
+        })
     }
 
     fn set_active(&self, active: bool) {
