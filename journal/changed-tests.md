@@ -1551,3 +1551,12 @@ This has had no second reader yet.
 | `commands_do_not_stall…` | Since the checks, `snapshot create` beside a destroyed place took 16.1 s in 1 of 6 seeds. That run was not traced, but each swap has two more round trips. | Looser: 17 s and not 16 s in that case. A third of the runs must still take under 16 s. `a_snapshot_is_made_within_16_s…` keeps 16 s, on the same seeds and more, and is expected to fail. |
 | `a_quorum_survives_each_fault…` | Seed 47 passed with the fences alone, and fails after later changes to the requests. London is rolled back and both compactors die. A replica takes over after 8.5 s, and the other then refuses a write. The fence's wait is the likely cause, but that was not shown. | The other 59 seeds run as before. Seed 47 is a test of its own, which is expected to fail with that refusal. So it skips the checks at a run's end. |
 | `random_moves_keep_every_promise` | In seed 4 a file still holds metadata at the deadline. [Format 4 did that too](rare-failures.md), in rare seeds. This one comes and goes with changes to the requests, and was not traced. | The other 7 seeds run as before. Seed 4 is a test of its own, which is expected to fail in that way. |
+
+## Checked deletes, and a seal's twin
+
+This has had no second reader yet.
+
+| Test | Why | State |
+|---|---|---|
+| The oracles of the laws and of the simulator | They let an overruled write take out what it had seen, which was the bug. | Stricter: it has no effect. |
+| `paused_gatherer_passes_its_seals_twin.py` | The successor could rightly accept Ann's claim, and the set-up then failed. | As strict. A plain write creates the row before the takeover, and Bob tests its register `driver`. Either claim still makes the other false, and the faults and the verdict are the same. |

@@ -19,7 +19,9 @@ Only the last was built. The first form of it would have let a write with `if_ex
 
 Both marks use positions that no segment has, so rows keep their layout, and old rows mean what they did. A write says what it has tested in two spare bits of a byte.
 
-An overruled write still replaces the values that it has seen, since the join would otherwise not be associative. That used to be invisible: whatever it had seen was overruled too. It now shows if a write with `if_exists` replaces a plain one, and both had missed the delete. The register is then absent.
+At first an overruled write still replaced the values that it had seen. If it had seen a plain write, and both had missed the delete, half of the plain one was lost.
+Now such a write takes nothing out until a join shows that it counts (D6b). The join stays associative, since that moment is the one at which its context is dropped.
+To let it count whenever it has seen a surviving write would be kinder, but a delete does not record which segments it has seen.
 
 `revert --delete-new --field` unsets registers, which lost a concurrent `set` in the same way. So an unset in such a write only blanks the values that it has seen (D7).
 
@@ -30,12 +32,33 @@ At first it dropped them, and lost to all others. A review showed that half of a
 A write with `if_exists` has two more bytes of past in its rows, until a merge drops that past.
 Rule W9 now holds only for such writes, and no longer gives a write a new past. So [a plain write never waits for the gatherer](bugs/plain_write_waits_for_the_gatherer.md).
 
-## What is left
+## A delete that overrules nothing
 
-A write with `if_exists` at another replica can be saved and then overruled (`losses/checked_delete_overrules_a_write_with_if_exists.py`). The fourth option would end that, since such a write reads its row anyway. It was not built.
-That write also erases what it has seen of a plain one, so half of the plain write is lost (`losses/overruled_write_erases_half_of_a_plain_one.py`).
+A write with `if_exists` at another replica could still be saved and then overruled, also by `delete --prefix` and `revert --delete-new`.
+
+| Option | Result |
+|---|---|
+| While a command runs, such writes to its table become proposals | It takes a new field in the header and a timer. Every such write then waits for the gatherer, also one to a row that stays, and a key with a home waits 3 s for its fast path to end. |
+| Mark the row with a reserved register | Reads, watches and `changes` show the mark, the command takes it for a write, and a killed command leaves it behind. |
+| Mark it with a receipt | Those stay for `remember`, and the row cache holds none. |
+| **Mark it with the tombstone of a hidden row, an *intent*** | Chosen (W11). A tombstone stays exactly until the tidemark has passed it, and a waiting write holds the tidemark back. So the mark needs no lease, no new field and no work in the gatherer. |
+
+The delete waits for the floors and not for the tidemark, which it holds back itself. Two deletes at different replicas would otherwise wait for each other.
+A write looks for intents only while the last one is newer than the tidemark, or just after a start. They sort before all rows, so only a file that has some is read.
+
+There is one new timer. Logs are named to the gatherer, which seals the silent ones, only 2 s after the intent. To name them at once needs no timer, but would seal a whole far region that is slow for 2 s.
+To name none would stop the commands for `retire-after` whenever a replica has died.
+
+## What no rule fixes
+
+An application's delete without `pull=strong` is as before, and so is an expiry for a write that comes after the deadline.
+Let the delete be answered without a message from the writer's replica, and the write without one from the gatherer. Each side then sees the same as in a run without the other, where it must succeed.
+But no order explains both answers: after the write the condition is false, and after the delete the row is absent. To keep the write would bring a deleted row back.
+So either every write with `if_exists` waits for the gatherer, or every such delete waits for all replicas. The caller can now choose the second.
 
 ## Tests
 
 The laws of `crdt` draw both kinds of write, and so do the simulator's runs with expiry. `fixed/checked_delete_erases_another_replicas_write.py` uses real processes.
 The planted bugs are `checked_delete_overrules`, `checked_delete_spares_all`, `checked_unset_wins` and `checked_unset_uncovers`. The laws catch each.
+`fixed/delete_prefix_erases_a_write_with_if_exists.py` runs both commands beside a far writer, and `fixed/intent_outlives_a_failed_replica.py` pauses and starts replicas.
+The planted bug of D6b is `overruled_write_takes_out`. The simulator's oracle does not know `unchanged_since`, so no simulation has intents.

@@ -43,7 +43,8 @@ A batch has only acknowledged tides. So it also shows that they counted, which n
 ## A new gatherer
 
 It must not seal a slot whose cut is stored. A key that it could compute would need either a mutable object or batches whose ends are fixed in advance, and the rate of tides varies twentyfold.
-So it sends one LIST, beside its other probes, and only if it has not followed the tides itself. It gives that up after a second, since takeovers must work while LIST fails.
+So it sends one LIST, beside its other probes, and only if it has not followed the tides itself. Takeovers must work while LIST fails. So a batch has at most 32 cuts, and after a second without a listing the standby sends a HEAD for each of the 64 keys that the next batch can have.
+It seals nothing until those are answered. An object that names the newest batch would cost a further PUT a second, and to wait for LIST would stop every start while that fails.
 At a single home it then makes the tides again. In a quorum the loss takes six objects in three buckets, and it raises an alarm and waits for `repair`.
 
 Without a cut it judges the old proposals again (K10). The first version read at most 32 tides of one term for 0.4 s, never in a quorum, and stopped all tides meanwhile.
@@ -53,8 +54,8 @@ The log also waits for the term's first drain. Otherwise a proposal could be acc
 ## What is left
 
 **A dead gatherer's last tides are lost with their copies, and their cuts are lost or were not stored yet.** If two proposals competed in them, or a proposal and a plain write, the bucket is the same for either verdict.
-Only a further object that is stored before the answer could tell, and that is a wait on every healthy keyed write. The same holds if the cuts are there and LIST fails, because the choice is then between this and no takeover.
-[Second reading](checks-of-format-5-store.md#the-arguments-that-a-case-has-no-fix): right if the cuts are gone. If they are there, a fix exists, so that stays a known issue.
+Only a further object that is stored before the answer could tell, and that is a wait on every healthy keyed write.
+[Second reading](checks-of-format-5-store.md#the-arguments-that-a-case-has-no-fix): right.
 
 **`repair` ends the history if a cut is gone.** It used to keep the later tides by guessing. That now takes the loss of a tide, its copy, a batch and its twin. If intact tides would be given up, it wants `--end-history`.
 

@@ -80,3 +80,5 @@ A cold run of `2f636a04` took about 35 minutes, of which the known bugs took 691
 They now run after the other scripts, with the same assertions, and a set-up gets twenty tries for two. Whether format 4 was as sensitive to load was not measured.
 In the third script's failed set-ups, the second claim is refused, apparently because the first has already won. The cause was not traced.
 To pause the successor for 5 s did not help (1 of 6), and nor did another write while the replica reads no tides (0 of 10).
+
+The script relied on the successor to drop the first claim as too old, and rule K10 now has it judged. So the row is now created before the takeover, which makes that claim false, and a set-up gets two tries again.

@@ -373,6 +373,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [restored_database_denies_its_history](restored_database_denies_its_history.md) | A restored database denied its first moments |
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
+| [restored_write_calls_its_resend_reused](restored_write_calls_its_resend_reused.md) | A restored write's resend got `key_reused` |
 | [resumed_watch_leaves_session_behind](resumed_watch_leaves_session_behind.md) | A read after a resumed watch could be older than the bookmark |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
 | [resumed_watch_on_long_keys_passes_memory](resumed_watch_on_long_keys_passes_memory.md) | Resumed watches of long keys took a replica far past its memory |

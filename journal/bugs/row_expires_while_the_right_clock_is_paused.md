@@ -24,4 +24,6 @@ Each process tells a jump from an outage by its own timer, from its start on.
 Clocks and timers that creep ahead together look like one slow replica, which must stop delaying expiry once it is stopped. A jump that no running process has seen looks like an outage.
 
 The first version continued any clock after any jump of 5 s. In a random run, clocks that had been set back were corrected while a replica died, and rows then stayed. So a clock that was set back is not continued.
-Nor is one that is under a minute behind, since a continued clock misses the time of takeovers, and could then not tell that the others were back.
+The second version did not continue one that was under a minute behind, since a continued clock misses the time of takeovers, and could then not tell that the others were back.
+The steady time misses none, so it now decides that for a short lead, and any jump of 5 s counts again (`the_only_correct_clock_outlasts_its_log_after_a_short_jump_of_all_others`).
+A smaller step cannot be told from a rounded `Date` and a late answer, and counts as creeping.

@@ -36,10 +36,7 @@ impl Selection {
         let (all, KeyRange { from, until }) = (KeyRange::without_receipts(), self.range());
         match until.filter(|_| self.start.is_some()) {
             Some(until) => {
-                vec![
-                    KeyRange { from: Vec::new(), until: Some(from) },
-                    KeyRange { from: until, ..all },
-                ]
+                vec![KeyRange { until: Some(from), ..all.clone() }, KeyRange { from: until, ..all }]
             }
             None => Vec::from_iter((!self.is_all()).then_some(all)),
         }
@@ -62,7 +59,7 @@ impl Selection {
             Some(start) => key.starts_with(start.as_bytes()),
             None => {
                 let table = RowKey::table_prefix(key).unwrap_or_default();
-                !RowKey::is_receipt(key) && key[table.len()..].starts_with(self.prefix.as_bytes())
+                !RowKey::is_hidden(key) && key[table.len()..].starts_with(self.prefix.as_bytes())
             }
         }
     }

@@ -32,7 +32,10 @@ impl KeptWrite {
         write: &Write,
     ) -> Result<Self, Invalid> {
         Ok(Self {
-            client_key: write.commit_mode.receipts().find_map(|(row, _)| WriteKey::of_receipt(row)),
+            client_key: write
+                .commit_mode
+                .receipts()
+                .find_map(|(row, receipt)| Some(WriteKey::of_receipt(row)?.restoring(receipt))),
             own_key: WriteKey::from_bytes(
                 format!("tidemark-repair-{log}-{seq}-{index}").as_bytes(),
             )?,

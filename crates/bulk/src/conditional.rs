@@ -1,7 +1,7 @@
 //! Writes that count only if their rows are still as they were read.
 
 use tidemark_api::JsonCondition;
-use tidemark_client::{Client, Code, Condition, Op, RowId, Saved, WriteError};
+use tidemark_client::{Client, Code, Condition, Op, Pull, RowId, Saved, WriteError, WriteOptions};
 use tidemark_crdt::TideNo;
 
 use crate::Error;
@@ -21,12 +21,15 @@ pub(crate) enum Verdict {
     Contended,
 }
 
+/// A delete needs [`Pull::Strong`]. It then waits for every replica, and overrules none of their writes.
 pub(crate) async fn write_if(
     client: &mut Client,
     conditions: Vec<Condition>,
     ops: Vec<Op>,
+    pull: Pull,
 ) -> Result<Verdict, Error> {
-    verdict(client.write_if(conditions, ops).await)
+    let options = WriteOptions { only_if: Some(conditions), pull, ..WriteOptions::default() };
+    verdict(client.write_with(ops, options).await)
 }
 
 pub(crate) fn verdict(answer: Result<Saved, WriteError>) -> Result<Verdict, Error> {

@@ -38,6 +38,12 @@ impl CausalContext {
         self.0.is_none()
     }
 
+    /// Whether a checked delete in a lower layer can overrule the operation, and spare some that it has
+    /// seen. It takes those out only once that is ruled out (rule D6).
+    pub fn needs_row(&self) -> bool {
+        self.0.as_ref().is_some_and(|past| past.plus().first() == Some(&Past::NEEDS_ROW))
+    }
+
     /// Whether the operation has seen one that was joined before it. See [`Past::sees`].
     pub fn sees(&self, tide: TideNo, at: Position) -> bool {
         self.0.as_ref().is_none_or(|past| past.sees(tide, at))
@@ -75,14 +81,22 @@ impl Origin {
 pub(crate) struct LowerLayer<'a> {
     pub after: TideNo,
     pub tombstone: Option<&'a Tombstone>,
+    /// Whether either layer deletes the row.
+    pub is_deleted: bool,
 }
 
 impl LowerLayer<'_> {
     /// Whether an operation still counts, because no delete in this layer overrules it.
     pub fn survives_deletes(self, context: &CausalContext) -> bool {
         let (Some(past), Some(tombstone)) = (&context.0, self.tombstone) else { return true };
-        let needs_row = past.plus().first() == Some(&Past::NEEDS_ROW);
+        let needs_row = context.needs_row();
         past.seen >= tombstone.tide || !tombstone.unseen_by(past).any(|it| it.overrules(needs_row))
+    }
+
+    /// Whether an operation may take out what it has seen of the joined layer.
+    pub fn takes_effect(self, context: &CausalContext) -> bool {
+        let has_seen_lower_layers = context.0.as_ref().is_none_or(|past| past.seen >= self.after);
+        !context.needs_row() || has_seen_lower_layers && self.survives_deletes(context)
     }
 
     /// The causal context that an operation still needs in the joined layer.

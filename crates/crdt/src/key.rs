@@ -18,6 +18,8 @@ const RECEIPTS: &str = "~\0";
 /// The key prefix of the receipts of plain keys. The receipts of dated keys have a digit in place
 /// of the `!`, and sort later.
 const PLAIN_RECEIPTS: &str = "~\0!";
+/// The key prefix of all intents. It is not a valid table name, and sorts before every valid one.
+const INTENTS: &str = "!\0";
 
 /// A table and a key, as one string whose byte order is the order of all stored rows.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +46,25 @@ impl RowKey {
 
     /// Sorts after every row of a table, and before every receipt.
     pub const FIRST_RECEIPT: &[u8] = RECEIPTS.as_bytes();
+
+    /// Sorts after every intent, and before every row of a table.
+    pub const FIRST_ROW: &[u8] = b"-";
+
+    /// The hidden row whose tombstones announce deletes of this one (rule W11 in `docs/protocol.md`).
+    #[must_use]
+    pub fn intent(&self) -> Self {
+        Self(Text::new(INTENTS) + &self.0)
+    }
+
+    /// Whether the stored `key` names an [intent](Self::intent).
+    pub fn is_intent(key: &[u8]) -> bool {
+        key.starts_with(INTENTS.as_bytes())
+    }
+
+    /// Whether the stored `key` names an intent or a receipt, and so no row of a table.
+    pub fn is_hidden(key: &[u8]) -> bool {
+        Self::is_intent(key) || Self::is_receipt(key)
+    }
 
     pub(crate) fn of_dated_receipt(key: fmt::Arguments<'_>) -> Self {
         Self(compact_str::format_compact!("{RECEIPTS}{key}"))

@@ -32,9 +32,14 @@ pub struct Delete {
 impl Delete {
     pub(crate) const CHECKED: Position = Position { log: LogId::MAX, seq: 0 };
 
-    /// Whether this overrules a write that has not seen it. See [`Tested`](crate::Tested).
+    /// Whether this takes out only what it has seen. See [`Tested`](crate::Tested).
+    pub fn is_checked(&self) -> bool {
+        self.position == Self::CHECKED
+    }
+
+    /// Whether this overrules a write that has not seen it.
     pub fn overrules(&self, write_needs_row: bool) -> bool {
-        write_needs_row || self.position != Self::CHECKED
+        write_needs_row || !self.is_checked()
     }
 }
 

@@ -30,6 +30,8 @@ pub struct WriteKey {
     home: Option<LogId>,
     receipt_row: RowKey,
     is_of_load: bool,
+    /// See [`Self::restoring`].
+    restored: Option<Receipt>,
     aliases: Vec<(RowKey, AliasKind)>,
     notices: Vec<(RowKey, NoticeFrom)>,
 }
@@ -98,7 +100,15 @@ impl WriteKey {
 
     fn plain(receipt_row: RowKey) -> Self {
         let (aliases, notices) = Default::default();
-        Self { born: None, home: None, receipt_row, is_of_load: false, aliases, notices }
+        Self {
+            born: None,
+            home: None,
+            receipt_row,
+            is_of_load: false,
+            restored: None,
+            aliases,
+            notices,
+        }
     }
 
     /// The key of either kind that a client has sent as `bytes`.
@@ -171,6 +181,18 @@ impl WriteKey {
     /// request is a repeat of the one that was saved, and a refusal leaves no receipt.
     pub fn load_checksum(&self) -> Option<u64> {
         self.is_of_load.then(|| self.born.map_or(FIRST_LOAD, |born| FIRST_LOAD + 1 + born))
+    }
+
+    /// This key, for sending the operations of a stored write again. Its conditions are not stored, so
+    /// the new receipt takes the checksum of its client's request from the old `receipt`.
+    #[must_use]
+    pub fn restoring(self, receipt: Receipt) -> Self {
+        Self { restored: Some(receipt), ..self }
+    }
+
+    /// The receipt that was given to [`Self::restoring`].
+    pub fn restored(&self) -> Option<Receipt> {
+        self.restored
     }
 
     /// A key of the same kind, time and home, with another name.

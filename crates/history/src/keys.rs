@@ -52,7 +52,7 @@ pub(crate) fn write(writer: &mut SstWriter, tides: &[Tide]) -> Result<()> {
         blocks.extend(rows.decode(of_rows)?.into_iter().map(|block| (tide.header.tide, block)));
     }
     let keys = blocks.iter().flat_map(|(tide, block)| block.keys().map(|key| (key, *tide)));
-    let mut keys = Vec::from_iter(keys.filter(|(key, _)| !RowKey::is_receipt(key)));
+    let mut keys = Vec::from_iter(keys.filter(|(key, _)| !RowKey::is_hidden(key)));
     // This sort merges the tides, since it makes use of the runs that are in order already.
     keys.sort();
     for changes in keys.chunk_by(|a, b| a.0 == b.0) {

@@ -61,7 +61,7 @@ struct Held {
 
 /// Whether a write can have been saved although no tide has it. A proposal is saved only by a tide.
 pub fn may_be_saved(write: &Write) -> bool {
-    !write.is_proposal() && !write.ops.is_empty()
+    !write.is_proposal() && write.ops.iter().any(|op| !RowKey::is_intent(op.row.as_bytes()))
 }
 
 impl Stranded {

@@ -4,7 +4,8 @@ throughout. Only one object is lost, and its twin stays intact.
 
 1. The machine with the gatherer and a replica stands still. Ann's claim waits at that replica.
 2. London's bucket is down for some seconds, in which another compactor takes over. It seals the
-   old term in US-East and Sydney. Bob claims the row, and wins.
+   old term in US-East and Sydney. The row is created meanwhile, so it drops Ann's claim. Bob claims
+   the row, and wins.
 3. London is back. Before the next snapshot, US-East loses one object: that seal.
 4. The machine goes on, and the replica's first reads of the manifest take 2 s. The old gatherer
    stores its next tides in US-East and London, and the replica takes the two holders for a proof.
@@ -30,9 +31,9 @@ from proxy import Proxy
 from rig import op, premise, until, verdict
 
 
-def claim(replica, driver):
+def claim(replica, driver, **tested):
     body = {
-        "if": [{"table": "t", "key": "load", "exists": False}],
+        "if": [{"table": "t", "key": "load", "exists": False, **tested}],
         "ops": [op("set", "load", "driver", value=driver), op("incr", driver, "loads", by=1)],
     }
     path, headers = "/v1/write?pull=none&timeout_ms=90000", {"Idempotency-Key": driver}
@@ -67,7 +68,7 @@ premise(near.get("load")[0] == 200, "the row is cached")
 rig.fault_at("london", cut="reset")
 time.sleep(2)
 # The machine's requests for tides fail in its last second, so that the gatherer has the claim in
-# hand, and its successor drops it as too old.
+# hand.
 premise(near.write(op("set", "first", "v", value=2))[0] == 200, "a second write is saved")
 for place in ("us-east", "sydney"):
     rig.fault_at(place, "near", cut="reset", folder="tides")
@@ -77,12 +78,14 @@ for place in ("us-east", "sydney"):
 ann = ThreadPoolExecutor().submit(claim, near, "ann")
 time.sleep(0.7)
 old.freeze(), near.freeze()
+# The successor gathers this before it judges any old proposal. It would accept Ann's otherwise.
+premise(far.write(op("set", "load", "kg", value=1))[0] == 200, "the row is created")
 time.sleep(0.5)
 for place in ("us-east", "sydney"):
     rig.fault_at(place, "old"), rig.fault_at(place, "near")
 premise(not ann.done(), "Ann's claim waits")
 premise(until(lambda: new.gathers() or far.gathers(), 30), "another process takes over")
-bob = until(lambda: (it := claim(far, "bob"))[0] in (200, 409) and it, 20)
+bob = until(lambda: (it := claim(far, "bob", register="driver"))[0] in (200, 409) and it, 20)
 premise(bob and bob[0] == 200, f"Bob wins: {bob}")
 say("Bob's answer:", bob[0], bob[1]["saved"])
 time.sleep(6)

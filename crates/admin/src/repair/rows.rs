@@ -48,7 +48,7 @@ impl Round<'_> {
         let (mut reads, mut all) =
             (reads.buffer_unordered(MAX_CONCURRENT_READS), Written::default());
         while let Some(Written { rows, writes, proposals }) = reads.try_next().await? {
-            all.rows.extend(rows.into_iter().filter(|row| !RowKey::is_receipt(row.as_bytes())));
+            all.rows.extend(rows.into_iter().filter(|row| !RowKey::is_hidden(row.as_bytes())));
             all.writes += writes;
             all.proposals += proposals;
         }
@@ -80,7 +80,7 @@ pub(super) async fn rows_apart_from(
     let keys = futures::stream::iter(Vec::from_iter(foreign.map(|(&key, _)| key)));
     let reads = keys.map(|key| read(store, key, false)).buffer_unordered(MAX_CONCURRENT_READS);
     let mut rows = reads.map_ok(|it| it.rows).try_concat().await?;
-    rows.retain(|row| !RowKey::is_receipt(row.as_bytes()));
+    rows.retain(|row| !RowKey::is_hidden(row.as_bytes()));
     Ok(rows)
 }
 

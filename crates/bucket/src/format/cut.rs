@@ -185,6 +185,9 @@ impl Cut {
 pub struct Cuts(Arc<[u8]>);
 
 impl Cuts {
+    /// The most cuts in a stored batch. So the one that has a tide can be found without LIST.
+    pub const MAX_BATCH: usize = 32;
+
     /// Compresses `cuts`.
     pub fn pack(cuts: &[Cut]) -> Self {
         let mut packed = Vec::new();

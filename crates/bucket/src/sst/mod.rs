@@ -66,9 +66,9 @@ impl KeyRange {
     /// Every key.
     pub const ALL: Self = Self { from: Vec::new(), until: None };
 
-    /// The keys of all user rows, that is, all keys except those of receipts.
+    /// The keys of all user rows, that is, all keys except those of intents and receipts.
     pub fn without_receipts() -> Self {
-        Self { from: Vec::new(), until: Some(RowKey::FIRST_RECEIPT.to_vec()) }
+        Self { from: RowKey::FIRST_ROW.to_vec(), until: Some(RowKey::FIRST_RECEIPT.to_vec()) }
     }
 
     /// The keys that start with `prefix`, which is UTF-8.

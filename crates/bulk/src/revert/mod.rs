@@ -16,7 +16,7 @@ use std::io;
 use std::pin::pin;
 
 use futures::{Stream, TryStreamExt, future};
-use tidemark_client::{Client, Condition, RowId};
+use tidemark_client::{Client, Condition, Pull, RowId};
 use tidemark_crdt::{RowValue, TideNo};
 
 use self::deletes::Deletes;
@@ -212,8 +212,9 @@ async fn write(
         deletes.into_iter().chain([unchanged(row, writes)]).collect()
     };
     let (mut deletes_tide, mut writes_tide) = (step.deletes_tide, step.writes_tide);
+    let pull = if step.difference.action == Action::Delete { Pull::Strong } else { Pull::Recent };
     for ops in Ops::split(row, step.difference.changes()) {
-        match write_if(client, tied_to(deletes_tide, writes_tide), encode(&ops.rows)).await? {
+        match write_if(client, tied_to(deletes_tide, writes_tide), encode(&ops.rows), pull).await? {
             // A concurrent delete may be in the same tide or, without a guard, in an earlier one.
             Verdict::Saved(_) if allows_changes => {}
             Verdict::Saved(tide) => (deletes_tide, writes_tide) = (Some(tide - 1), tide),

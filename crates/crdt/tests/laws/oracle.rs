@@ -50,11 +50,10 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
     for event in &surviving {
         match event.change() {
             Change::Set { field, value } => {
-                // Even an overruled write replaces what it has seen.
                 let is_checked = |a: &Event| a.write.commit_mode.tested == Tested::Unchanged;
                 let is_write = |other: &Event| other.register() == Some(field);
                 let is_rival = |other: &Event| is_write(other) && !is_checked(other);
-                let is_replaced = |a: &Event| all.iter().any(|b| is_rival(b) && b.saw(a));
+                let is_replaced = |a: &Event| surviving.iter().any(|b| is_rival(b) && b.saw(a));
                 let concurrent = surviving.iter().filter(|a| is_rival(a) && !is_replaced(a));
                 let winner = concurrent
                     .max_by_key(|event| (event.write.logical_time(), event.log, event.id));
@@ -72,7 +71,7 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
             }
             Change::Add { field, member } => {
                 let remove = Change::Remove { field: field.clone(), member: member.clone() };
-                if !all.iter().any(|other| *other.change() == remove && other.saw(event)) {
+                if !surviving.iter().any(|other| *other.change() == remove && other.saw(event)) {
                     sets.entry(field.clone()).or_default().insert(member.clone());
                 }
             }

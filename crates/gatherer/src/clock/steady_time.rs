@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::OwnClocks;
 
 /// A clock has jumped if it gains this much at once. Rounding and late answers explain less.
-const MIN_JUMP_S: u64 = 5;
+pub(super) const MIN_JUMP_S: u64 = 5;
 
 /// Follows the store's clock or this machine's, whichever has not jumped, and else the timer.
 #[derive(Clone, Copy)]

@@ -5,6 +5,7 @@
 //! a seal would begin a second history, which may judge their proposals differently. Their batch of
 //! cuts is then the only evidence. A process that has followed the tides has read them, and need not look.
 
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Cut, Cuts, TideId};
 use tidemark_bucket::timing::SLOW_READ;
@@ -18,45 +19,87 @@ use tokio::time::timeout;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 
-/// Each place that has a batch of cuts which ends after the last tide of `at`. The search gives up
-/// after a while, since takeovers must go on while LIST fails.
-pub(super) async fn find_later_cuts(places: &Places, at: &Progress) -> Vec<Bucket> {
+/// Each place that has a batch of cuts which ends after the last tide of `at`, or `None` if LIST does
+/// not tell in time. Takeovers must go on while it fails.
+pub(super) async fn find_later_cuts(places: &Places, at: &Progress) -> Option<Vec<Bucket>> {
     if at.watched_until.is_some() {
-        return Vec::new();
+        return Some(Vec::new());
     }
     let after = ObjectKey::CutsTwin(at.header.tide, Nonce(u64::MAX));
     let look = move |bucket: Bucket| async move {
         let next = bucket.list_after(Prefix::Copies, after, 1).await?;
         Ok(next.iter().any(|it| it.key.last_cut().is_some()).then_some(bucket))
     };
-    let search = async {
-        let Some(quorum) = places.quorum() else {
-            return look(places.home().clone()).await.map(Vec::from_iter);
-        };
-        let look_in = |place: Place| look(place.bucket().clone());
-        let answers = quorum.ask_until(Kind::List, look_in, Answers::are_majority).await?;
-        Ok(answers.into_pairs().filter_map(|(_, bucket)| bucket).collect())
-    };
-    timeout(SLOW_READ, search).await.ok().and_then(Result::ok).unwrap_or_default()
+    let found = timeout(SLOW_READ, ask_majority(places, Kind::List, look)).await.ok()?.ok()?;
+    Some(found.into_iter().flatten().collect())
 }
 
-/// Whether the term may be sealed after `at`, although these `holders` have later cuts.
+/// The answers to `look` from enough places that one of them has each stored batch.
+async fn ask_majority<T, F>(
+    places: &Places,
+    kind: Kind,
+    look: impl Fn(Bucket) -> F,
+) -> Result<Vec<T>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let Some(quorum) = places.quorum() else { return Ok(vec![look(places.home().clone()).await?]) };
+    let look_in = |place: Place| look(place.bucket().clone());
+    let answers = quorum.ask_until(kind, look_in, Answers::are_majority).await?;
+    Ok(answers.into_pairs().map(|(_, found)| found).collect())
+}
+
+/// Where the batches are that may have the cuts from `next` on: in the listings of `holders`, or else
+/// under one of the keys that such a batch can have.
+async fn locate_batches(
+    places: &Places,
+    mut next: TideId,
+    holders: &Option<Vec<Bucket>>,
+) -> Result<Vec<(Bucket, ObjectKey)>> {
+    let mut found = Vec::new();
+    for holder in holders.iter().flatten() {
+        let listed = holder.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
+        found
+            .extend(listed.filter(|key| key.last_cut().is_some()).map(|key| (holder.clone(), key)));
+    }
+    if holders.is_some() {
+        return Ok(found);
+    }
+    loop {
+        let look = move |bucket: Bucket| async move {
+            let ends = (next.tide..).take(Cuts::MAX_BATCH).map(|tide| TideId { tide, ..next });
+            let probe = async |key| Ok(bucket.head(key).await?.map(|_| (bucket.clone(), key)));
+            try_join_all(ends.flat_map(TideId::cuts_keys).map(probe)).await
+        };
+        found.extend(ask_majority(places, Kind::Read, look).await?.into_iter().flatten().flatten());
+        match found.iter().filter_map(|(_, key)| key.last_cut()).max() {
+            Some(last) if last >= next.tide => next.tide = last + 1,
+            _ => return Ok(found),
+        }
+    }
+}
+
+/// Whether the term may be sealed after `at`, given the `holders` from [`find_later_cuts`].
 ///
 /// If the cuts show that the next slot was filled, its tides are stored again at a single home, unless
 /// they lack a segment or a seal. Otherwise there is an alarm, and they wait for `repair`.
-pub(super) async fn may_seal(places: &Places, at: &Progress, holders: &[Bucket]) -> Result<bool> {
+pub(super) async fn may_seal(
+    places: &Places,
+    at: &Progress,
+    holders: &Option<Vec<Bucket>>,
+) -> Result<bool> {
     let next = TideId { term: at.term, tide: at.header.tide + 1 };
     let (mut known, mut last_stored) = (KnownCuts::default(), at.header.tide);
-    for holder in holders {
-        for batch in read_batches(holder).await? {
-            let Some(header) = batch.last().map(Cut::header).transpose()? else { continue };
-            let follows_lost_seal =
-                at.term == at.header.term && header.descends_from(at.header.id());
-            if header.descends_from(next) || follows_lost_seal {
-                last_stored = last_stored.max(header.tide);
-            }
-            known.extend(batch);
+    let reads = locate_batches(places, next, holders).await?.into_iter().map(read_batch);
+    let mut batches = stream::iter(reads).buffered(MAX_CONCURRENT_REQUESTS);
+    while let Some(batch) = batches.try_next().await? {
+        let Some(header) = batch.last().map(Cut::header).transpose()? else { continue };
+        let follows_lost_seal = at.term == at.header.term && header.descends_from(at.header.id());
+        if header.descends_from(next) || follows_lost_seal {
+            last_stored = last_stored.max(header.tide);
         }
+        known.extend(batch);
     }
     if last_stored < next.tide {
         return Ok(true);
@@ -73,18 +116,13 @@ pub(super) async fn may_seal(places: &Places, at: &Progress, holders: &[Bucket])
     Ok(false)
 }
 
-/// Every intact batch of cuts in `bucket`.
-async fn read_batches(bucket: &Bucket) -> Result<Vec<Vec<Cut>>> {
-    let listed = bucket.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
-    let keys = Vec::from_iter(listed.filter(|key| key.last_cut().is_some()));
-    let read = |key| async move {
-        match read_confirmed(bucket, key, |bytes| Cuts::decode(key, &bytes)).await {
-            Ok(None) | Err(Error::Corrupt { .. }) => Ok(Vec::new()),
-            Ok(Some((batch, _))) => Ok(batch),
-            Err(error) => Err(error),
-        }
-    };
-    stream::iter(keys).map(read).buffered(MAX_CONCURRENT_REQUESTS).try_collect().await
+/// The cuts in a batch, if that is intact.
+async fn read_batch((bucket, key): (Bucket, ObjectKey)) -> Result<Vec<Cut>> {
+    match read_confirmed(&bucket, key, |bytes| Cuts::decode(key, &bytes)).await {
+        Ok(None) | Err(Error::Corrupt { .. }) => Ok(Vec::new()),
+        Ok(Some((batch, _))) => Ok(batch),
+        Err(error) => Err(error),
+    }
 }
 
 /// Stores all the tides after `at` up to `last` again, or none.

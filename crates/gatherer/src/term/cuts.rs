@@ -14,7 +14,7 @@ use tidemark_crdt::TideNo;
 use tidemark_places::{Kind, Place, Places};
 use tokio::time::Instant;
 
-/// The least time between two batches.
+/// The least time between two batches, unless the second is full.
 const STORE_INTERVAL: Duration = Duration::from_secs(1);
 /// The cuts of tides without writes are stored only once there are this many. With the default
 /// settings a snapshot passes them first, so an idle database stores none.
@@ -57,10 +57,12 @@ impl CutWriter {
         if let Some((manifest, _)) = places.home().known_manifest() {
             self.unstored.retain(|cut| cut.id.tide > manifest.header.tide);
         }
-        let count = self.unstored.partition_point(|cut| cut.id.tide <= acknowledged);
+        let count =
+            self.unstored.partition_point(|cut| cut.id.tide <= acknowledged).min(Cuts::MAX_BATCH);
         let batch = &self.unstored[..count];
         let is_wanted = count >= MAX_IDLE_CUTS || batch.iter().any(Cut::has_writes);
-        let is_due = self.last_sent.is_none_or(|at| at.elapsed() >= STORE_INTERVAL);
+        let is_due = count == Cuts::MAX_BATCH
+            || self.last_sent.is_none_or(|at| at.elapsed() >= STORE_INTERVAL);
         if is_wanted && is_due && self.storing.is_none() {
             let last = batch[count - 1].id;
             let puts = places.env().spawn(store(places.clone(), last, Cuts::pack(batch)));

@@ -1,72 +1,72 @@
-//! Keeping a *checked delete* from erasing a write with `if_exists` or `not_deleted_since` to its own
-//! replica (rule W9 in `docs/protocol.md`). It overrules no other write.
+//! Keeping a *checked delete* from erasing a write with `if_exists` or `not_deleted_since` (rules W9
+//! and W11 in `docs/protocol.md`). It overrules no other write.
 //!
 //! The delete is a proposal, so nothing shows it before a tide has accepted it. A write that follows it
-//! in the log would neither fail the condition nor have seen the delete.
+//! in the log would neither fail the condition nor have seen the delete. Other replicas learn of such a
+//! delete in advance only from its *intent*.
 
 use std::collections::BTreeMap;
 
 use tidemark_bucket::format::TideHeader;
-use tidemark_crdt::{Op, Past, Position, RowKey, TideNo, changed_rows};
+use tidemark_crdt::{Delete, Op, Past, Position, RowKey, TideNo, changed_rows};
 
-use super::State;
+use super::{Stamp, State};
 
-/// The own checked deletes that a write which is still to be stamped may not have seen.
-#[derive(Default)]
-pub(super) struct CheckedDeletes(BTreeMap<RowKey, Vec<Proposed>>);
-
-struct Proposed {
-    position: Position,
-    /// The first tide applied that had accepted or dropped it.
-    decided_by: Option<TideNo>,
+pub(super) struct CheckedDeletes {
+    /// The last own checked delete of each row, until a tide has accepted or dropped it.
+    undecided: BTreeMap<RowKey, Position>,
+    /// The last tide that had an intent, or that only a snapshot has brought.
+    pub last_intent: TideNo,
 }
 
 impl CheckedDeletes {
-    /// Notes the next tide that is applied. Every later stamp has seen the tide `oldest_seen`.
-    pub fn note_tide(&mut self, header: &TideHeader, oldest_seen: TideNo) {
-        self.0.retain(|_, deletes| {
-            for delete in deletes.iter_mut().filter(|it| header.vector.includes(it.position)) {
-                delete.decided_by.get_or_insert(header.tide);
-            }
-            deletes.retain(|it| it.is_after(oldest_seen));
-            !deletes.is_empty()
-        });
+    /// For a replica that starts from the snapshot of `tide`.
+    pub fn new(tide: TideNo) -> Self {
+        Self { undecided: BTreeMap::new(), last_intent: tide }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Notes the next tide that is applied.
+    pub fn note_tide(&mut self, header: &TideHeader) {
+        self.undecided.retain(|_, position| !header.vector.includes(*position));
     }
 
-    fn of(&self, row: &RowKey, seen: TideNo) -> impl Iterator<Item = &Proposed> + use<'_> {
-        self.0.get(row).into_iter().flatten().filter(move |it| it.is_after(seen))
-    }
-}
-
-impl Proposed {
-    fn is_after(&self, seen: TideNo) -> bool {
-        self.decided_by.is_none_or(|tide| tide > seen)
+    /// False only if no write needs to wait for a delete, as of the tide with `header`.
+    pub fn may_have_any(&self, header: &TideHeader) -> bool {
+        !self.undecided.is_empty() || self.last_intent > header.tidemark
     }
 }
 
 impl State {
     /// Notes a checked delete of `row` that has just been stamped.
     pub fn note_checked_delete(&mut self, row: RowKey, position: Position) {
-        let proposed = Proposed { position, decided_by: None };
-        self.checked_deletes.0.entry(row).or_default().push(proposed);
+        self.checked_deletes.undecided.insert(row, position);
     }
 
-    /// Whether a row that `ops` change has a checked delete that was undecided at the tide `seen`.
-    pub fn has_checked_delete(&self, ops: &[Op], seen: TideNo) -> bool {
-        let has_one = |row| self.checked_deletes.of(row, seen).next().is_some();
-        !self.checked_deletes.is_empty() && changed_rows(ops).into_iter().any(has_one)
+    /// Whether a row that `ops` change has an own checked delete that is undecided.
+    pub fn has_checked_delete(&self, ops: &[Op]) -> bool {
+        let undecided = &self.checked_deletes.undecided;
+        !undecided.is_empty() && changed_rows(ops).iter().any(|&row| undecided.contains_key(row))
     }
 
-    /// Whether an own checked delete may overrule a write with `ops` and `past`.
-    pub fn may_lose_to_checked_delete(&self, ops: &[Op], past: &Past) -> bool {
-        let may_be_deleted =
-            |row| self.layers.unseen_deletes(row, past).is_none_or(|it| !it.is_empty());
-        let is_undecided = self.has_checked_delete(ops, self.header.tide);
-        let is_unseen = self.has_checked_delete(ops, past.seen);
-        is_undecided || is_unseen && changed_rows(ops).into_iter().any(may_be_deleted)
+    /// Whether the tidemark cannot pass the past in `stamp` before a tide has the next own segment.
+    pub fn holds_tidemark_for(&self, stamp: &Stamp) -> bool {
+        self.own_log().is_some_and(|own| own.id() == stamp.log)
+            && stamp.past.seen >= self.held_tides.oldest_seen()
+    }
+
+    /// Whether a checked delete may overrule a write with `ops` and `past`. The write has waited for the
+    /// intents up to the tide at which it `arrived`.
+    pub fn may_lose_to_checked_delete(&self, ops: &[Op], past: &Past, arrived: TideNo) -> bool {
+        let may_have = |row: &RowKey, past: &Past, is_wanted: fn(&Delete) -> bool| {
+            self.layers.unseen_deletes(row, past).is_none_or(|it| it.iter().any(is_wanted))
+        };
+        let may_be_deleted = |row: &RowKey| {
+            may_have(row, past, Delete::is_checked)
+                || self.checked_deletes.last_intent > arrived
+                    && may_have(&row.intent(), &Past::of_tides(arrived), |_| true)
+        };
+        // Nearly every write is stamped before the next tide comes.
+        self.has_checked_delete(ops)
+            || self.header.tide > arrived && changed_rows(ops).into_iter().any(may_be_deleted)
     }
 }

@@ -8,7 +8,7 @@ use tidemark_admin::repair::{Finding, Remedy};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_crdt::{Condition, Test, TideNo};
-use tidemark_sim::{Node, Plan, Region, Request, Violation, Workload, World};
+use tidemark_sim::{Failure, Node, Plan, Region, Request, RequestKind, Violation, Workload, World};
 use tokio::time::sleep;
 
 use crate::{all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set};
@@ -131,6 +131,16 @@ fn is_lossless(finding: &Finding) -> bool {
 
 #[test]
 fn the_last_tides_of_a_dead_gatherer_are_not_sealed_over_while_their_cuts_are_left() {
+    lose_the_last_tides(None);
+}
+
+#[test]
+fn a_successor_finds_the_cuts_of_lost_tides_while_list_fails() {
+    lose_the_last_tides(Some(Failure::Error));
+    lose_the_last_tides(Some(Failure::Hang));
+}
+
+fn lose_the_last_tides(of_list: Option<Failure>) {
     for plan in layouts(120) {
         run_scenario(plan, async |world| {
             all_ready(world).await?;
@@ -149,8 +159,12 @@ fn the_last_tides_of_a_dead_gatherer_are_not_sealed_over_while_their_cuts_are_le
             // The few tides after the last batch are gone, and the oracle would not allow a seal there.
             let compactor = &world.compactors[0];
             compactor.lose_requests(Request::is_seal);
+            for (&region, failure) in deciding(world).iter().zip(of_list.into_iter().cycle()) {
+                world.bucket(region).fail_requests(RequestKind::List, failure);
+            }
             compactor.start();
             sleep(secs(10)).await;
+            deciding(world).iter().for_each(|&it| world.bucket(it).heal());
             assert!(world.has_alarm_about(lost));
             compactor.kill();
             if world.plan().quorum {

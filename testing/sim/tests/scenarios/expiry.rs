@@ -849,6 +849,31 @@ fn the_only_correct_clock_outlasts_its_log_if_all_others_have_jumped_ahead() {
 }
 
 #[test]
+fn the_only_correct_clock_outlasts_its_log_after_a_short_jump_of_all_others() {
+    for (lead_s, has_takeover) in [(8, false), (20, true), (50, false), (50, true)] {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let ([us_east, _, sydney], began) = (regions(world), tokio::time::Instant::now());
+            let ops = expires_in(world, "S1", 200);
+            world.client().write(sydney, ops).await.unwrap();
+            sydney.pause();
+            let others = world.nodes().filter(|it| it.name() != sydney.name());
+            others.for_each(|node| node.skew_clock(lead_s * 1000));
+            world.skew_store_clock(lead_s * 1000);
+            for _ in 0..2 * usize::from(has_takeover) {
+                sleep(secs(50)).await;
+                crate::gatherer(world).restart();
+            }
+            sleep(secs(198) - began.elapsed()).await;
+            assert!(shows(world, us_east, "S1").await, "a row has expired early");
+            sleep(secs(60)).await;
+            assert!(!shows(world, us_east, "S1").await, "expiry has stopped");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn the_only_correct_clock_outlasts_its_log_if_all_others_restart_after_their_jump() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;

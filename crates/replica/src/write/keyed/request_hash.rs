@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use aws_lc_rs::digest::{Context, SHA256};
 use serde::Serialize;
 use tidemark_crdt::{
-    Batch, Change, Condition, Json, Precondition, Receipt, RequestHash, Test, WriteHash,
+    Batch, Change, Condition, Json, Precondition, Receipt, RequestHash, Test, WriteHash, WriteKey,
 };
 use tidemark_index::encode_number;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -26,9 +26,19 @@ pub(super) enum Checksums {
     OfWrite { sha256: u64, xxh3: [u64; 2] },
     /// Every write under the key is the same. This is its [`tidemark_crdt::WriteKey::load_checksum`].
     OfLoad(u64),
+    /// The write is [restored](WriteKey::restoring), and had this checksum.
+    Restored(u64, RequestHash),
 }
 
 impl Checksums {
+    /// Those of the write `batch`, if it is sent with `key`.
+    pub fn under(key: &WriteKey, batch: &Batch) -> Self {
+        match key.restored() {
+            Some(receipt) => Self::Restored(receipt.checksum, receipt.hash),
+            None => key.load_checksum().map_or_else(|| Self::of(batch), Self::OfLoad),
+        }
+    }
+
     pub fn of(batch: &Batch) -> Self {
         let mut has_decimal = false;
         let by_text = request_hash(batch, &mut |decimal| {
@@ -46,6 +56,7 @@ impl Checksums {
         match self {
             Self::OfWrite { sha256, .. } => (sha256, RequestHash::Sha256),
             Self::OfLoad(checksum) => (checksum, RequestHash::Xxh3),
+            Self::Restored(checksum, hash) => (checksum, hash),
         }
     }
 
@@ -55,6 +66,7 @@ impl Checksums {
             (Self::OfWrite { sha256, .. }, RequestHash::Sha256) => checksum == sha256,
             (Self::OfWrite { xxh3, .. }, RequestHash::Xxh3) => xxh3.contains(&checksum),
             (Self::OfLoad(_), _) => checksum != Receipt::NO_WRITE,
+            (Self::Restored(..), _) => self.stored() == (checksum, hash),
         }
     }
 }

@@ -1,5 +1,5 @@
 """A plain write and then one with `if_exists` both miss a delete with `unchanged_since`. The second
-is overruled, and yet replaces a value of the first. CONTROL=1 leaves the second out."""
+is overruled, and replaces no value of the first. CONTROL=1 leaves the second out."""
 
 import time
 

@@ -1,7 +1,6 @@
-"""After `repair --restore-log`, a write with `if_exists` that is sent again gets `key_reused` (P7).
+"""After `repair --restore-log`, a write with `if_exists` that is sent again is a repeat (P7).
 
-Cause: the restore sends only the operations, so its receipt has another checksum than the client's
-request (commands/restore_log.rs). CONTROL=1 leaves `if_exists` out."""
+CONTROL=1 leaves `if_exists` out."""
 
 import os
 import time
