@@ -62,3 +62,9 @@ The laws of `crdt` draw both kinds of write, and so do the simulator's runs with
 The planted bugs are `checked_delete_overrules`, `checked_delete_spares_all`, `checked_unset_wins` and `checked_unset_uncovers`. The laws catch each.
 `fixed/delete_prefix_erases_a_write_with_if_exists.py` runs both commands beside a far writer, and `fixed/intent_outlives_a_failed_replica.py` pauses and starts replicas.
 The planted bug of D6b is `overruled_write_takes_out`. The simulator's oracle does not know `unchanged_since`, so no simulation has intents.
+
+## Counting overruled writes
+
+Only a write's own replica counts it as overruled, so nobody does if that replica stops or resyncs first. That is still open.
+The gatherer could count for all, but would have to remember every operation above the tidemark. Its successor could not get those back, since a tide has sums and winners only. So the gap would move from each restart of a replica to each takeover.
+To close it, rows would have to name each write until the tidemark has passed it, which rule D5 avoids on every increment.

@@ -32,7 +32,7 @@ def find_wrong(prefix, *command):
         answers = dict(zip(keys, pool.map(write, range(200), keys), strict=True))
     status, page = near.api("GET", f"/v1/tables/t/rows?prefix={prefix}&limit=1000&pull=strong")
     premise(job.returncode == 0 and status == 200, "the command ends well")
-    premise({200, 404} <= set(answers.values()), "some writes come first, and some come last")
+    premise({200, 409} <= set(answers.values()), "some writes come first, and some come last")
     rows = {row["key"]: row["registers"] for row in page["rows"]}
     # A write that was saved before the command began is deleted with its row.
     first = min(rows, default=keys[0])

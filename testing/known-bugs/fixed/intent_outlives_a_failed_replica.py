@@ -36,7 +36,7 @@ deleter.freeze()
 other.thaw()
 time.sleep(2.5)
 late = rig.replica("late").ready(60)
-is_held_up = update(late, 500) == 503
+is_held_up = update(late, 500) == 504
 is_saved = until(lambda: update(late, 5000) == 200, 20)
 deleter.thaw()
 status, row = deleting(), late.get("b", "pull=strong")[1]["row"]
