@@ -21,6 +21,7 @@ Both marks use positions that no segment has, so rows keep their layout, and old
 
 At first an overruled write still replaced the values that it had seen. If it had seen a plain write, and both had missed the delete, half of the plain one was lost.
 Now such a write takes nothing out until a join shows that it counts (D6b). The join stays associative, since that moment is the one at which its context is dropped.
+The first form let such a remove take out a later add that had become stable meanwhile. The laws missed that, and a simulation with expiry found it.
 To let it count whenever it has seen a surviving write would be kinder, but a delete does not record which segments it has seen.
 
 `revert --delete-new --field` unsets registers, which lost a concurrent `set` in the same way. So an unset in such a write only blanks the values that it has seen (D7).

@@ -6,7 +6,7 @@ mod oracle;
 mod world;
 
 use proptest::prelude::*;
-use tidemark_crdt::{Change, Json, Row, Tested};
+use tidemark_crdt::{Change, Json, Op, Row, Tested, Text, Write, gather};
 use world::{Clocks, Layer, Step, World, join_all, keys};
 
 /// Each history uses only a few kinds of change, so that they collide often.
@@ -91,6 +91,24 @@ fn a_checked_unset_spares_a_concurrent_value_unless_that_has_lost_to_one_which_i
         let state = run_history((([0; 3], false), steps)).quiesce();
         assert_eq!(state.rows.is_empty(), has_winner);
     }
+}
+
+#[test]
+fn a_remove_that_needs_its_row_spares_a_later_add_that_has_become_stable() {
+    let (row, field, member) = (keys()[0].clone(), Text::from("f"), Text::from("x"));
+    let delta = |tide, seen, tested, change| {
+        let mut write = Write::new(seen, 0, vec![Op { row: row.clone(), change }]);
+        write.commit_mode.tested = tested;
+        gather(tide, [(1, &write)]).next().unwrap().1
+    };
+    let remove = Change::Remove { field: field.clone(), member: member.clone() };
+    let add = Change::Add { field: field.clone(), member: member.clone() };
+    let mut upper = delta(3, 1, Tested::NotDeleted, remove);
+    upper.join(delta(4, 3, Tested::Nothing, add), 2);
+    upper.drop_stable_metadata(4, false);
+    let mut state = Row::default();
+    state.join(upper, 0);
+    assert!(state.has_member(&field, &member));
 }
 
 proptest! {
