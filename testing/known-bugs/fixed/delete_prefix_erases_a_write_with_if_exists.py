@@ -1,5 +1,5 @@
-"""`delete --prefix` and `revert --delete-new` erase no write with `if_exists` that a far replica saves
-while they run. Such a write keeps its whole row, or is refused. No command shows the intents."""
+"""`delete --prefix` and `revert --delete-new` erase no write with `if_exists` that a far replica
+saves meanwhile. Such a write keeps its whole row, or is refused. No command shows the intents."""
 
 import subprocess
 import time

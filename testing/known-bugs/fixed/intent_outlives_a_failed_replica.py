@@ -1,5 +1,5 @@
 """A dead replica holds up no strong delete for long. A dead replica's intent holds up no write with
-`if_exists` for long, also at a replica that has started since, and a paused one's delete then fails."""
+`if_exists` for long, also at a replica that has started since. A paused one's delete then fails."""
 
 import time
 
@@ -11,7 +11,9 @@ rig = Rig("none", limit=120)
 rig.init("--snapshot-every=1s")
 start_gatherer(rig)
 deleter, silent, other = (rig.replica(name).ready(60) for name in ("deleter", "silent", "other"))
-premise(deleter.write(op("set", "a", "old", value=1), op("set", "b", "old", value=1))[0] == 200, "rows")
+premise(
+    deleter.write(op("set", "a", "old", value=1), op("set", "b", "old", value=1))[0] == 200, "rows"
+)
 tide = deleter.get("a", "pull=strong")[1]["version"]["tide"]
 
 
