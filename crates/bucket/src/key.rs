@@ -10,8 +10,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
-/// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide.
-const TIDE_PREFIX_SHARDS: u64 = 4;
+/// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide and its twin.
+pub const TIDE_PREFIX_SHARDS: u64 = 4;
 
 /// A random id, used once: for a database, a gatherer's term, a join request or a file.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -140,13 +140,16 @@ pub enum ObjectKey {
     /// A second object in the same place of a quorum, so that the loss of one changes no answer of
     /// that place. It is stored among the copies, and is encoded as its original is.
     Twin(Original),
+    /// Where a quorum of format 4 had the twin of a tide's slot. Only the upgrade reads it.
+    OldTideTwin(Nonce, TideNo),
+    /// The twin that such a quorum had of a segment. Only the upgrade reads it.
+    OldSegmentTwin(Position),
 }
 
 /// The [`ObjectKey`] of an object that has an [`ObjectKey::Twin`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[allow(missing_docs, reason = "each is the key of the same name")]
 pub enum Original {
-    Segment(Position),
     Tide(Nonce, TideNo),
     TideCopy(TideNo, Nonce),
     Vote(u32),
@@ -158,7 +161,6 @@ impl Original {
     /// The object's key.
     pub fn key(self) -> ObjectKey {
         match self {
-            Self::Segment(position) => ObjectKey::Segment(position),
             Self::Tide(term, tide) => ObjectKey::Tide(term, tide),
             Self::TideCopy(tide, term) => ObjectKey::TideCopy(tide, term),
             Self::Vote(version) => ObjectKey::Vote(version),
@@ -172,7 +174,6 @@ impl ObjectKey {
     /// The key of this object's twin in a quorum, if it has one.
     pub fn twin(self) -> Option<Self> {
         Some(Self::Twin(match self {
-            Self::Segment(position) => Original::Segment(position),
             Self::Tide(term, tide) => Original::Tide(term, tide),
             Self::TideCopy(tide, term) => Original::TideCopy(tide, term),
             Self::Vote(version) => Original::Vote(version),
@@ -185,6 +186,11 @@ impl ObjectKey {
     /// This key and its twin's. Panics if it has none.
     pub fn with_twin(self) -> [Self; 2] {
         [self, self.twin().expect("this kind of object has a twin")]
+    }
+
+    /// This key, and its twin's if it has one.
+    pub fn and_any_twin(self) -> impl Iterator<Item = Self> {
+        std::iter::once(self).chain(self.twin())
     }
 
     /// The key of the object whose twin this is, or else this key.
@@ -222,6 +228,10 @@ impl ObjectKey {
                 Self::Segment(Position { log: log.parse().ok()?, seq: seq.parse().ok()? })
             }
             ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
+            ["copies", "twins", _, name] => {
+                let (tide, term) = name.strip_prefix("tide-")?.split_once('-')?;
+                Self::Twin(Original::Tide(Nonce::parse(term)?, tide.parse().ok()?))
+            }
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["cuts", tide, term] => Self::Cuts(tide.parse().ok()?, Nonce::parse(term)?),
@@ -241,10 +251,10 @@ impl ObjectKey {
                 ["unbroken", "continuity", version] => Self::Continuity(version.parse().ok()?),
                 ["twin", "log", log, seq] => {
                     let position = Position { log: log.parse().ok()?, seq: seq.parse().ok()? };
-                    Self::Twin(Original::Segment(position))
+                    Self::OldSegmentTwin(position)
                 }
                 ["twin", "term", term, tide] => {
-                    Self::Twin(Original::Tide(Nonce::parse(term)?, tide.parse().ok()?))
+                    Self::OldTideTwin(Nonce::parse(term)?, tide.parse().ok()?)
                 }
                 ["twin", "adopted", term, tide] => {
                     Self::Twin(Original::TideCopy(tide.parse().ok()?, Nonce::parse(term)?))
@@ -331,16 +341,19 @@ impl fmt::Display for ObjectKey {
                 write!(f, "copies/0-continuity-{version}-{nonce}")
             }
             Self::Twin(original) => match original {
-                Original::Segment(Position { log, seq }) => {
-                    write!(f, "copies/twin-log-{log}-{seq:012}")
+                Original::Tide(term, tide) => {
+                    write!(f, "copies/twins/{}/tide-{tide:012}-{term}", tide % TIDE_PREFIX_SHARDS)
                 }
-                Original::Tide(term, tide) => write!(f, "copies/twin-term-{term}-{tide:012}"),
                 Original::TideCopy(tide, term) => {
                     write!(f, "copies/twin-adopted-{term}-{tide:012}")
                 }
                 Original::Vote(version) => write!(f, "copies/twin-ballot-{version}"),
                 Original::Continuity(_) | Original::Mark(_) => write!(f, "{}-twin", original.key()),
             },
+            Self::OldTideTwin(term, tide) => write!(f, "copies/twin-term-{term}-{tide:012}"),
+            Self::OldSegmentTwin(Position { log, seq }) => {
+                write!(f, "copies/twin-log-{log}-{seq:012}")
+            }
             Self::TurnRequest => write!(f, "copies/turn"),
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),

@@ -37,6 +37,10 @@ impl LaterObjects {
         // In this order, the copy of each slot that a listed tide attests is listed too.
         let mut unread = store.list(Prefix::Tides).await?;
         unread.extend(store.list(Prefix::Copies).await?);
+        // A read of a slot falls back to its twin.
+        unread.iter_mut().for_each(|it| it.key = it.key.original());
+        unread.sort_by_key(|it| it.key);
+        unread.dedup_by_key(|it| it.key);
         let (mut copied_slots, mut generation) = (BTreeSet::new(), 0);
         for object in &unread {
             match object.key {
@@ -53,7 +57,7 @@ impl LaterObjects {
 
     /// Reads the listed objects beyond the tide `head`. Returns whether any were still unread.
     pub async fn read_after(&mut self, store: &Store, head: TideNo) -> Result<bool> {
-        let is_later = |object: &mut Listed| match object.key.original() {
+        let is_later = |object: &mut Listed| match object.key {
             ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > head,
             key => key.last_cut() > Some(head),
         };

@@ -12,6 +12,7 @@
 //!
 //! `sightings` has the rules. This file decides whom to ask, and `requests` how. Both affect only time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,7 +32,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
-use super::download::{download_settled, probe_beyond, unless_late};
+use super::download::{download_settled, probe_beyond, put_back, unless_late};
+use super::early::EarlyTides;
 use super::requests::{Answer, Expected, Lease, Request};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -56,6 +58,8 @@ pub(super) struct QuorumTides {
     term: Nonce,
     /// One for each place.
     detours: Arc<[Detour]>,
+    /// Present if there is one voter, which may have mirrors.
+    early: Option<Arc<EarlyTides>>,
     sightings: Mutex<Sightings>,
     expected: Mutex<Expected>,
     /// When the last tide came, or else when the reading began.
@@ -67,6 +71,8 @@ pub(super) struct QuorumTides {
     /// Whether the last probe was slow. Connections then run short, so the far places get few requests.
     is_slow: AtomicBool,
     absences: Absences,
+    /// The tides that no slot had. Each is put back once it is known to count.
+    out_of_slot: Mutex<BTreeSet<TideNo>>,
 }
 
 impl QuorumTides {
@@ -74,6 +80,7 @@ impl QuorumTides {
         quorum: Quorum,
         term: Nonce,
         detours: Arc<[Detour]>,
+        early: Option<Arc<EarlyTides>>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
         // A term's first tide has all that was written since the last term stopped.
@@ -85,6 +92,7 @@ impl QuorumTides {
             quorum,
             term,
             detours,
+            early,
             sightings,
             expected,
             last_fetched,
@@ -92,6 +100,7 @@ impl QuorumTides {
             witness_read,
             is_slow: false.into(),
             absences,
+            out_of_slot: Mutex::default(),
         }
     }
 
@@ -142,7 +151,8 @@ impl QuorumTides {
         };
         let request = |place: Place| {
             let lease = lease(place.index());
-            lease.around(place.clone(), request(place.index()).send(place, slot))
+            lease
+                .around(place.clone(), request(place.index()).send(place, slot, self.early.clone()))
         };
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
@@ -233,7 +243,9 @@ impl QuorumTides {
         let to_witness = if self.is_slow.load(Relaxed) { to_third } else { to_witness };
         let confirms = !counts && !is_overdue && late_by.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
+        let is_timed = late_by.is_some() && self.early.is_some();
         let request = move |index| match index {
+            _ if is_timed && matches!(to_near, Request::Get(_)) => Request::GetExpected,
             _ if index == indexes[0] => to_near,
             _ if index == indexes[1] => to_witness,
             _ => to_third,
@@ -298,7 +310,7 @@ impl QuorumTides {
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
             // An adopted tide may be left only as its copy.
-            return if counts { probe_beyond(&self.quorum, near, id).await.0 } else { Ok(None) };
+            return if counts { self.probe_beyond(near, id).await.0 } else { Ok(None) };
         };
         let is_coming = !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
@@ -313,7 +325,7 @@ impl QuorumTides {
             (None, Some(Held::Tide(_) | Held::Nothing)) => {
                 self.wait_for(near, id, Duration::ZERO).await
             }
-            (None, _) => probe_beyond(&self.quorum, near, id).await.0,
+            (None, _) => self.probe_beyond(near, id).await.0,
         }
     }
 
@@ -326,7 +338,7 @@ impl QuorumTides {
             }
             if began.elapsed() >= patience {
                 count_fallback(near);
-                let (tide, has_arrived) = probe_beyond(&self.quorum, near, id).await;
+                let (tide, has_arrived) = self.probe_beyond(near, id).await;
                 self.detours[near.index()].record(has_arrived);
                 return tide;
             }
@@ -334,9 +346,19 @@ impl QuorumTides {
         }
     }
 
+    /// See [`probe_beyond`].
+    async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
+        let (found, has_arrived) = probe_beyond(&self.quorum, near, id).await;
+        if matches!(&found, Ok(Some(found)) if !found.is_in_slot) {
+            self.out_of_slot.lock().insert(id.tide);
+        }
+        (found.map(|found| Some(found?.tide)), has_arrived)
+    }
+
     /// The tide `id`, if `place` has it in its slot and is not late.
     async fn download_from(&self, place: &Place, id: TideId) -> Option<Tide> {
-        let (sent, get) = (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id));
+        let (sent, get) =
+            (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id, None));
         let answer = unless_late(place, place.with_lease(Box::pin(get)).map(Result::ok)).await?;
         let held = answer.both();
         answer.tide.inspect(|_| self.record(id.tide, &[(place.index(), held)], sent))
@@ -460,6 +482,10 @@ impl TermSource for QuorumTides {
 
     fn on_returned(&self, tide: &Tide) {
         self.sightings.lock().passed(tide.header.tide);
+        self.early.iter().for_each(|it| it.on_returned(tide));
+        if self.out_of_slot.lock().remove(&tide.header.tide) {
+            put_back(&self.quorum, tide.header.id());
+        }
         for (place, detour) in self.quorum.places().iter().zip(&*self.detours) {
             detour.try_again(place.bucket(), tide.header.id().key(), place.distance() + MAX_LAG);
         }

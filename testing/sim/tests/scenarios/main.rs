@@ -3,6 +3,17 @@
 //! The oracle checks every answer in every scenario, so a scenario asserts only what is particular
 //! to it.
 
+/// Matches the second object of a slot of the tides, and may bind its number.
+macro_rules! copies {
+    () => {
+        copies!(_)
+    };
+    ($tide:pat) => {
+        tidemark_bucket::ObjectKey::TideCopy($tide, _)
+            | tidemark_bucket::ObjectKey::Twin(tidemark_bucket::Original::Tide(_, $tide))
+    };
+}
+
 mod absences;
 mod ages;
 mod changing_places;
@@ -123,7 +134,8 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
     });
     if let Some((number, report)) = failure.into_inner() {
         let lines: Vec<_> = report.trace.lines().collect();
-        let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
+        let shown = if std::env::var("SCENARIO_TRACE").is_ok() { usize::MAX } else { TRACE_SHOWN };
+        let ending = lines[lines.len().saturating_sub(shown)..].join("\n");
         panic!("{ending}\n\nin run {number}, {report}");
     }
 }
