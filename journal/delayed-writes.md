@@ -11,14 +11,9 @@ One second is for the rounding of `BORN`, and one for the store's time, from whi
 | Read the rows' tombstones | The row cache and every merge drop a tombstone as soon as the tidemark passes it, which takes about a second under load. |
 | Search each tide in memory by its filter | A busy row is in every tide, so each resent write would decode a block of each under the lock. Resent writes come in bursts. |
 | Only for keys with a home | Behind a load balancer the libraries name none. |
-| Keep the hashes of each tide's deleted rows in memory | Built first. It missed a delete that was minutes old, or older than the replica. |
-| Refuse a late write to an absent row, if the replica cannot see back that far | A write that creates a row looks the same, and is resent just when replicas have restarted. |
-| Keep each tombstone for `remember` | Scans would step over them for an hour, and an erased key would stay in the bucket. |
-| **Each tide has a receipt for each row that it deletes** | Chosen. It has a hash of the key, and expires as a plain key's does. Merges and lookups need no new code. |
+| **Keep the hashes of each tide's deleted rows** | Chosen. Only a tide that has deleted the row is decoded. |
 
-**Cost.** A write that arrives within 2 s of `BORN` compares two numbers. A later one looks up a receipt for each of its rows, which the filters nearly always answer.
-Each deleted row leaves a receipt for `remember`, as each keyed write does. Expiry and `delete --prefix` leave none.
-Only the last tide's delete of a row is kept. If a paused replica brings an older delete after a newer one, a write from between the two is not refused.
+**Cost.** No request and no wait. A write that arrives within 2 s of `BORN` compares two numbers. Each tide in memory takes 8 bytes more for each row that it deletes, which the budget does not count.
 A program can now get `RowDeleted` from an ordinary write of a library. Before, that write would have started a new row.
 A client whose idea of the store's time is over a second behind can be refused for a delete that another session made just before. [That happened with right clocks](bugs/late_answer_dates_a_key_early.md).
 
@@ -35,5 +30,10 @@ A strong write must see such a delete. To refuse all of them would fail every cl
 
 **A suspend that stops both clocks.** Until the store answers, the machine is in the same state as if no time had passed. Only a round trip before every write could show it.
 
-**Second reading.** The three arguments hold, and those cases are now limits in [the promises](../docs/promises.md#a-write-that-was-delayed). A finer time in the key would narrow the 2 s, but clocks always leave a window.
-One case has a fix, and stays a known issue. It is a delete that a mirror brings just after a suspend: the replica could ask the home first, as it does after one such `Date`.
+**A delete that has left the memory.** To find every one, the database would have to keep each tombstone for `remember`, and a late write would read its rows. A form of that was built, and taken out again.
+Each tide had a receipt for each row that it deleted, named by a hash of the key, which expired as a plain key's does. A late write looked those up, and the script passed.
+But the snapshot then grew with the deletes of the last hour, also where no client used keys. That broke P6 as the simulator checks it ("the snapshot stores 3 rows for 2 that exist"), and six tests of `export`, which apparently took the receipts for those of plain keys.
+To record only keyed deletes would keep P6 and cover the libraries, beside the search in memory. To refuse every late write to an absent row would fail those that create one.
+
+**Second reading.** The first three arguments hold, and those cases are now limits in [the promises](../docs/promises.md#a-write-that-was-delayed). A finer time in the key would narrow the 2 s, but clocks always leave a window.
+Two cases have a fix, and stay known issues. One is the delete that has left the memory. The other is a delete that a mirror brings just after a suspend: the replica could ask the home first, as it does after one such `Date`.

@@ -18,9 +18,6 @@ const RECEIPTS: &str = "~\0";
 /// The key prefix of the receipts of plain keys. The receipts of dated keys have a digit in place
 /// of the `!`, and sort later.
 const PLAIN_RECEIPTS: &str = "~\0!";
-/// The key prefix of the receipts that record deletes. They expire as those of plain keys do, and
-/// sort after them, since no byte of a key becomes this character.
-const LAST_DELETES: &str = "~\0!\u{100}";
 /// The key prefix of all intents. It is not a valid table name, and sorts before every valid one.
 const INTENTS: &str = "!\0";
 
@@ -76,16 +73,6 @@ impl RowKey {
     /// A plain key need not be UTF-8, so each of its bytes becomes one character.
     pub(crate) fn of_plain_receipt(key: &[u8]) -> Self {
         Self(PLAIN_RECEIPTS.chars().chain(key.iter().copied().map(char::from)).collect())
-    }
-
-    /// The receipt that records the last delete of the row with this `hash`.
-    pub fn of_last_delete(hash: u64) -> Self {
-        Self(compact_str::format_compact!("{LAST_DELETES}{hash:016x}"))
-    }
-
-    /// Whether the stored `key` names such a receipt.
-    pub fn is_last_delete(key: &[u8]) -> bool {
-        key.starts_with(LAST_DELETES.as_bytes())
     }
 
     /// The plain key whose receipt this is, if it is one.

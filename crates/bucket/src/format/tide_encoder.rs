@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_crdt::{LogId, Op, Row, RowKey, Write, gather_receipts, gather_rows};
 
-use super::{Announcements, LastDelete, Tide, TideHeader};
+use super::{Announcements, Tide, TideHeader};
 use crate::Env;
 use crate::sst::{KeyRange, SstOptions, SstWriter};
 
@@ -97,7 +97,7 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
     }
 
     fn write_to(&self, partition: &Partition, writer: &mut SstWriter) {
-        let mut push = |(key, row): (&RowKey, Row)| writer.push(key.as_bytes(), &row);
+        let push = |(key, row): (&RowKey, Row)| writer.push(key.as_bytes(), &row);
         match partition {
             Partition::Rows(keys, touching) => {
                 let writes = touching.iter().map(|&at| (self.writes[at].0, &*self.writes[at].1));
@@ -105,16 +105,8 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
                     .for_each(push);
             }
             Partition::Receipts => {
-                let writes = || self.writes.iter().map(|(log, write)| (*log, &**write));
-                let receipts = gather_receipts(self.header.tide, writes().map(|it| it.1).collect());
-                let mut receipts = receipts.peekable();
-                while let Some(plain) =
-                    receipts.next_if(|it| RowKey::is_plain_receipt(it.0.as_bytes()))
-                {
-                    push(plain);
-                }
-                LastDelete::gather(&self.header, writes()).for_each(|(key, row)| push((&key, row)));
-                receipts.for_each(push);
+                let writes = self.writes.iter().map(|(_, write)| &**write).collect();
+                gather_receipts(self.header.tide, writes).for_each(push);
             }
         }
     }

@@ -95,7 +95,9 @@ pub(super) async fn may_seal(
     let mut batches = stream::iter(reads).buffered(MAX_CONCURRENT_REQUESTS);
     while let Some(batch) = batches.try_next().await? {
         let Some(header) = batch.last().map(Cut::header).transpose()? else { continue };
-        let follows_lost_seal = places.quorum().is_none() && at.term == at.header.term && header.descends_from(at.header.id());
+        let follows_lost_seal = places.quorum().is_none()
+            && at.term == at.header.term
+            && header.descends_from(at.header.id());
         if header.descends_from(next) || follows_lost_seal {
             last_stored = last_stored.max(header.tide);
         }

@@ -15,7 +15,7 @@ use super::{Stamp, State};
 pub(super) struct CheckedDeletes {
     /// The last own checked delete of each row, until a tide has accepted or dropped it.
     undecided: BTreeMap<RowKey, Position>,
-    /// The last tide that had an intent, or that only a snapshot has brought.
+    /// The last tide that had an intent or decided one of those, or that only a snapshot has brought.
     pub last_intent: TideNo,
 }
 
@@ -27,7 +27,11 @@ impl CheckedDeletes {
 
     /// Notes the next tide that is applied.
     pub fn note_tide(&mut self, header: &TideHeader) {
+        let before = self.undecided.len();
         self.undecided.retain(|_, position| !header.vector.includes(*position));
+        if self.undecided.len() < before {
+            self.last_intent = header.tide;
+        }
     }
 
     /// False only if no write needs to wait for a delete, as of the tide with `header`.
@@ -54,19 +58,24 @@ impl State {
             && stamp.past.seen >= self.held_tides.oldest_seen()
     }
 
-    /// Whether a checked delete may overrule a write with `ops` and `past`. The write has waited for the
-    /// intents up to the tide at which it `arrived`.
-    pub fn may_lose_to_checked_delete(&self, ops: &[Op], past: &Past, arrived: TideNo) -> bool {
+    /// Whether an own checked delete, or one with an intent, may overrule a write with `ops` and `past`.
+    /// The write has waited for the intents up to the tide at which it `arrived`.
+    pub fn may_lose_to_checked_delete(
+        &self,
+        ops: &[Op],
+        past: &Past,
+        arrived: &TideHeader,
+    ) -> bool {
+        let last_intent = self.checked_deletes.last_intent;
         let may_have = |row: &RowKey, past: &Past, is_wanted: fn(&Delete) -> bool| {
             self.layers.unseen_deletes(row, past).is_none_or(|it| it.iter().any(is_wanted))
         };
         let may_be_deleted = |row: &RowKey| {
             may_have(row, past, Delete::is_checked)
-                || self.checked_deletes.last_intent > arrived
-                    && may_have(&row.intent(), &Past::of_tides(arrived), |_| true)
+                || last_intent > arrived.tide
+                    && may_have(&row.intent(), &Past::of_tides(arrived.tide), |_| true)
         };
-        // Nearly every write is stamped before the next tide comes.
         self.has_checked_delete(ops)
-            || self.header.tide > arrived && changed_rows(ops).into_iter().any(may_be_deleted)
+            || last_intent > arrived.tidemark && changed_rows(ops).into_iter().any(may_be_deleted)
     }
 }

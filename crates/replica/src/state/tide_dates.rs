@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::format::{Tide, TideHeader};
 use tidemark_bucket::timing::{DATE_ROUNDING_MS, MAX_WRITE_WAIT};
 use tidemark_crdt::{TideNo, Timestamp};
 
@@ -23,6 +23,14 @@ impl TideDates {
             self.0.push_back((header.tide, header.clocks.store.time_s));
         }
         self.0.drain(..self.0.len().saturating_sub(MAX_DATES));
+    }
+
+    /// A tide that was cut before `time_ms`, or 0 if that time is too old.
+    pub fn tide_before(&self, time_ms: Timestamp) -> TideNo {
+        let is_before = |date_s: u64| {
+            date_s.saturating_mul(1000) < time_ms.saturating_sub(Tide::MAX_DATE_LAG_MS)
+        };
+        self.0.iter().rfind(|it| is_before(it.1)).map_or(0, |it| it.0)
     }
 
     /// A time before which `tide` was not cut, or 0 if that tide is too old.

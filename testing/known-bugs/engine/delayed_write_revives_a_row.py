@@ -1,6 +1,6 @@
-"""A delayed write with a dated key brings no row back, at a replica that started after the delete.
+"""A delayed write with a dated key brings back a row, at a replica that started after the delete.
 
-CONTROL=1 starts the replica before."""
+Only tides in memory are searched for the delete (rule W10). CONTROL=1 starts the replica before."""
 
 import time
 
