@@ -1560,3 +1560,26 @@ This has had no second reader yet.
 |---|---|---|
 | The oracles of the laws and of the simulator | They let an overruled write take out what it had seen, which was the bug. | Stricter: it has no effect. |
 | `paused_gatherer_passes_its_seals_twin.py` | The successor could rightly accept Ann's claim, and the set-up then failed. | As strict. A plain write creates the row before the takeover, and Bob tests its register `driver`. Either claim still makes the other false, and the faults and the verdict are the same. |
+## Conflicts by field
+
+This has had no second reader yet. [The design](busy-rows.md) has the reasons.
+
+| Test | Why | State |
+|---|---|---|
+| The oracle's and the model's verdicts | They demanded that an answer be true of the tide before its own, and that the write had seen all of its rows. Many writes to one counter now share a tide. | The promise has changed. An answer must be true at its place, the write must take effect there as on one thread, and it must have seen all that it replaces. A refusal that names the tide before must still be true of that. |
+| The oracle's drain before a refusal on a missing row | The gatherer can now refuse a bound that held on the missing row. The row then exists. | It applies to each condition that was false in the write's past, which is all that it covered before. |
+| The random kind `conditions` | Half of its runs now have a busy row, so each seed is another run. | The limits are the same. |
+| `rows_expire_in_time_after_the_stores_clock_was_behind` | It was seed 47 of that kind, which no longer shows [the open bug](bugs/clock_behind_at_the_start_delays_expiry.md). | A directed scenario is the expected failure now, with a control that passes. Seed 47 is back among the others, and must pass. |
+
+## Losing a region
+
+This has had no second reader yet. [The journal](losing-a-region.md) has the changes.
+
+| Test | Why | State |
+|---|---|---|
+| Both of `quorum_peak`, both of `quorum_idle`, both on a slow home in `quorum_deadlines`, and `writes_show_within_3_s…` | They pass. | Ordinary tests again, with the same limits and seeds. The loose form `most_answers…` is gone, and seed 0 of the slow home is back among its siblings. |
+| `a_destroyed_bucket_is_replaced_under_load…` | Its two cases for US-East allowed 6 s, and differed by whether the move met the takeover that followed the bucket's loss. There is no such takeover now. | Stricter. `writes_show_within_3_s…` has that case with 3 s, on 30 seeds. |
+| `every_replica_goes_on_in_time_when_any_bucket_is_destroyed` | It demanded that London gather after the loss of US-East's bucket. | It demands that the gatherer stay. The deadlines are the same. |
+| `a_region_that_returns…` and `us_east_returns_in_time…` | They demanded one takeover under load. | They demand none, with the same deadlines. The first then stops its writes, and demands that one. |
+| `the_only_compactor_moves_its_home…` and `a_gatherer_that_goes_home…` | A term no longer moves its home. | Replaced by `the_only_compactor_keeps_its_term…`, with both faults and both sets of deadlines. It allows 4 s for the loss, where they allowed 8, and no takeover. |
+| The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |

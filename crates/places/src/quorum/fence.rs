@@ -11,10 +11,11 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Fences, Writer};
-use tidemark_bucket::{ObjectKey, Result};
+use tidemark_bucket::{Nonce, ObjectKey, Result};
 use tokio::time::sleep;
 
 use super::lease::LEASE;
+use super::marks::Marks;
 use super::monitor::Monitor;
 use super::{Kind, Place, Quorum, Subset};
 
@@ -77,16 +78,34 @@ impl Quorum {
             ObjectKey::Tide(term, _) => {
                 let known = self.own().bucket().known_manifest();
                 // A term that is no longer listed is older than all that are.
-                Writer::Term(known.and_then(|(it, _)| it.terms.number_of(term)).unwrap_or(0))
+                let listed = |term| known.as_ref()?.0.terms.number_of(term);
+                let proposed = || {
+                    let (_, old) = self.clients.proposed_term.lock().filter(|it| it.0 == term)?;
+                    Some(listed(old)? + 1)
+                };
+                Writer::Term(listed(term).or_else(proposed).unwrap_or(0))
             }
             _ => panic!("{key} is not a slot"),
         }
+    }
+
+    /// Notes that this process proposes `term` to follow `old`. Its tides are fenced by the number that it
+    /// gets if it is chosen.
+    pub fn propose_term(&self, term: Nonce, old: Nonce) {
+        *self.clients.proposed_term.lock() = Some((term, old));
     }
 
     /// Returns once none of `places` vouches for the entries of `writer` to anybody.
     pub(super) async fn fence(&self, places: Subset, writer: Writer) -> Result<()> {
         let fences = Vec::from_iter(self.places_in(places).map(|it| it.fence(writer)));
         try_join_all(fences).await.map(drop)
+    }
+
+    /// Reads the marks in the background, so that a fence which follows needs only one round trip.
+    pub fn prepare_fence(&self) {
+        for place in self.places().iter().cloned() {
+            self.env().spawn_detached(async move { drop(Marks::read(place).await) });
+        }
     }
 
     /// If a place is silent, begins to fence `writer` in the others, so that its seals will wait less.
