@@ -1586,6 +1586,14 @@ This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in 
 | `interrupted_import_has_imported.py`, `promotion_takes_a_mirror_that_missed_the_import.py` | They stop at the PUT of the manifest's copy, and not at any under `copies/`, where the votes lie too. |
 | `lost_tide_and_copy_lower_the_age.py` | It loses the tide after the first that it sees, since slot and twin are sent at once. |
 | `upgrade/interrupter.py` | A request that is sent beside the last change now waits for the kill. Dropping it could end the command with an error first. |
+## Checked deletes, and a seal's twin
+
+This has had no second reader yet.
+
+| Test | Why | State |
+|---|---|---|
+| The oracles of the laws and of the simulator | They let an overruled write take out what it had seen, which was the bug. | Stricter: it has no effect. |
+| `paused_gatherer_passes_its_seals_twin.py` | The successor could rightly accept Ann's claim, and the set-up then failed. | As strict. A plain write creates the row before the takeover, and Bob tests its register `driver`. Either claim still makes the other false, and the faults and the verdict are the same. |
 ## Conflicts by field
 
 This has had no second reader yet. [The design](busy-rows.md) has the reasons.

@@ -30,7 +30,10 @@ A strong write must see such a delete. To refuse all of them would fail every cl
 
 **A suspend that stops both clocks.** Until the store answers, the machine is in the same state as if no time had passed. Only a round trip before every write could show it.
 
-**A delete that has left the memory.** To find every one, the database would have to keep each tombstone for `remember`, and a late write would read its rows. That is possible, and was not built.
+**A delete that has left the memory.** To find every one, the database would have to keep each tombstone for `remember`, and a late write would read its rows. A form of that was built, and taken out again.
+Each tide had a receipt for each row that it deleted, named by a hash of the key, which expired as a plain key's does. A late write looked those up, and the script passed.
+But the snapshot then grew with the deletes of the last hour, also where no client used keys. That broke P6 as the simulator checks it ("the snapshot stores 3 rows for 2 that exist"), and six tests of `export`, which apparently took the receipts for those of plain keys.
+To record only keyed deletes would keep P6 and cover the libraries, beside the search in memory. To refuse every late write to an absent row would fail those that create one.
 
 **Second reading.** The first three arguments hold, and those cases are now limits in [the promises](../docs/promises.md#a-write-that-was-delayed). A finer time in the key would narrow the 2 s, but clocks always leave a window.
 Two cases have a fix, and stay known issues. One is the delete that has left the memory. The other is a delete that a mirror brings just after a suspend: the replica could ask the home first, as it does after one such `Date`.
