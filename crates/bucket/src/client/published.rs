@@ -71,6 +71,7 @@ impl Bucket {
             return Box::pin(self.publish_at_home(manifest)).await;
         }
         let is_behind = |it: &Held| it.value.as_ref().is_none_or(|it| it.rank() < manifest.rank());
+        let (rank_of, mut outbid_at) = (|it: &Held| Some(it.value.as_ref()?.rank()), None);
         for _ in 0..MAX_ATTEMPTS {
             let last_seen = self.shared.published.0.lock().clone().filter(is_behind);
             let held = if last_seen.is_some() { last_seen } else { self.read_published().await? };
@@ -79,6 +80,13 @@ impl Bucket {
             }
             if held.as_ref().is_none_or(|held| held.value.is_none()) {
                 Box::pin(self.check_has_no_successor(manifest)).await?;
+            }
+            // A rival leaves a later manifest. Otherwise all places may have gone back since the choice.
+            let rank = held.as_ref().and_then(rank_of);
+            if let Some(register) = self.register()
+                && outbid_at.replace(rank).is_some_and(|before| rank.is_some() && rank <= before)
+            {
+                register.check_votes(self).await?;
             }
             let old = held.map(|held| held.revision);
             let stored = self.swap_or_create(ObjectKey::Manifest, manifest.encode(), old).await?;
