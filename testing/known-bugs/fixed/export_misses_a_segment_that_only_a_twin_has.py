@@ -2,7 +2,7 @@
 bucket is down (promise O1).
 
 1. The compactor is dead. A replica saves writes in US-East and London, and is killed.
-2. US-East loses one object: the last segment. Its twin is still there. London is down.
+2. US-East loses one object: the segment of the last write. Its carrier is still there. London is down.
 3. `export` must not succeed without the write of that segment.
 
 SLOW=1 delays London's answers by 2.2 s in place of the outage.
@@ -29,7 +29,7 @@ for key in saved:
 replica.kill()
 time.sleep(1)
 
-last = max(rig.objects("us-east", "logs/"))
+last = sorted(rig.objects("us-east", "logs/"))[-2]
 holders = [it for it in REGIONS if last in rig.objects(it, "logs/")]
 premise(holders == ["us-east", "london"], f"two places have the last segment: {holders}")
 if not os.environ.get("CONTROL"):

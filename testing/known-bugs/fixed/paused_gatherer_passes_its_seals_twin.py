@@ -114,9 +114,8 @@ is_manifest_slow.set()
 near.thaw()
 status, answer = ann.result()
 say("Ann's answer:", status, answer.get("saved") or answer)
-twins = [
-    it for it in rig.objects("us-east", "copies/") if it.endswith("-".join(seal.split("/")[-2:]))
-]
+term, number = seal.split("/")[-2:]
+twins = [it for it in rig.objects("us-east", "copies/") if it.endswith(f"/tide-{number}-{term}")]
 for key in seal, *twins:
     say(key, "is a seal:", {it: rig.object(it, "GET", key)[1][:5] == b"TDMKX" for it in REGIONS})
 say("her replica shows", near.get("load", "pull=none")[1])

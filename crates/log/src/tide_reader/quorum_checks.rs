@@ -46,7 +46,7 @@ pub(super) async fn explain_miss(
     }
     // After an old manifest, a swept slot looks like the end. A process that has just started
     // answers nothing before a tide has admitted it.
-    if was_current {
+    if was_current && quorum.can_miss() == 0 {
         quorum.own().bucket().confirm_manifest().await?;
     }
     let holders = held.iter().filter(|it| matches!(it, Held::Tide(_))).count();
