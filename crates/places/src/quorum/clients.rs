@@ -65,6 +65,8 @@ impl Clients {
             place.with_client(self.register_with(client))
         };
         let places = (0..list.quorum.len()).map(place).collect();
+        // A process may be beside a place of three, and still read the slots of a sole one.
+        let own = own.min(list.quorum.len() - 1);
         Quorum { places, own, version: list.version, clients: self.clone() }
     }
 
