@@ -1575,3 +1575,17 @@ This has had no second reader yet. [The journal](losing-a-region.md) has the cha
 | `a_region_that_returns…` and `us_east_returns_in_time…` | They demanded one takeover under load. | They demand none, with the same deadlines. The first then stops its writes, and demands that one. |
 | `the_only_compactor_moves_its_home…` and `a_gatherer_that_goes_home…` | A term no longer moves its home. | Replaced by `the_only_compactor_keeps_its_term…`, with both faults and both sets of deadlines. It allows 4 s for the loss, where they allowed 8, and no takeover. |
 | The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |
+
+## The manifest of one voter
+
+With one bucket's protocol, these tests inject what they did. None has had a second reading.
+
+| Test | What differs with one voter | Strictness |
+|---|---|---|
+| Those that pause at a swap or lose it, in `histories`, `rollbacks`, `changing_places` and `compactors` | A PUT of a vote is a swap too. The races pause at any of a swap's five PUTs, and `…just_before_either_swap…` at each of four. | The same fault, at more moments |
+| `World::put_back_old_manifest` | In half the runs the votes go back too. In `…an_old_manifest_and_an_old_pointer…` they always do, since it takes back every key that is overwritten. | Stricter |
+| `World::recover_from_old_manifest` | If a swap has published the newest manifest again from the votes, `verify` must find nothing. Otherwise it must notice the old one, as before. | Looser: processes may go on where they had to stop. The oracle still fails any second history. |
+| `a_standby_whose_writes_land_unanswered…` | Its promises are answered. Otherwise no claim would land, and the test would show nothing. | The same fault: a claim that lands unanswered |
+| `a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops` | The standby is paused after it has published its term, since a seal names none. | The same fault |
+| `compactors_that_cannot_swap_the_manifest…` | In half the runs the votes refuse the PUTs, and not the manifest's key. | Stricter |
+| The oracle: a sole voter gets no mark | An operator may store one, as a move to three voters does. | Looser, for that command |
