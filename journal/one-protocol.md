@@ -136,6 +136,11 @@ A sole voter uses the mirrors' healer and their reader of files as they are. So 
 Tides come from a mirror as before, beside a HEAD of the slot and one of its twin. The GET is sent about 15 ms and half a local round trip later, since a voter no longer has a tide later than its mirror.
 Promotion keeps its own steps, and closes the votes. It is not a move. The scrubber's rate and `tidemark_spare_places` are those of one bucket.
 
+### Tried, and left out
+
+A replica that missed a replacement [stays in the old list](../testing/known-bugs/quorum/returning_replica_stays_in_the_old_list.py) if its own bucket is rolled back. The guess was that it reads only that bucket's manifest.
+But asking every place while one is unsound did not make the script pass, and the same steps in the simulator pass without any change. The cause is still open.
+
 ### What stands before the switch
 
 RESULTS

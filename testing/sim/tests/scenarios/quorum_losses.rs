@@ -125,26 +125,6 @@ fn a_place_that_has_lost_any_mark_is_replaced_once_and_the_old_marks_are_swept()
     }
 }
 
-/// Its own bucket shows it the old list, whose marks the other two no longer have.
-#[test]
-fn a_replica_that_missed_a_replacement_catches_up_although_its_bucket_is_rolled_back() {
-    run_scenario(quorum(), async |world| {
-        settle(world).await?;
-        let (away, old) = (&regions(world)[2], ObjectKey::Mark(world.manifest().places.id()));
-        world.client().write(away, set("before", "booked")).await.unwrap();
-        let backup = world.bucket(Sydney).back_up();
-        away.pause();
-        world.bucket(Sydney).empty();
-        let is_replaced = || old.with_twin().iter().all(|&key| holders(world, key).is_empty());
-        expect(world, secs(90), "the old marks are swept", is_replaced).await?;
-        sleep(secs(3)).await;
-        world.bucket(Sydney).roll_back(&backup);
-        away.resume();
-        sleep(secs(30)).await;
-        world.shows_everything(away, Pull::Strong).await
-    });
-}
-
 /// Empties London twice, and destroys US-East this long `after` the second time.
 fn empty_a_place_during_its_replacement(after: Duration) {
     run_scenario(quorum(), async |world| {

@@ -99,10 +99,6 @@ impl Quorum {
     /// A recent manifest. Usually only the nearest place is asked.
     pub async fn nearby_manifest(&self) -> Result<Arc<Manifest>> {
         let newest = self.newest();
-        // The nearest place may have gone back to a list that the others have left.
-        if newest.places().iter().any(Place::is_unsound) {
-            return self.read_manifests(|_| false).await;
-        }
         let nearest = newest.nearest(Kind::Read)[0];
         let read = nearest.bucket().published_manifest();
         match timeout(NEARBY_PATIENCE + nearest.distance(), read).await {
