@@ -92,6 +92,11 @@ impl Health {
         self.resumed_at.is_some_and(|resumed_at| arrived < resumed_at + SOCKET_BACKLOG_TIME)
     }
 
+    /// Whether the replica has been paused since it last had the newest tide.
+    pub fn is_behind_by_pause(&self) -> bool {
+        self.resumed_at > self.current_at
+    }
+
     /// When the last pause ended.
     pub fn resumed_at(&self) -> Option<Instant> {
         self.resumed_at
