@@ -7,6 +7,7 @@ use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::{Baseline, Objection};
 
 use super::rows::rows_apart_from;
+use super::terms::follow_any_history;
 use super::{Finding, Outcome, Remedy, announce};
 use crate::Store;
 use crate::store::Held;
@@ -101,6 +102,7 @@ pub(super) async fn restore_later(
         let generation = present.generation.max(newest);
         let mut new = successor_of(&Manifest { generation, epoch, ..copy.clone() });
         new.terms.takeovers = new.terms.takeovers.max(present.terms.takeovers);
+        follow_any_history(&mut new);
         finding.applied = publish(store, Some(old), &new).await?;
     }
     Ok(Some(finding))

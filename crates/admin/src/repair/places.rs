@@ -10,6 +10,7 @@ use tidemark_places::{Place, Places, Quorum, Unfit};
 use tokio::time::Instant;
 
 use super::manifest::successor_of;
+use super::terms::follow_any_history;
 use super::{Finding, Remedy, announce};
 use crate::status::NEXT_TIDE_TIMEOUT;
 use crate::verify::{Cure, Damage, History, Problem, Register, WeakSlot, find_weak_slots};
@@ -52,12 +53,16 @@ pub(super) async fn choose_manifest(
         }
         let highest =
             |count: fn(&Manifest) -> u64| all.iter().map(|it| count(it)).fold(0, u64::max);
-        let new = Arc::new(successor_of(&Manifest {
+        let mut new = successor_of(&Manifest {
             generation: highest(|it| it.generation),
             epoch: highest(|it| it.epoch),
             terms: Terms { takeovers: highest(|it| it.terms.takeovers), ..usable.terms.clone() },
             ..Manifest::clone(usable)
-        }));
+        });
+        if !is_newest {
+            follow_any_history(&mut new);
+        }
+        let new = Arc::new(new);
         let if_unchanged = |found: Option<&_>| (found == register.last_accepted()).then_some(new);
         finding.applied = quorum.recover(all[0], if_unchanged).await?;
         if !finding.applied {

@@ -33,9 +33,19 @@ pub(super) async fn cut_off(quorum: &Quorum, walk: &Walk, first: TideId) -> Resu
         let mut earlier = found.clone();
         let kept = found.terms.list.iter().position(|it| it.id == walk.term())?;
         earlier.terms.list.truncate(kept + 1);
-        with_term(&earlier, walk.term(), first)
+        let mut new = with_term(&earlier, walk.term(), first)?;
+        if kept + 1 < found.terms.list.len() {
+            follow_any_history(&mut new);
+        }
+        Some(new)
     };
     begin_term(quorum, first, change).await
+}
+
+/// Lets `manifest` follow one whose last term it has given up. Terms are compared only within as many
+/// takeovers as are listed.
+pub(super) fn follow_any_history(manifest: &mut Manifest) {
+    manifest.terms.takeovers += manifest.terms.list.len() as u64;
 }
 
 fn with_term(manifest: &Manifest, old: Nonce, first: TideId) -> Option<Manifest> {

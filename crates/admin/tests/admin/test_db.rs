@@ -227,10 +227,17 @@ impl TestDb {
         if self.has_voter() {
             self.terms.push(Term { id, first, version: 0, home: 0 });
             let old = self.stored_manifest().await;
-            let terms = Terms { takeovers: old.terms.takeovers + 1, list: self.terms.clone() };
+            let terms = self.terms_after(&old.terms, 1);
             self.choose(&Manifest { terms, ..old }, !self.omits_copies).await;
         }
         key
+    }
+
+    /// This history's terms, `takeovers` after the `old` ones. A test may overrule another's term.
+    fn terms_after(&self, old: &Terms, takeovers: u64) -> Terms {
+        let overrules = old.last().is_some_and(|last| !self.terms.contains(last));
+        let skipped = if overrules { self.terms.len() as u64 } else { 0 };
+        Terms { takeovers: old.takeovers + takeovers + skipped, list: self.terms.clone() }
     }
 
     /// Goes on in the term that someone else has begun after the last tide.
@@ -260,7 +267,7 @@ impl TestDb {
         let runs = vec![Run { span, tidemark: 1, keys: KeyRange::ALL, files: vec![file] }];
         let compactor = "compactor-0".into();
         self.cuts.clear();
-        let terms = Terms { list: self.terms.clone(), ..self.stored_manifest().await.terms };
+        let terms = self.terms_after(&self.stored_manifest().await.terms, 0);
         self.publish(|old| Manifest {
             opened: true,
             epoch: 1,
@@ -298,6 +305,7 @@ impl TestDb {
     }
 
     async fn choose(&self, new: &Manifest, stores_copy: bool) {
+        let before = self.stored_manifest().await.copy_number();
         let number = new.copy_number();
         if new.places.is_quorum() {
             let (key, ballot) =
@@ -310,7 +318,7 @@ impl TestDb {
         self.bucket.put(ObjectKey::Manifest, new.encode()).await.unwrap();
         if stores_copy {
             self.bucket.put(ObjectKey::ManifestCopy(number), new.encode()).await.unwrap();
-            self.lose(&[ObjectKey::ManifestCopy(number - 1)]).await;
+            self.lose(&[ObjectKey::ManifestCopy(before)]).await;
         }
     }
 
