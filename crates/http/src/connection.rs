@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use http::HeaderValue;
 use http::header::CONNECTION;
+use http::{HeaderValue, StatusCode};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -18,13 +19,14 @@ use tidemark_bucket::while_clock_is_valid;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::TokenUsage;
 use super::pauses::Backlog;
 use super::pings::Pings;
 use super::pipeline::Pipeline;
+use super::pushback::RefusalBudget;
 use super::read_shares::FEW_PER_CONNECTION;
 use super::slots::Slot;
 use super::socket::Socket;
@@ -58,6 +60,8 @@ pub(super) struct Connection {
     streams: Budget,
     /// The whole server's room for tables of streams: of those that may only read, and of the others.
     tables: [TableRoom; 2],
+    /// The whole server's.
+    pub refusals: Arc<RefusalBudget>,
     first_reads: Budget,
     /// Whether it has shown a token that may write, or the server needs none.
     may_write: AtomicBool,
@@ -73,6 +77,7 @@ impl Connection {
         backlog: Backlog,
         streams: Budget,
         tables: [TableRoom; 2],
+        refusals: Arc<RefusalBudget>,
     ) -> Self {
         let (over_limit, has_been_anonymous, deferred, unsent) = Default::default();
         Self {
@@ -87,6 +92,7 @@ impl Connection {
             deferred,
             streams,
             tables,
+            refusals,
             first_reads: Budget::new(FEW_PER_CONNECTION),
             may_write: AtomicBool::new(false),
             requests_without_turn: AtomicIsize::new(0),
@@ -172,6 +178,13 @@ impl Connection {
         let share = is_counted.then(usage).flatten().map(|it| it.share_of_streams(&self.streams));
         let streams = share.as_ref().unwrap_or(&self.streams);
         streams.for_reads().take(1).or_else(|| is_allowed_write().then(|| streams.take(1))?)
+    }
+
+    /// Whether `response` is a refusal that must be paid from [`Self::refusals`].
+    pub fn is_costly_refusal(&self, response: &Response, handler: &impl Handler) -> bool {
+        response.status() == StatusCode::TOO_MANY_REQUESTS
+            && self.is_confirmed()
+            && handler.is_short_of_cpu()
     }
 
     /// Charges a provisional connection for an answer.
@@ -347,6 +360,9 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
             if connection.slot.should_close() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
+            if connection.is_costly_refusal(&response, handler) {
+                hold_back(connection.refusals.delay()).await;
+            }
             connection.end_request();
             if connection.owes_turn() {
                 Box::pin(handler.admit_anonymous()).await;
@@ -391,6 +407,15 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
         }
     };
     let _ = timeout(LINGER_TIMEOUT, close(stream, problem)).await;
+}
+
+/// Delays a refusal.
+pub(super) async fn hold_back(delay: Duration) {
+    if !delay.is_zero() {
+        metrics::counter!("tidemark_http_delayed_refusals_total").increment(1);
+        // Boxed, so that no other request carries the state of a timer.
+        Box::pin(sleep(delay)).await;
+    }
 }
 
 pub(super) fn head_too_large() -> Problem {

@@ -29,8 +29,10 @@ const MAX_TRAILERS_SIZE: usize = 128;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
 const PUSH_PROMISE: u8 = 5;
 const CONTINUATION: u8 = 9;
+const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
 const PADDED: u8 = 8;
 const PRIORITY: u8 = 32;
@@ -63,6 +65,8 @@ pub struct Passed {
     pub heads: usize,
     /// Roughly the CPU that decoding takes, in small frames. Large frames of a body are free.
     pub cost: usize,
+    /// Whether the client has yet to acknowledge SETTINGS of which `h2` knows nothing.
+    pub awaits_ack: bool,
 }
 
 /// A stream whose reads follow a [`ReadGate`].
@@ -103,6 +107,12 @@ impl<'a, S> GatedReader<'a, S> {
         let (mut passed, mut has_head) = (self.passed.lock(), false);
         for _ in 0..FRAMES_PER_READ {
             let Some(unit) = first_unit(&self.unread[self.released..])? else { break };
+            if passed.awaits_ack && self.unread[self.released..].starts_with(&[0, 0, 0, SETTINGS, ACK]) {
+                passed.awaits_ack = false;
+                self.unread.copy_within(self.released + unit.size.., self.released);
+                self.unread.truncate(self.unread.len() - unit.size);
+                continue;
+            }
             if unit.kind == HEADERS && std::mem::replace(&mut has_head, true) {
                 break;
             }

@@ -7,9 +7,10 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered};
@@ -27,9 +28,11 @@ use tokio::sync::SetOnce;
 use tokio::task::coop;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer, head_too_large};
+use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer, head_too_large, hold_back};
 use super::gated_reader::{GatedReader, Passed, ReadGate};
+use super::outgoing::{Collector, Outgoing};
 use super::pings::Pings;
+use super::pushback::StreamLimit;
 use super::stream_table::{MAX_RESETS, RESET_LIFETIME, StreamTable};
 use super::timeout_stream::{BLOCKED_CHECK_INTERVAL, IDLE_TIMEOUT, is_too_slow};
 use super::{Body, Budget, Handler, Permit, Request, RequestBody, Unsent, with_guard};
@@ -57,6 +60,9 @@ const CONNECTION_WINDOW: u32 = 4 << 20;
 struct Http2Connection<'a, S, T> {
     protocol: Mutex<h2::server::Connection<S, Bytes>>,
     pings: Pings,
+    limit: Mutex<StreamLimit>,
+    /// The streams that are being answered.
+    open: AtomicUsize,
     gate: &'a Mutex<ReadGate>,
     passed: &'a Mutex<Passed>,
     /// The requests that were found while looking for a reset.
@@ -84,9 +90,10 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
     unread: Bytes,
     connection: &Connection,
     handler: &impl Handler,
-) -> Result<(), h2::Error> {
+) -> anyhow::Result<()> {
     let (gate, passed) = (&Mutex::new(ReadGate::Allowed), &Mutex::default());
     let (incoming, outgoing) = tokio::io::split(stream);
+    let outgoing = &Mutex::new(Outgoing::new(outgoing));
     let is_confirmed = || connection.is_confirmed();
     let incoming = GatedReader::new(incoming, unread, gate, passed, &is_confirmed);
     let handshake = Builder::new()
@@ -97,12 +104,14 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
         .max_send_buffer_size(BUFFER_SIZE)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(tokio::io::join(incoming, outgoing));
+        .handshake(tokio::io::join(incoming, Collector(outgoing)));
     let protocol = Mutex::new(handshake.await?);
     let pings = Pings::new(protocol.lock().ping_pong().expect("nothing else has taken it"));
     Http2Connection {
         protocol,
         pings,
+        limit: Mutex::new(StreamLimit::new(MAX_STREAMS as usize)),
+        open: AtomicUsize::new(0),
         gate,
         passed,
         postponed: Mutex::default(),
@@ -111,12 +120,12 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
         connection,
         handler,
     }
-    .run()
+    .run(outgoing)
     .await
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S, T> {
-    async fn run(&self) -> Result<(), h2::Error> {
+    async fn run(&self, outgoing: &Mutex<Outgoing<impl AsyncWrite + Unpin>>) -> anyhow::Result<()> {
         let (reserved_streams, mut requests) =
             (Budget::new(RESERVED_STREAMS), FuturesUnordered::new());
         let (mut idle, mut is_closing) = (pin!(sleep(IDLE_TIMEOUT)), false);
@@ -124,9 +133,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let (mut admissions, mut provisional_streams) = (pin!(admissions), 0);
         let room = self.connection.table_room().clone();
         let mut table = StreamTable::new(self.connection.slot.id, room, MAX_STREAMS as usize);
-        poll_fn(|context| {
+        let mut announced = MAX_STREAMS;
+        let mut serve = |context: &mut Context<'_>| -> Poll<Result<(), h2::Error>> {
             loop {
                 while let Poll::Ready(Some(closed)) = requests.poll_next_unpin(context) {
+                    self.open.store(requests.len(), Relaxed);
                     self.end_stream(&mut table, Option::is_none(&closed));
                     idle.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
                 }
@@ -141,6 +152,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                     idle.as_mut().reset(Instant::now() + LINGER_TIMEOUT);
                     continue;
                 }
+                if let Some(limit) = self.poll_new_limit(context, announced) {
+                    (announced, outgoing.lock().new_limit) = (limit, Some(limit));
+                }
                 let earlier = self.postponed.lock().pop_front().map(|it| Poll::Ready(Some(Ok(it))));
                 match earlier.unwrap_or_else(|| self.poll_accept(context))? {
                     Poll::Ready(Some(Accepted { request, mut reply, is_whole })) => {
@@ -154,10 +168,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                                     self.passed.lock().cost = 0;
                                 }
                                 requests.push(self.answer(request, reply, is_whole, permit));
+                                self.open.store(requests.len(), Relaxed);
                             }
                             None => {
                                 reply.send_reset(Reason::REFUSED_STREAM);
                                 self.end_stream(&mut table, true);
+                                if self.connection.is_confirmed() && self.handler.is_short_of_cpu() {
+                                    // There is no memory in which this refusal could wait.
+                                    self.push_back(requests.len());
+                                }
                             }
                         }
                     }
@@ -197,8 +216,29 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                 // One busy connection must not keep the thread from the replica's other tasks.
                 ready!(coop::poll_proceed(context)).made_progress();
             }
+        };
+        poll_fn(|context| {
+            let served = serve(context);
+            match outgoing.lock().poll_send(context) {
+                Poll::Ready(Err(error)) if served.is_pending() => Poll::Ready(Err(error.into())),
+                _ => served.map_err(Into::into),
+            }
         })
         .await
+    }
+
+    /// The limit of streams, if the client should be told of it in place of the `announced` one.
+    fn poll_new_limit(&self, context: &mut Context<'_>, announced: u32) -> Option<u32> {
+        let limit = self.limit.lock().poll(context) as u32;
+        let differs = limit.abs_diff(announced) > announced / 32 || limit == MAX_STREAMS;
+        let is_due = differs && limit != announced;
+        (is_due && !std::mem::replace(&mut self.passed.lock().awaits_ack, true)).then_some(limit)
+    }
+
+    /// Records a refusal beside so many `others` that are open. Returns how long it must wait.
+    fn push_back(&self, others: usize) -> Duration {
+        let Connection { refusals, slot, .. } = self.connection;
+        self.limit.lock().on_refusal(refusals, others, slot.connections())
     }
 
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<Option<Result<Accepted, h2::Error>>> {
@@ -279,6 +319,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             }
         };
         self.connection.charge_answer(&response);
+        if self.connection.is_costly_refusal(&response, self.handler) {
+            hold_back(self.push_back(self.open.load(Relaxed) - 1)).await;
+        } else {
+            self.limit.lock().on_answer();
+        }
 
         let (mut head, body) = response.into_parts();
         // `h2` resets a stream whose answer ends before its request does.

@@ -8,7 +8,9 @@
 //!   and `socket` can tell at any moment whether the client is still there.
 //! - `http2` takes over a connection that starts with its preface, and reads through
 //!   `gated_reader`. With `pings` it waits for cancellations that are still on their way.
+//!   It writes through `outgoing`.
 //!   `stream_table` bounds what `h2` keeps for each connection.
+//! - `pushback` slows the clients that keep being refused while CPU is short.
 //! - `pauses` tells which connections may still hold requests from a pause of the process.
 //! - `bearer` finds a request's token, and `budget` bounds the requests and bytes in flight.
 //!   `read_shares` divides the reads among clients, and `unsent` bounds the answers that clients have not read.
@@ -25,11 +27,13 @@ mod connection;
 mod gated_reader;
 mod http2;
 mod listener;
+mod outgoing;
 mod pauses;
 mod pings;
 mod pipeline;
 mod problem;
 mod provisional;
+mod pushback;
 mod read_shares;
 mod slots;
 mod socket;
@@ -67,6 +71,9 @@ pub trait Handler: Send + Sync + 'static {
 
     /// Waits until the server may do a little work that no request with a valid token needs.
     fn admit_anonymous(&self) -> impl Future<Output = ()> + Send;
+
+    /// Whether requests are waiting for the CPU, so that a refusal takes its time from one of them.
+    fn is_short_of_cpu(&self) -> bool;
 
     /// Whether this is a write, with a token that allows it.
     fn is_allowed_write(&self, request: &Request) -> bool;

@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use super::connection::{self, Connection};
 use super::pauses::Backlog;
 use super::provisional::{Scheduler, network_of};
+use super::pushback::RefusalBudget;
 use super::socket::is_readable;
 use super::stream_table::TableRoom;
 use super::{Budget, Certificate, Handler, Slots};
@@ -66,6 +67,7 @@ impl Listener {
         let schedulers: Vec<_> = (0..threads).map(|_| start(handler.clone())).collect();
         let entries = streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES);
         let tables = [entries; 2].map(TableRoom::new);
+        let refusals = Arc::<RefusalBudget>::default();
         for scheduler in schedulers.iter().cycle() {
             let (stream, client) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
@@ -80,7 +82,8 @@ impl Listener {
             let (slot, evicted) = connections.take(address);
             let (backlog, streams, tables) =
                 (backlog.of_connection(), streams.clone(), tables.clone());
-            let connection = Arc::new(Connection::new(stream, slot, backlog, streams, tables));
+            let connection =
+                Arc::new(Connection::new(stream, slot, backlog, streams, tables, refusals.clone()));
             let (served, handler) = (connection.clone(), handler.clone());
             let tls = self.tls.as_deref().map(Certificate::acceptor);
             let serving = async move { connection::serve(&served, tls, &*handler).await };

@@ -161,6 +161,11 @@ impl Slot {
         self.confirmed.get().is_some()
     }
 
+    /// How many connections the server has, with this one.
+    pub fn connections(&self) -> usize {
+        self.slots.used()
+    }
+
     /// Records that the connection may hold `bytes` more, if it is provisional.
     pub fn charge(&self, bytes: usize) {
         if bytes == 0 || self.is_confirmed() {

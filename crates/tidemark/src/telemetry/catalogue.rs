@@ -87,6 +87,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("corrupt_objects_total", "Objects that are lost, or damaged even when fetched again."),
     ("overruled_writes_total", "This replica's writes that a concurrent delete overruled."),
     ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
+    ("http_delayed_refusals_total", "Refusals that were sent late, to slow their clients."),
     ("http_evicted_connections_total", "Connections evicted before they showed a token."),
     ("reloads_total", "Times the process has handled SIGHUP."),
     ("audit_failures_total", "Lines that could not be written to the audit log."),

@@ -31,6 +31,9 @@ use self::queues::{Entry, Queues};
 use crate::shared::Shared;
 use crate::{Error, Replica};
 
+/// A queue that is this long is more than a burst that a few rounds serve.
+const MIN_SHORTAGE_DELAY: Duration = Duration::from_millis(20);
+
 /// A kind of request, from the highest priority to the lowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RequestKind {
@@ -82,6 +85,11 @@ impl Replica {
     /// Waits until the server may do a little work for a client that has shown no valid token.
     pub async fn admit_anonymous(&self) {
         self.shared.cpu.background_turn(Background::Anonymous).await;
+    }
+
+    /// Whether requests are waiting for the CPU, and not only for the next round.
+    pub fn is_short_of_cpu(&self) -> bool {
+        self.shared.cpu.delay() >= MIN_SHORTAGE_DELAY
     }
 
     /// The kind of request that a read of `keys` would be now.

@@ -11,6 +11,8 @@ use super::{Background, RequestKind, Requester};
 
 /// The requests that begin in one round, for each thread.
 const REQUESTS_PER_ROUND: usize = 16;
+/// The cached reads that begin in a round besides those, so that a flood of writes leaves them a fifth.
+const EXTRA_READS_PER_ROUND: usize = 3;
 /// The time in which a round's requests must begin. That many small ones need about half of it.
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// After a round that has used up its time, the thread's other tasks may take this many steps. A tide
@@ -78,13 +80,14 @@ impl Queues {
         }
     }
 
-    /// A read does not wait behind another client's backlog of reads. Writes stay in order of arrival.
+    /// A read does not wait behind another client's backlog of reads, nor a write behind another token's.
+    /// One token's writes stay in order of arrival.
     pub fn enter(&mut self, kind: RequestKind, from: Requester) -> Entry {
         if self.turns_left > 0 {
             self.turns_left -= 1;
             return Entry::Begin;
         }
-        let from = if kind == RequestKind::Write { Requester::default() } else { from };
+        let from = if kind == RequestKind::Write { Requester { connection: 0, ..from } } else { from };
         Entry::Wait(self.requests[kind as usize].push(from, self.clock))
     }
 
@@ -152,6 +155,7 @@ impl Queues {
             self.turns_left == 0 || self.requests.iter().all(FairQueue::is_empty),
             "a new request could overtake a waiting one"
         );
+        self.requests[RequestKind::Read as usize].release(self.threads * EXTRA_READS_PER_ROUND);
         for queue in self.requests.iter_mut().chain(&mut self.background) {
             queue.release(self.threads);
         }
