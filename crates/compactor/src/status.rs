@@ -154,6 +154,8 @@ impl StatusTracker {
                 | ObjectKey::Cuts(..)
                 | ObjectKey::CutsTwin(..)
                 | ObjectKey::Twin(_)
+                | ObjectKey::OldTideTwin(..)
+                | ObjectKey::OldSegmentTwin(_)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::RolledBack(_)

@@ -105,6 +105,7 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
         ObjectKey::Vote(_) => format!("{:?}", Vote::decode(key, &bytes)?),
         ObjectKey::Continuity(version) => format!("{:?}", Mark::decode_format_4(version, &bytes)?),
         ObjectKey::Mark(list) => format!("{:?}", Mark::decode(list, &bytes)?),
+        ObjectKey::OldSegmentTwin(at) => read(ObjectKey::Segment(at), &bytes)?,
         ObjectKey::Twin(original) => read(original.key(), &bytes)?,
         RestorePlan::KEY => format!("{:?}", RestorePlan::decode(&bytes)?),
         ObjectKey::Segment(position) => {
@@ -122,7 +123,9 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
             Slot::Sealed(seal) => format!("{seal:?}"),
             Slot::Filled(tide) => read_tide(&tide)?,
         },
-        ObjectKey::TideCopy(tide, term) => read(ObjectKey::Tide(term, tide), &bytes)?,
+        ObjectKey::TideCopy(tide, term) | ObjectKey::OldTideTwin(term, tide) => {
+            read(ObjectKey::Tide(term, tide), &bytes)?
+        }
         ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
             let manifest = Manifest::decode(manifest)?;
             let listed = manifest.all_files().find(|file| file.name.id == name.id);

@@ -5,11 +5,13 @@
 //! | `home` | The home, or this region's mirror | The home's slot |
 //! | `quorum` | The nearest place that has them | A second place, a later tide, or the manifest (`sightings`) |
 //!
-//! `detour` decides when a reader goes around a place that is late or lacks tides.
+//! `detour` decides when a reader goes around a place that is late or lacks tides. `early` takes the bytes
+//! from a mirror.
 
 mod absences;
 mod detour;
 mod download;
+mod early;
 mod home;
 mod quorum;
 mod requests;
@@ -27,7 +29,10 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use self::detour::Detour;
-pub(crate) use self::download::{download, download_anywhere, probe_anywhere};
+pub(crate) use self::download::{
+    download, download_and_restore, download_anywhere, probe_anywhere,
+};
+use self::early::EarlyTides;
 use self::home::HomeTides;
 use self::quorum::QuorumTides;
 pub(crate) use self::sightings::{Held, settled_term};
@@ -92,9 +97,11 @@ impl TideSources {
             return Self(Box::new(move |_| (home.clone(), None)));
         };
         let detours: Arc<[_]> = quorum.places().iter().map(Detour::around).collect();
+        let early = quorum.own().is_sole().then(|| Arc::new(EarlyTides::new(places.clone())));
         Self(Box::new(move |term| {
             let (sender, absences) = mpsc::channel(MAX_UNREAD_ABSENCES);
-            let source = QuorumTides::new(quorum.clone(), term, detours.clone(), sender);
+            let source =
+                QuorumTides::new(quorum.clone(), term, detours.clone(), early.clone(), sender);
             (Arc::new(source), Some(absences))
         }))
     }

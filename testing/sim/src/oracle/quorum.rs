@@ -1,15 +1,18 @@
 //! The oracle's model of a quorum, updated at every PUT and DELETE in any of its places.
 //!
-//! An entry counts once it and all before it have been in two places. One that has been in only one
+//! An entry counts once it and all before it have been in two places, and so has the carrier of a
+//! segment. One that has been in only one
 //! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
 //!
-//! In a quorum of one, an entry counts once it has been in its slot and in the slot's twin.
+//! In a quorum of one, a tide counts once it has been in its slot and in the slot's twin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Ballot, Manifest, Seal, Slot, Tide, TideHeader, Vote};
+use tidemark_bucket::format::{
+    Ballot, Manifest, MirrorManifest, Seal, Slot, Tide, TideHeader, Vote,
+};
 use tidemark_bucket::{ObjectKey, Original};
 use tidemark_crdt::Position;
 use xxhash_rust::xxh3::xxh3_64;
@@ -65,8 +68,9 @@ impl Copies {
     }
 
     fn is_stored(&self, key: ObjectKey) -> bool {
-        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= self.majority())
-            && (!self.is_sole || self.twinned.contains(&key))
+        let has_two = |holders: &BTreeSet<_>| !self.is_sole && holders.len() >= self.majority();
+        let has_twin = |holders: &BTreeSet<_>| !holders.is_empty() && self.twinned.contains(&key);
+        self.holders.get(&key).is_some_and(|(_, holders)| has_two(holders) || has_twin(holders))
     }
 
     /// Whether `key` has been given to some places, and not to `place`.
@@ -75,8 +79,7 @@ impl Copies {
     }
 
     pub fn is_sealed(&self, key: ObjectKey) -> bool {
-        let has_seal = |key| self.seals.get(&key).is_some_and(|it| it.len() >= self.majority());
-        has_seal(key) && (!self.is_sole || key.twin().is_some_and(has_seal))
+        self.seals.get(&key).is_some_and(|it| it.len() >= self.majority())
     }
 }
 
@@ -108,27 +111,84 @@ impl Oracle {
         sender: &Arc<Process>,
         objects: &Objects,
     ) -> Result<(), Violation> {
-        let counted = self.counts_as(place, key, objects);
-        if counted == key && self.note_recovery(key, bytes, sender, objects)? {
+        if let ObjectKey::Segment(_) = key {
+            return self.stored(key, bytes, sender, objects);
+        }
+        if self.stored_by_promotion(place, key, bytes, objects)? {
+            return Ok(());
+        }
+        let (counted, slot) = (self.counts_as(place, key, objects), key.original());
+        let is_seal = Seal::decode(slot, bytes).is_ok();
+        // `repair` may give a tide other bytes, once both its objects are lost.
+        if self.has_lost_both(slot) && !is_seal {
+            self.refilled(slot, bytes, objects)?;
+            self.copies.holders.entry(slot).and_modify(|(hash, _)| *hash = xxh3_64(bytes));
+        }
+        // A seal ends no term, and a takeover that cuts off a stored tide is caught at its swap.
+        if matches!(slot, ObjectKey::Tide(..)) {
+            self.losses.missing.remove(&key);
+        } else if self.note_recovery(key, bytes, sender, objects)? {
             return Ok(());
         }
         self.stored_in_quorum(place, counted, bytes, sender)
     }
 
+    /// Records a PUT if it is a step of a promotion. Returns whether that is all that it means.
+    fn stored_by_promotion(
+        &mut self,
+        place: BucketId,
+        key: ObjectKey,
+        bytes: &Bytes,
+        objects: &Objects,
+    ) -> Result<bool, Violation> {
+        match key.original() {
+            ObjectKey::Manifest if MirrorManifest::is_kind_of(bytes) => {
+                self.stopped_by_final_manifest(bytes).map(|()| true)
+            }
+            // The votes of the next list choose nothing before its manifest is stored.
+            ObjectKey::Vote(version) => Ok(version > self.manifest().places.version),
+            ObjectKey::Manifest if self.is_stopped_for_promotion() => {
+                self.end_promotion();
+                // A snapshot that was chosen and never published is given up.
+                let published = self.copies.published.values().max_by_key(|it| it.rank());
+                let last = Manifest::clone(published.expect("a world begins with a manifest"));
+                self.manifest =
+                    Some(Manifest { terms: self.manifest().terms.clone(), ..last }.into());
+                self.copies.chosen.clear();
+                self.note_copied_tides(place, objects);
+                self.chosen_in_quorum(Manifest::decode(bytes).map_err(undecodable)?).map(|()| false)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Notes the tides among the `objects` that a promotion has left in `place`.
+    fn note_copied_tides(&mut self, place: BucketId, objects: &Objects) {
+        for (&key, (_, holders)) in &mut self.copies.holders {
+            if key.twin().is_some_and(|twin| objects.has_entry(twin) && objects.has_entry(key)) {
+                holders.insert(place);
+                self.copies.twinned.insert(key);
+            }
+        }
+    }
+
+    /// Whether `seal` is one of the two at which a listed term has ended.
+    fn ends_term(&self, seal: ObjectKey) -> bool {
+        let mut ends = self.manifest().terms.list.windows(2);
+        ends.any(|pair| seal.original() == ObjectKey::Tide(pair[0].id, pair[1].first))
+    }
+
     /// Records that a sole voter was told to delete `key`. Says whether it is a slot that its owner once
     /// filled.
-    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> bool {
+    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> Result<bool, Violation> {
+        if let ObjectKey::Segment(_) = key {
+            return self.deleted(key);
+        }
         self.losses.missing.remove(&key);
-        let header = &self.manifest().header;
-        let is_folded = match key {
-            ObjectKey::Segment(at) => {
-                header.vector.includes(at)
-                    && self.logs.get(&at.log).is_some_and(|it| at.seq < it.end())
-            }
-            ObjectKey::Tide(_, tide) => tide <= header.tide,
-            _ => false,
-        };
-        is_folded && self.copies.is_stored(key)
+        let slot = key.original();
+        let is_folded =
+            matches!(slot, ObjectKey::Tide(_, tide) if tide <= self.manifest().header.tide);
+        Ok(is_folded && self.copies.is_stored(slot))
     }
 
     /// Records that `sender` has stored `bytes` in `place`.
@@ -145,23 +205,15 @@ impl Oracle {
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
-        if Seal::decode(key.original(), bytes).is_ok() {
+        if let Ok(seal) = Seal::decode(key.original(), bytes) {
+            if let (ObjectKey::Segment(at), Seal::BY_REPAIR) = (key, seal) {
+                self.logs.entry(at.log).or_default().seals.insert(at.seq, seal);
+            }
             self.copies.seals.entry(key).or_default().insert(place);
             return Ok(());
         }
         match key {
             // A decision may take an entry that only a twin has. It makes no place a holder.
-            ObjectKey::Twin(Original::Segment(at)) => {
-                // A segment from before the home became a quorum has no holders.
-                let first = self.logs.get(&at.log).and_then(|log| log.first.get(&at.seq));
-                let is_copy =
-                    self.copies.holders.contains_key(&key.original()) || first == Some(bytes);
-                self.copies.note_bytes(key.original(), bytes)?;
-                if !is_copy {
-                    self.note_segment(at, bytes, sender)?;
-                }
-                self.note_twin(key)
-            }
             ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
                 self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
                 self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
@@ -171,6 +223,7 @@ impl Oracle {
                 self.copies.add(place, key, bytes)?;
                 self.tally.late_puts += u64::from(self.swept.contains(&key));
                 self.note_segment(at, bytes, sender)?;
+                self.check_carriers(at)?;
                 self.count_stored_segments(Position { seq: 0, ..at })
             }
             ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
@@ -224,25 +277,26 @@ impl Oracle {
 
     /// Counts the entries that have lacked only this `twin`.
     fn note_twin(&mut self, twin: ObjectKey) -> Result<(), Violation> {
-        if !self.copies.is_sole {
+        let slot = match twin.original() {
+            ObjectKey::TideCopy(tide, term) => ObjectKey::Tide(term, tide),
+            slot => slot,
+        };
+        if !self.is_of_sole_voter(slot) {
             return Ok(());
         }
         self.copies.twinned.insert(twin.original());
-        match twin.original() {
-            ObjectKey::Segment(at) => self.count_stored_segments(Position { seq: 0, ..at }),
-            _ => self.count_stored_tides(),
-        }
+        self.count_stored_tides()
     }
 
     fn note_tide(&mut self, slot: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         let decoded = Slot::<Tide>::decode(slot, bytes.clone()).map_err(undecodable)?;
         if let Slot::Filled(Tide { header, announcements, .. }) = decoded {
-            self.tide_slots.insert(slot, TideSlot::Filled(header, announcements.dropped));
+            self.tide_slots.entry(slot).or_insert(TideSlot::Filled(header, announcements.dropped));
         }
         Ok(())
     }
 
-    /// Counts the segments of a live log up to `taken`, and then those that are stored.
+    /// Counts the segments of a live log up to `taken`, and then those that are stored, as are their carriers.
     fn count_stored_segments(&mut self, taken: Position) -> Result<(), Violation> {
         loop {
             let counts_at_home = self.next_segment_counts_at_home(taken.log);
@@ -250,7 +304,9 @@ impl Oracle {
             let next = Position { seq: log.next_slot(), ..taken };
             let counts = counts_at_home
                 || next.seq <= taken.seq
-                || self.copies.is_stored(ObjectKey::Segment(next));
+                || [next, next.next()]
+                    .iter()
+                    .all(|&at| self.copies.is_stored(ObjectKey::Segment(at)));
             if log.retired_at.is_some() || !counts || !self.count_next_segment(taken.log)? {
                 return Ok(());
             }
@@ -259,6 +315,9 @@ impl Oracle {
 
     /// Counts the segments that the tide with `header` takes.
     fn count_gathered_segments(&mut self, header: &TideHeader) -> Result<(), Violation> {
+        if self.copies.is_sole {
+            return Ok(());
+        }
         let mut taken = header.vector.logs.iter().map(|(&log, &seq)| Position { log, seq });
         taken.try_for_each(|taken| self.count_stored_segments(taken))
     }
@@ -315,7 +374,8 @@ impl Oracle {
         self.check_history(&new)?;
         self.manifest = Some(Arc::new(new));
         self.count_stored_tides()?;
-        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
+        let is_true =
+            self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| *it == header));
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
         Ok(())
     }
@@ -327,13 +387,16 @@ impl Oracle {
         key: ObjectKey,
         was_seal: bool,
     ) -> Result<(), Violation> {
+        if self.copies.is_sole && matches!(key, ObjectKey::Segment(_)) {
+            return Ok(());
+        }
         let is_repeated = !self.swept.insert(key);
         let manifest = self.manifest();
         // A reader trusts a place's 404 by that place's manifest.
         let covered_here = self.copies.published.get(&place).map_or(0, |it| it.header.tide);
         let covered_here = covered_here.max(self.last_folded_at_home());
         let is_needed = match key {
-            ObjectKey::Twin(Original::Segment(at)) => !manifest.header.vector.includes(at),
+            _ if was_seal && self.copies.is_sole && self.ends_term(key) => true,
             ObjectKey::Twin(Original::Tide(_, tide) | Original::TideCopy(tide, _)) => {
                 tide > manifest.header.tide
             }
