@@ -7,10 +7,10 @@
 //! millisecond instead of waiting on its sockets, and then handles all that have arrived.
 //!
 //! This delays an event by up to a millisecond, which is also the resolution of the runtime's
-//! timers. Batching is for the benchmark's load and for a store with injected latency. A replica
-//! does not use it.
+//! timers. A client that waits for each answer then sends one request in a millisecond. So a
+//! replica batches [only while](only_while) it has many requests in flight.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Builder;
@@ -40,11 +40,25 @@ impl LastWait {
 
 thread_local! {
     static LAST_WAIT: Cell<Option<LastWait>> = const { Cell::new(None) };
+    static CONDITION: OnceCell<Box<dyn Fn() -> bool>> = const { OnceCell::new() };
 }
 
 /// Makes the runtime of `builder`, which must have one thread, handle dense events in batches.
 pub fn enable(builder: &mut Builder) -> &mut Builder {
     builder.on_thread_park(before_wait).on_thread_unpark(after_wait)
+}
+
+/// As [`enable`], but the thread batches nothing until it has called [`only_while`].
+pub fn prepare(builder: &mut Builder) -> &mut Builder {
+    enable(builder).on_thread_park(|| match CONDITION.with(|it| it.get().is_some_and(|it| it())) {
+        true => before_wait(),
+        false => LAST_WAIT.set(None),
+    })
+}
+
+/// Lets this thread batch while `condition` holds, if its runtime was [prepared](prepare).
+pub fn only_while(condition: impl Fn() -> bool + 'static) {
+    CONDITION.with(|it| drop(it.set(Box::new(condition))));
 }
 
 fn before_wait() {

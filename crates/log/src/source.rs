@@ -38,6 +38,15 @@ pub(crate) trait SlotSource<T>: Send + Sync {
         self.fetch(key)
     }
 
+    /// As [`Self::fetch_on_time`], for a probe that is so late that the next slots are due too.
+    fn fetch_overdue(
+        self: Arc<Self>,
+        key: ObjectKey,
+        _late_by: Duration,
+    ) -> BoxFuture<'static, Result<Option<Slot<T>>>> {
+        self.fetch(key)
+    }
+
     /// Whether a far reader gains from sending each such probe twice.
     fn wants_hedges(&self) -> bool {
         true

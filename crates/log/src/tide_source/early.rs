@@ -52,6 +52,10 @@ impl EarlyTides {
         Self { places, detour: Detour::default(), is_idle: true.into() }
     }
 
+    pub fn has_mirror(&self) -> bool {
+        self.mirror().is_some()
+    }
+
     fn mirror(&self) -> Option<Bucket> {
         self.places.local_mirror()?.bucket().ok().cloned()
     }

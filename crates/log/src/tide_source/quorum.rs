@@ -14,8 +14,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -32,9 +32,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
-use super::download::{download_settled, probe_beyond, put_back, unless_late};
+use super::download::{download, download_settled, probe_beyond, put_back, unless_late};
 use super::early::EarlyTides;
-use super::requests::{Answer, Expected, Lease, Request};
+use super::requests::{Answer, Expected, Lease, Request, wait_until};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
 use crate::source::SlotSource;
@@ -70,6 +70,8 @@ pub(super) struct QuorumTides {
     witness_read: Mutex<Instant>,
     /// Whether the last probe was slow. Connections then run short, so the far places get few requests.
     is_slow: AtomicBool,
+    /// The last tide that was overdue, and has been downloaded with no request for its proof.
+    last_overdue: AtomicU64,
     absences: Absences,
     /// The tides that no slot had. Each is put back once it is known to count.
     out_of_slot: Mutex<BTreeSet<TideNo>>,
@@ -99,6 +101,7 @@ impl QuorumTides {
             next_confirming,
             witness_read,
             is_slow: false.into(),
+            last_overdue: 0.into(),
             absences,
             out_of_slot: Mutex::default(),
         }
@@ -243,9 +246,7 @@ impl QuorumTides {
         let to_witness = if self.is_slow.load(Relaxed) { to_third } else { to_witness };
         let confirms = !counts && !is_overdue && late_by.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
-        let is_timed = late_by.is_some() && self.early.is_some();
         let request = move |index| match index {
-            _ if is_timed && matches!(to_near, Request::Get(_)) => Request::GetExpected,
             _ if index == indexes[0] => to_near,
             _ if index == indexes[1] => to_witness,
             _ => to_third,
@@ -366,6 +367,11 @@ impl QuorumTides {
 
     async fn search_for_proof(&self, tide: TideNo) {
         let (mut interval, writer) = (PROOF_INTERVAL, self.writer());
+        if tide <= self.last_overdue.load(Relaxed) {
+            // The tide that acknowledges it is being fetched. A pause can use up only one of these.
+            sleep(self.pair()[1].distance() + MIN_PATIENCE).await;
+            sleep(PROOF_INTERVAL).await;
+        }
         while !self.is_proven_once_checked(tide).await {
             // Often only the twin in the nearest place was too late for the probe.
             let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
@@ -433,9 +439,31 @@ impl SlotSource<Tide> for QuorumTides {
             .boxed()
     }
 
+    /// A reader that is behind needs one request for a tide, since a later one will prove it.
+    fn fetch_overdue(
+        self: Arc<Self>,
+        key: ObjectKey,
+        late_by: Duration,
+    ) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
+        async move {
+            let ([near, witness], tide) = (self.pair(), number_of(key));
+            let is_usual = matches!(*self.expected.lock(), Expected::Usual { .. });
+            if is_usual && self.early.as_ref().is_none_or(|it| !it.has_mirror()) && *super::requests::LATE == 1 {
+                let lag = witness.distance().saturating_sub(near.distance());
+                wait_until(Instant::now() + lag.saturating_sub(late_by)).await;
+                if let Some((_, found)) = download(near, self.id(tide)).await {
+                    self.last_overdue.fetch_max(tide, Relaxed);
+                    return Ok(Some(Slot::Filled(found)));
+                }
+            }
+            Ok(self.probe(tide, None).await?.map(Slot::Filled))
+        }
+        .boxed()
+    }
+
     /// Where another place can answer, only the GET is worth sending twice.
     fn wants_hedges(&self) -> bool {
-        self.quorum.can_miss() == 0
+        self.quorum.can_miss() == 0 && *super::requests::SOLE == 1
     }
 
     /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides

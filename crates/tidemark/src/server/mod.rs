@@ -21,6 +21,8 @@ use tidemark_http::{Budget, Certificate, Listener, Slots, Unsent};
 
 /// Enough for a balancer that checks every second, and needs two failures.
 const EXPOSED_DRAIN: Duration = Duration::from_secs(5);
+/// With so many requests in flight, they take so long on average that a millisecond more matters little.
+const MIN_REQUESTS_TO_BATCH: usize = 128;
 const AUDIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A server's address, authentication and limits.
@@ -134,7 +136,9 @@ impl ServerFlags {
             format!("cannot listen on {}; choose another --listen", self.listen)
         })?;
         let limits = self.limits();
-        let connections = limits.connections.clone();
+        let (connections, requests) = (limits.connections.clone(), limits.requests.clone());
+        let least = std::env::var("TRY_BATCH").map_or(MIN_REQUESTS_TO_BATCH, |it| it.parse().unwrap());
+        tidemark_batching::only_while(move || requests.used() >= least);
         tracing::info!(url = %listener.url(), tokens = access.tokens.is_some(), "listening");
         let (fetched, sent) = (self.dollars_per_gb, self.dollars_per_gb_sent);
         let prices = TransferPrices { fetched, sent: sent.unwrap_or(fetched) };

@@ -420,3 +420,29 @@ async fn the_watches_of_one_token_leave_streams_for_another() {
         assert!(open.len() - before >= expected, "{token} got {}", open.len() - before);
     }
 }
+
+#[tokio::test]
+async fn a_client_that_never_backs_off_gets_fewer_streams_until_it_stops() {
+    let (cluster, _) = start(1, &["--max-requests", "2048"]).await;
+    let flood = Connection::open(&cluster, FIRST, WINDOW).await;
+    let quiet = Connection::open(&cluster, FIRST, WINDOW).await;
+    let read = |connection: &Connection| connection.get("/v1/tables/t/rows/k").answer();
+    let limit = |connection: &Connection| connection.0.current_max_send_streams();
+    read(&flood).await.ok();
+
+    let mut reads = FuturesUnordered::from_iter((0..4096).map(|_| read(&flood)));
+    let flooding = async {
+        while limit(&flood) == 2048 {
+            assert!([200, 429].contains(&reads.next().await.unwrap().status));
+            reads.push(read(&flood));
+        }
+    };
+    timeout(TEST_TIMEOUT, flooding).await.expect("the limit is lowered");
+    read(&quiet).await.ok();
+    assert_eq!(limit(&quiet), 2048);
+    while let Some(answer) = reads.next().await {
+        assert!([200, 429].contains(&answer.status));
+    }
+    eventually("the streams were given back", async || limit(&flood) == 2048).await;
+    flood.write("k").answer().await.ok();
+}
