@@ -215,7 +215,7 @@ impl Places {
 
     /// Whether one bucket decides alone, and any others are its mirrors.
     pub fn has_home(&self) -> bool {
-        self.quorum().is_none_or(|it| it.own().is_sole())
+        self.several().is_none()
     }
 
     /// The quorum, if the places are one.
