@@ -107,7 +107,9 @@ impl<'a, S> GatedReader<'a, S> {
         let (mut passed, mut has_head) = (self.passed.lock(), false);
         for _ in 0..FRAMES_PER_READ {
             let Some(unit) = first_unit(&self.unread[self.released..])? else { break };
-            if passed.awaits_ack && self.unread[self.released..].starts_with(&[0, 0, 0, SETTINGS, ACK]) {
+            if passed.awaits_ack
+                && self.unread[self.released..].starts_with(&[0, 0, 0, SETTINGS, ACK])
+            {
                 passed.awaits_ack = false;
                 self.unread.copy_within(self.released + unit.size.., self.released);
                 self.unread.truncate(self.unread.len() - unit.size);

@@ -173,7 +173,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                             None => {
                                 reply.send_reset(Reason::REFUSED_STREAM);
                                 self.end_stream(&mut table, true);
-                                if self.connection.is_confirmed() && self.handler.is_short_of_cpu() {
+                                if self.connection.is_confirmed() && self.handler.is_short_of_cpu()
+                                {
                                     // There is no memory in which this refusal could wait.
                                     self.push_back(requests.len());
                                 }

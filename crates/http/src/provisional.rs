@@ -311,7 +311,14 @@ mod tests {
             }
             let (slot, evicted) = slots.take(from.ip());
             let tables = [0; 2].map(TableRoom::new);
-            let connection = Connection::new(stream, slot, Backlog::none(), Budget::new(0), tables, Arc::default());
+            let connection = Connection::new(
+                stream,
+                slot,
+                Backlog::none(),
+                Budget::new(0),
+                tables,
+                Arc::default(),
+            );
             scheduler.add(connection.into(), from.ip(), evicted, std::future::pending().boxed());
             state.handle(events.recv().await.unwrap(), shows_token);
             clients.push(client);

@@ -5,6 +5,7 @@
 //! Four tides are a proof, and four 404s a miss.
 //! The third place is asked when those fail or disagree for long, or no tide comes.
 //!
+//! An overdue probe is one GET in the nearest place, so a reader that falls behind sends fewer requests.
 //! While probes are slow, the nearest place is asked alone first, and the witness then gets a GET.
 //!
 //! A few probes a second also send the third place a HEAD, and do not wait for it. Its 404 makes the
@@ -448,7 +449,7 @@ impl SlotSource<Tide> for QuorumTides {
         async move {
             let ([near, witness], tide) = (self.pair(), number_of(key));
             let is_usual = matches!(*self.expected.lock(), Expected::Usual { .. });
-            if is_usual && self.early.as_ref().is_none_or(|it| !it.has_mirror()) && *super::requests::LATE == 1 {
+            if is_usual && self.early.as_ref().is_none_or(|it| !it.has_mirror()) {
                 let lag = witness.distance().saturating_sub(near.distance());
                 wait_until(Instant::now() + lag.saturating_sub(late_by)).await;
                 if let Some((_, found)) = download(near, self.id(tide)).await {
@@ -461,9 +462,9 @@ impl SlotSource<Tide> for QuorumTides {
         .boxed()
     }
 
-    /// Where another place can answer, only the GET is worth sending twice.
+    /// Where a near place has the bytes, no probe is worth sending twice.
     fn wants_hedges(&self) -> bool {
-        self.quorum.can_miss() == 0 && *super::requests::SOLE == 1
+        self.quorum.can_miss() == 0
     }
 
     /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides

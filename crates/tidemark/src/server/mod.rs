@@ -137,8 +137,7 @@ impl ServerFlags {
         })?;
         let limits = self.limits();
         let (connections, requests) = (limits.connections.clone(), limits.requests.clone());
-        let least = std::env::var("TRY_BATCH").map_or(MIN_REQUESTS_TO_BATCH, |it| it.parse().unwrap());
-        tidemark_batching::only_while(move || requests.used() >= least);
+        tidemark_batching::only_while(move || requests.used() >= MIN_REQUESTS_TO_BATCH);
         tracing::info!(url = %listener.url(), tokens = access.tokens.is_some(), "listening");
         let (fetched, sent) = (self.dollars_per_gb, self.dollars_per_gb_sent);
         let prices = TransferPrices { fetched, sent: sent.unwrap_or(fetched) };

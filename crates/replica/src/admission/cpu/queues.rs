@@ -87,7 +87,8 @@ impl Queues {
             self.turns_left -= 1;
             return Entry::Begin;
         }
-        let from = if kind == RequestKind::Write { Requester { connection: 0, ..from } } else { from };
+        let from =
+            if kind == RequestKind::Write { Requester { connection: 0, ..from } } else { from };
         Entry::Wait(self.requests[kind as usize].push(from, self.clock))
     }
 
