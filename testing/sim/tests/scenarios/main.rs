@@ -64,6 +64,7 @@ mod quorum_move_safety;
 mod quorum_moves;
 mod quorum_peak;
 mod quorum_repairs;
+mod quorum_requests;
 mod quorum_seals;
 mod quorum_segments;
 mod quorum_slow_links;
