@@ -2,6 +2,8 @@
 //!
 //! The last quarter of the limit is only for connections that have few reads in flight. Half of that
 //! quarter is only for tokens that have few, since a client may open thousands of connections.
+//!
+//! Writes count against that limit too, and may pass it. So the server's first few reads may as well.
 
 use super::{Budget, Permit, TokenUsage};
 
@@ -11,16 +13,24 @@ pub(super) const FEW_PER_CONNECTION: usize = 4;
 /// A server's limit on the calls in flight that are not writes.
 pub struct ReadShares {
     reads: Budget,
+    /// Counts the server's first few reads, and has the limit on all requests that those go by.
+    first_reads: Option<(Budget, Budget)>,
 }
 
 impl ReadShares {
     /// Divides `reads` among tokens. A server without tokens counts as having one.
     pub fn new(reads: Budget) -> Self {
-        Self { reads }
+        Self { reads, first_reads: None }
+    }
+
+    /// Divides the reads' part of `requests`, and lets a few reads in while writes fill that part.
+    pub fn of_requests(requests: &Budget) -> Self {
+        let first_reads = Some((Budget::new(requests.limit() / 32), requests.clone()));
+        Self { first_reads, ..Self::new(requests.for_reads()) }
     }
 
     /// A place for one read. `connection` counts the first few reads of its connection.
-    pub fn take(&self, token: &TokenUsage, connection: &Budget) -> Option<[Option<Permit>; 3]> {
+    pub fn take(&self, token: &TokenUsage, connection: &Budget) -> Option<[Option<Permit>; 4]> {
         let (of_token, of_connection) =
             (token.among_first_reads(self.reads.limit()), connection.take(1));
         let reserved = match (&of_token, &of_connection) {
@@ -28,7 +38,12 @@ impl ReadShares {
             (None, Some(_)) => self.reads.limit() / 8,
             (None, None) => self.reads.limit() / 4,
         };
-        Some([Some(self.reads.leaving(reserved).take(1)?), of_token, of_connection])
+        let first = self.first_reads.as_ref().and_then(|(few, all)| Some((few.take(1)?, all)));
+        let place = match &first {
+            Some((_, requests)) => requests.take(1)?,
+            None => self.reads.leaving(reserved).take(1)?,
+        };
+        Some([Some(place), of_token, of_connection, first.map(|(permit, _)| permit)])
     }
 
     /// A place among all `requests` for one write of a limited token. Beyond its first few, it leaves
@@ -37,10 +52,15 @@ impl ReadShares {
         &self,
         token: &TokenUsage,
         requests: &Budget,
-    ) -> Option<[Option<Permit>; 3]> {
+    ) -> Option<[Option<Permit>; 4]> {
         let of_token = token.among_first_writes(self.reads.limit());
         let shared = self.reads.leaving(self.reads.limit() / 8);
-        Some([Some(if of_token.is_some() { requests } else { &shared }.take(1)?), of_token, None])
+        Some([
+            Some(if of_token.is_some() { requests } else { &shared }.take(1)?),
+            of_token,
+            None,
+            None,
+        ])
     }
 }
 
@@ -58,6 +78,14 @@ mod tests {
         let many = Vec::from_iter(std::iter::from_fn(|| on_new_connection(first)));
         let other = Vec::from_iter(std::iter::from_fn(|| on_new_connection(second)));
         assert_eq!([one.len(), many.len(), other.len()], [600, 100, 50]);
+    }
+
+    #[test]
+    fn a_flood_of_writes_leaves_room_for_a_few_reads() {
+        let (requests, token) = (Budget::new(800), &TokenUsage::default());
+        let (shares, _writes) = (ReadShares::of_requests(&requests), requests.take(700));
+        let reads = Vec::from_iter(std::iter::from_fn(|| shares.take(token, &Budget::new(0))));
+        assert_eq!((reads.len(), requests.used()), (25, 725));
     }
 
     #[test]
