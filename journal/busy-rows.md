@@ -36,7 +36,7 @@ Only the last of each table was built.
 
 - **A bound that is false at the replica is proposed with its operations.** A restock may come first. If the replica's refusal were only confirmed or dropped, sales and restocks would contend with each other.
 - **The tide lists its refusals,** as it lists its drops. So they are in its cut, and `repair` needs no rows and no judgement to make the same bytes.
-- **An overruled increment must not count.** The gatherer cannot tell which are: the delete may be older than its term. So a bound carries the tide of its row's last delete, and is dropped if some increment since has not seen that tide. That happens only for about a second after a delete, and never for a conditional write's increment.
+- **An overruled increment must not count.** The gatherer cannot tell which are: the delete may be older than its term. So a bound carries the tide of its row's last delete, and is dropped if some increment since has not seen that tide. That happens only while writes that missed the delete still arrive, and never for a conditional write's increment.
 - **A counter's key in that table has 128 bits,** half of them from a hash with a secret key. A collision of two rows used to cost only a needless drop. Now it would be a wrong answer, and one token could cause it for another.
 - **A refusal names the tide before its own, as it always did,** unless its own tide had changed a tested counter by then. So a program that reads at that tide sees the reason whenever it did before.
 - **A firm refusal is guarded only by what it has tested.** It changes nothing, so the fields that it would have set do not matter.
@@ -83,6 +83,8 @@ The oracle used to look for an order in which no write changes a row that a late
 A conditional write also increments the counter that all writes share, where it had one of its own. Half of the runs of the kind `conditions` have a busy row, with sales, restocks, plain writes and deletes.
 
 The first such runs broke the oracle's rule that a refusal on a missing row follows a drain. The row was missing only in the write's past: its bound had held there, and increments had then made both the row and the refusal. The rule now applies if the condition was false in that past.
+
+Ten [planted bugs](../testing/sim/planted/conditions.bugs) are new, beside `rebuild_takes_refused`. All 25 of that file are caught: 21 by the scenarios of conditions, and the others by the first five seeds of the random runs. `count_refused` and `counter_ignores_register` were among those, and have got a scenario each since.
 
 ## What is left
 
