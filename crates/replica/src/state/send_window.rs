@@ -183,7 +183,8 @@ mod tests {
     fn any_number_of_logs_keep_the_tides_full_and_their_backlog_short() {
         for (logs, mb_a_second) in [(1, 16), (10, 16), (10, 64), (300, 16), (300, 64), (1000, 64)] {
             let (longest_s, used) = flood(logs, mb_a_second * 1_000_000);
-            assert!(longest_s < 7.5 && used > 0.98, "{logs}, {mb_a_second}: {longest_s}, {used}");
+            // P5 allows 10 s, of which a write needs about one on its way.
+            assert!(longest_s < 9.0 && used > 0.98, "{logs}, {mb_a_second}: {longest_s}, {used}");
         }
     }
 }
