@@ -47,6 +47,9 @@ A write with `if_exists` at another replica could still be saved and then overru
 The delete waits for the floors and not for the tidemark, which it holds back itself. Two deletes at different replicas would otherwise wait for each other.
 A write looks for intents only while the last one is newer than the tidemark, or just after a start. They sort before all rows, so only a file that has some is read.
 
+With replicas in US-East and Sydney, five such deletes took 1.7 to 2.0 s, and five without `pull=strong` 0.5 to 0.8 s. That was a development build on a busy machine.
+Of 400 writes with `if_exists` beside the two commands, 34 were erased before, and none is now.
+
 There is one new timer. Logs are named to the gatherer, which seals the silent ones, only 2 s after the intent. To name them at once needs no timer, but would seal a whole far region that is slow for 2 s.
 To name none would stop the commands for `retire-after` whenever a replica has died.
 
