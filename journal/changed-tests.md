@@ -1560,6 +1560,40 @@ This has had no second reader yet.
 |---|---|---|
 | The oracles of the laws and of the simulator | They let an overruled write take out what it had seen, which was the bug. | Stricter: it has no effect. |
 | `paused_gatherer_passes_its_seals_twin.py` | The successor could rightly accept Ann's claim, and the set-up then failed. | As strict. A plain write creates the row before the takeover, and Bob tests its register `driver`. Either claim still makes the other false, and the faults and the verdict are the same. |
+## Carriers in a quorum, and lost tides with one voter
+
+This has had no second reader yet. No limit, seed or workload has changed, except where a row says so.
+
+| Test | Why | State |
+|---|---|---|
+| Scenarios that lose, damage or hold back a tide's copy | With one voter they would have hit nothing. | They name the second object by its role. |
+| `lose_both`, `…saved_write_that_has_lost_its_carrier`, `a_log_does_not_end_at_a_damaged_segment_while…`, and two in `one_voter` | A segment has no twin. | They hit its carrier. The random losses hit every other slot of a log. |
+| `a_segment_and_its_carrier_go_to…` | It asserted that there is no carrier. | It asserts one, in the same places, and no third segment. |
+| Two tests of twins in `places` | The same | They use a tide's slot. |
+| `a_gatherer_that_resumes_at_a_lost_seal…`, `a_standby_that_resumes_at_a_lost_tide…` | With one voter the latecomer gets the lost object's key, and the twin stops it. | They assert the twin, and now also the history. |
+| `…two_puts_does_not_double_the_wait` | With one voter, half a seal begins no term. | The 5 s count from the standby's death, without the first 2.4 s. |
+| Three scenarios with a term without tides | A seal no longer begins a term. | The standby stops before its first tide. |
+| `the_last_tides_of_a_dead_gatherer…` | A quorum waited for `repair`. | Stricter: it must have the same bytes again, without an operator. |
+| `a_segment_that_returns_with_its_region…` | In 2 of 6 seeds a probe that was on its way at the cut found the segment, so it was gathered and not stranded. | The gatherer loses its link to Sydney 0.4 s before the others. |
+| Four tests of `admin` in `quorum.rs` | They named a segment's twin, or lost a segment without its carrier. | They lose both. `verify` no longer knows that a log's last segment was in two places, which its twin had shown. |
+| The oracle | With three voters, a segment counts only with its carrier, and a log needs two seals. | Stricter. It ignores `next_places` in a carried segment, and allows one seal in a run with damage. |
+## The commands with one voter
+
+This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in Rust assert what they did. [The differences](one-voter-commands.md#what-verify-and-repair-do-differently) have the reasons.
+
+| Test | Change |
+|---|---|
+| `a_second_history_on_an_old_manifest…`, `with_first_manifest_put_back`, `a_manifest_that_is_older_than_its_copy…`, and three scripts about an old manifest | The votes go back with the manifest. |
+| `a_rejected_claim…`, `a_rejected_publication…` | The store also rejects a vote that holds the manifest. |
+| `the_lost_copy_of_a_tide_is_named`, `the_bad_copy_of_a_tide_or_of_a_seal…` | With one voter a later tide acknowledges the tide. Another seal in a seal's twin is no damage there, and one in a tide's twin has a test of its own. |
+| `a_lost_seal_before_later_tides_fails_the_export`, `a_seal_gets_its_successor_back…` | With one voter the export must be right, and the seal is stored again. |
+| Three tests that lose a seal among tides | With one voter the seal has a remedy of its own. |
+| `repairing_a_log_does_not_seal_over_a_lost_last_tide`, `the_plan_shows_the_losses_behind…` | With one voter the tide must be adopted, where it was put back. |
+| `a_loss_that_the_plan_could_not_show…`, `a_gap_that_a_crash_can_leave…` | With one voter the tide's twin is gone too. |
+| `tides_and_logs_of_another_chain…` | A twin is not named apart, but must be deleted. |
+| `interrupted_import_has_imported.py`, `promotion_takes_a_mirror_that_missed_the_import.py` | They stop at the PUT of the manifest's copy, and not at any under `copies/`, where the votes lie too. |
+| `lost_tide_and_copy_lower_the_age.py` | It loses the tide after the first that it sees, since slot and twin are sent at once. |
+| `upgrade/interrupter.py` | A request that is sent beside the last change now waits for the kill. Dropping it could end the command with an error first. |
 ## Conflicts by field
 
 This has had no second reader yet. [The design](busy-rows.md) has the reasons.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_admin::repair::{Finding, Remedy};
+use tidemark_admin::repair::Finding;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Settings, TideId};
 use tidemark_crdt::{Condition, Test, TideNo};
@@ -171,11 +171,7 @@ fn lose_the_last_tides(of_list: Option<Failure>) {
             deciding(world).iter().for_each(|&it| world.bucket(it).heal());
             assert!(world.has_alarm_about(lost));
             compactor.kill();
-            if world.plan().has_three_voters() {
-                assert_eq!(world.plan_repair().await.unwrap()[0].remedy, Remedy::Rebuild);
-            } else {
-                assert!(before == tides(world, last));
-            }
+            assert!(before == tides(world, last));
             Ok(())
         });
     }
