@@ -91,7 +91,12 @@ fn stamp_intents<F>(
     let ops = rows.iter().map(|(row, _)| Op { row: row.intent(), change: Change::Delete });
     let held = state.note_arrival(Times::now(&shared.bucket, state.header()), Instant::now());
     let held = held.ok_or(Error::NotReady)?;
-    let stamped = state.stamp_write(ops.collect(), |_| CommitMode::default(), held.stamp.clone());
+    let stamped = state.stamp_write(
+        ops.collect(),
+        |_| CommitMode::default(),
+        held.stamp.clone(),
+        Instant::now(),
+    );
     Ok(Some((stamped.ok_or(Error::NotReady)?.dot.position, held)))
 }
 
