@@ -143,7 +143,34 @@ But asking every place while one is unsound did not make the script pass, and th
 
 ### What stands before the switch
 
-RESULTS
+`SCENARIO_VOTERS=1 SCENARIO_SEEDS=2` ran 663 scenarios, on a tree from before the last merges. That leaves out the quorum's own modules, `one_voter` and `absences`. Two seeds are a third of what most have, so more will fail.
+
+| Outcome | Scenarios |
+|---|--:|
+| Passed | 582 |
+| No result in 60 s, on a busy machine | 13 |
+| Not judged, since they count events over many seeds, or expect a rare failure | 23 |
+| Failed | 45 |
+
+The oracle found no lost write and no wrong answer in any of them. Three of the 45 fail with one bucket too, on the same build and seeds. These are the other 42:
+
+| What fails | Scenarios | What is known |
+|---|--:|---|
+| A store that throttles or queues: restarts and takeovers miss their deadlines, and writes are refused. | 15 | **The largest gap.** Not traced. A probe has two requests, and a swap more than it had. |
+| Takeovers on slow links, in a row, or by a far or half-working process | 14 | Late or needless takeovers. A replica on a slow link never gets a large write within the limit. A compactor that fails most PUTs seals a healthy term. Two of these never end, and probably wait for a request of the old protocol. |
+| A new database is not ready after a second. | 5 | London still needs about 1.1 s, since it also publishes the manifest and stores its copy. Four are in `compactors`, and two of those are the searches at every request, which so have not run. One in `cold_reads` has the same error. |
+| An alarm is missing, or a process stops late after a rollback. | 3 | Not traced |
+| Early tides | 1 | The slowest tenth shows just over the allowed 25 ms later than without a mirror. |
+| Others, in `waiting_writes`, `expiry`, `heavy_traffic` and `late_recovery` | 4 | In the first, a proposal is decided before the write that should overtake it arrives, and then wins their tie. The two overlap in time, so the test's premise seems to fail. The rest are not traced. |
+
+These differences are by design, and need a decision:
+
+- **A takeover needs the votes.** It goes on while only the manifest's key refuses PUTs, but not while every compare-and-swap fails.
+- **It does not wait for its publication.** After a rollback under running processes, a publication of the old history can still land until then. X6a and X6d closed that gap. The processes then stop.
+- **A swap writes each vote twice.** On a store that allows one write a second to a key, a takeover should take a second longer. That was not measured.
+- **X5 stays,** and so do the second healer and the second reader of files. So the switch will delete less than was planned.
+
+The planted bugs and the benchmark have not run with one voter. Nor have the program's own tests, the lab's scenarios or the check of the promises.
 
 ## The first attempt
 
