@@ -43,7 +43,9 @@ SWITCHES = {
 
 def is_saved(places: tuple[Place, ...], rules: Rules) -> bool:
     majority = len(places) // 2 + 1
-    segment, carrier = (sum(it[slot] in (Race.OWNER, Race.LOST) for it in places) for slot in (0, 1))
+    segment, carrier = (
+        sum(it[slot] in (Race.OWNER, Race.LOST) for it in places) for slot in (0, 1)
+    )
     is_carried = rules.carrier_slack is None or carrier >= majority - rules.carrier_slack
     return segment >= majority and is_carried
 

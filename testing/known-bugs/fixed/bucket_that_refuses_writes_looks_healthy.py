@@ -34,7 +34,10 @@ def expect(what, look, names):
 
 def try_faults(rig, store, name, views):
     for fault, body in FAULTS.items():
-        premise(call(store.port, "PUT", "/_store/faults/all", json.dumps(body))[0] < 300, "the store takes a fault")
+        premise(
+            call(store.port, "PUT", "/_store/faults/all", json.dumps(body))[0] < 300,
+            "the store takes a fault",
+        )
         for view, look in views.items():
             expect(f"while a bucket {fault}, {view}", look, [name])
         call(store.port, "DELETE", "/_store/faults/all")
@@ -51,7 +54,12 @@ def console_of(rig):
 
 quorum = Rig("none")
 quorum.init_quorum()
-try_faults(quorum, quorum.stores["sydney"], "sydney", {"the console": console_of(quorum), "status": quorum.status})
+try_faults(
+    quorum,
+    quorum.stores["sydney"],
+    "sydney",
+    {"the console": console_of(quorum), "status": quorum.status},
+)
 quorum.stop()
 
 single = Rig("none")

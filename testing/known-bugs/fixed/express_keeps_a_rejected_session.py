@@ -18,7 +18,9 @@ def serve(request, forward):
     target = urlsplit(request.path)
     token = request.headers.get("x-amz-s3session-token")
     is_directory = target.path.split("/")[1].endswith("--x-s3")
-    if ("/s3express/" in request.headers["authorization"]) != is_directory or (token and not is_directory):
+    if ("/s3express/" in request.headers["authorization"]) != is_directory or (
+        token and not is_directory
+    ):
         wrong.append(f"{request.path} is signed for the wrong kind of bucket")
     if target.query == "session":
         answer = forward()

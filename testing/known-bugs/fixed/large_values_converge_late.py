@@ -24,16 +24,23 @@ compactor = rig.compactor("c")
 premise(until(compactor.gathers, 60), "the compactor gathers")
 replicas = [rig.replica(f"r{n}", "us-east", "--hold=hot", "--disk=64MiB") for n in range(REPLICAS)]
 for replica in replicas:
-    premise(until(lambda: replica.ready(60).write(op("incr", "first", "n", by=1))[0] == 200, 20), "a first write")
+    premise(
+        until(lambda: replica.ready(60).write(op("incr", "first", "n", by=1))[0] == 200, 20),
+        "a first write",
+    )
 
 
 def caller(number):
     """Writes until the end, one at a time. Returns how many were saved."""
     saved = 0
-    with closing(http.client.HTTPConnection("127.0.0.1", replicas[number % REPLICAS].port, timeout=30)) as connection:
+    with closing(
+        http.client.HTTPConnection("127.0.0.1", replicas[number % REPLICAS].port, timeout=30)
+    ) as connection:
         while time.time() < end:
             at = random.randrange(len(NOISE) - SIZE)
-            body = json.dumps({"ops": [op("set", f"k{number}-{saved}", "v", value="@")]}).replace("@", NOISE[at : at + SIZE])
+            body = json.dumps({"ops": [op("set", f"k{number}-{saved}", "v", value="@")]}).replace(
+                "@", NOISE[at : at + SIZE]
+            )
             connection.request("POST", "/v1/write", body)
             answer = connection.getresponse()
             answer.read()
