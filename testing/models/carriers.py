@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Every way to save a segment and to end its log before it, with one voter and with three.
 
-A write is saved once a majority has its segment, and a majority has the next, which carries it (rules
-Q3 and X8). A sealer or a drain ends the log before that segment if a majority shows neither (Q4).
+A write is saved once a majority has its segment, and a majority has the next, which carries it
+(rules Q3 and X8). A sealer or a drain ends the log before that segment if a majority shows neither
+(Q4).
 
 Each object decides one race: either the owner's PUT is acknowledged, or the ender finds no segment.
 Only an object that is lost can give both answers, in either order. No rule orders one object's race

@@ -8,8 +8,6 @@
 //! - [`output`] prints without aborting.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
-// A request's future nests all those down to the store, and each must be shown to be `Send`.
-#![recursion_limit = "256"]
 
 mod api;
 mod bar;

@@ -2,7 +2,7 @@
 bucket is down (promise O1).
 
 1. The compactor is dead. A replica saves writes in US-East and London, and is killed.
-2. US-East loses one object: the segment of the last write. Its carrier is still there. London is down.
+2. US-East loses one object: the segment of the last write. Its carrier is left. London is down.
 3. `export` must not succeed without the write of that segment.
 
 SLOW=1 delays London's answers by 2.2 s in place of the outage.

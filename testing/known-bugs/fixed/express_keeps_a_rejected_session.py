@@ -1,6 +1,6 @@
-"""On S3 Express, a process went on sending a session that the store rejected, for up to four minutes.
+"""On S3 Express, a process went on sending a rejected session for up to four minutes.
 
-The variable that chose S3 Express also applied to every bucket, so no backup could go to an ordinary one.
+The variable that chose S3 Express applied to every bucket, so a backup to an ordinary one failed.
 """
 
 import re

@@ -1,5 +1,5 @@
-"""After 10 s of 64 KB writes at many replicas, a strong read must succeed within 10 s of the last one
-(P5). There is no fault, and the settings are the defaults but for the cache.
+"""After 10 s of 64 KB writes at many replicas, a strong read must succeed within 10 s of the last
+one (P5). There is no fault, and the settings are the defaults but for the cache.
 
 See journal/bugs/large_values_converge_late.md. CONTROL=1 writes values of 1 KB. REPLICAS sets how
 many replicas write."""
@@ -25,7 +25,7 @@ premise(until(compactor.gathers, 60), "the compactor gathers")
 replicas = [rig.replica(f"r{n}", "us-east", "--hold=hot", "--disk=64MiB") for n in range(REPLICAS)]
 for replica in replicas:
     premise(
-        until(lambda: replica.ready(60).write(op("incr", "first", "n", by=1))[0] == 200, 20),
+        until(lambda it=replica: it.ready(60).write(op("incr", "first", "n", by=1))[0] == 200, 20),
         "a first write",
     )
 
@@ -58,6 +58,6 @@ is_answered = until(lambda: replicas[0].get("first", "pull=strong")[0] == 200, 6
 took = time.time() - stopped
 verdict(
     took > 10,
-    f"{REPLICAS} replicas saved {saved} writes, of {saved * SIZE / 1e6:.0f} MB in all; a strong read "
-    f"{'first succeeded' if is_answered else 'still failed'} {took:.1f} s after the last",
+    f"{REPLICAS} replicas saved {saved} writes, of {saved * SIZE / 1e6:.0f} MB in all; "
+    f"a strong read {'first succeeded' if is_answered else 'still failed'} {took:.1f} s later",
 )

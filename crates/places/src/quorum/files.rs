@@ -7,9 +7,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidemark_bucket::format::{File, Manifest, TideId, may_be_seal};
 use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, twice_if_corrupt};
 use tokio::time::Instant;
@@ -108,9 +108,9 @@ impl Quorum {
             Err(Error::Gone(_)) => Err(error),
             // Tide readers that have passed the tide would never notice its loss.
             result @ Ok(_) if let ObjectKey::Tide(term, tide) = key => {
-                Box::pin(crate::restore_slot(self.own().bucket(), TideId { term, tide }, true))
-                    .await
-                    .ok();
+                // Without its type, since a cold read's future would be too deep for the compiler.
+                let id = TideId { term, tide };
+                crate::restore_slot(self.own().bucket(), id, true).boxed().await.ok();
                 result
             }
             result => result,
