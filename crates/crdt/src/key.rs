@@ -47,6 +47,9 @@ impl RowKey {
     /// Sorts after every row of a table, and before every receipt.
     pub const FIRST_RECEIPT: &[u8] = RECEIPTS.as_bytes();
 
+    /// The size of the longest stored key, which is that of an intent.
+    pub const MAX_SIZE: usize = INTENTS.len() + limits::NAME + 1 + limits::KEY;
+
     /// Sorts after every intent, and before every row of a table.
     pub const FIRST_ROW: &[u8] = b"-";
 

@@ -23,8 +23,8 @@ const MALFORMED: &str = "it has a malformed block";
 /// byte.
 const UNDECODABLE_VALUE: &[u8] = &[u8::MAX];
 
-/// The maximum length of a key: a table name, a separator and a row's key.
-pub(crate) const MAX_KEY_SIZE: usize = tidemark_crdt::limits::NAME + 1 + tidemark_crdt::limits::KEY;
+/// The maximum length of a key.
+pub(crate) const MAX_KEY_SIZE: usize = tidemark_crdt::RowKey::MAX_SIZE;
 
 type Lengths = Vec<(u16, u16, u32)>;
 

@@ -61,20 +61,25 @@ pub(super) async fn announce_deletes<F>(
 
     let mut gathered = None;
     let is_known_to_all = |state: &mut State| {
-        let (header, now) = (state.header().clone(), Instant::now());
-        header.vector.includes(position).then_some(())?;
-        let (tide, at) = *gathered.get_or_insert((header.tide, now));
-        let mut behind = header.owners.iter().filter(|(_, owner)| owner.floor < tide).peekable();
-        let is_known = behind.peek().is_none();
-        if now - at >= ANSWER_TIMEOUT {
-            behind.for_each(|(&log, _)| state.request_home(log, now));
-        }
-        is_known.then_some(())
+        state.header().vector.includes(position).then_some(())?;
+        let (tide, at) = *gathered.get_or_insert((state.header().tide, Instant::now()));
+        (!awaits_floors(state, tide, at)).then_some(())
     };
     let known = shared.wait_until(request.stamp_by, is_known_to_all).await;
     known.ok_or_else(|| shared.timeout_error())?;
     request.announced.get_or_init(|| held);
     Ok(true)
+}
+
+/// Whether any log's floor is below `tide`. Those are named to the gatherer if the wait `began` long ago.
+fn awaits_floors(state: &mut State, tide: TideNo, began: Instant) -> bool {
+    let (header, now) = (state.header().clone(), Instant::now());
+    let mut behind = header.owners.iter().filter(|(_, owner)| owner.floor < tide).peekable();
+    let is_any_behind = behind.peek().is_some();
+    if now - began >= ANSWER_TIMEOUT {
+        behind.for_each(|(&log, _)| state.request_home(log, now));
+    }
+    is_any_behind
 }
 
 /// Returns the intents' segment and stamp, or `None` if one of `rows` has changed already.
@@ -131,12 +136,15 @@ async fn wait_for_deletes(
         let earlier = tombstone.deletes().iter().filter(|it| it.tide <= arrived);
         intents.extend(earlier.map(|intent| (row, intent.clone())));
     }
+    let began = Instant::now();
     let are_decided = |state: &mut State| {
         let Some((_, open)) = intents.iter().find(|(row, it)| is_open(state, row, it)) else {
             return (!state.has_checked_delete(ops)).then_some(());
         };
         // Its replica may have given the delete up, or have died.
         state.request_home(open.position.log, Instant::now());
+        // Any other dead replica keeps the intent open too.
+        awaits_floors(state, open.tide, began);
         None
     };
     shared.wait_until(deadline, are_decided).await.ok_or_else(|| shared.timeout_error())
