@@ -58,6 +58,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum](quorum.md) | How three places fit beneath the logs, and when one counts as silent. |
 | [quorum-manifest](quorum-manifest.md) | Consensus on the manifest of three places, a takeover in three round trips, and healing. |
 | [quorum-speed](quorum-speed.md) | A quorum's probes and push gaps, a throttled place, and the return of a region. |
+| [requests-for-a-tide](requests-for-a-tide.md) | What a reader of a quorum sends, when healthy and when late. |
 | [quorum-ages](quorum-ages.md) | An age that is right although one place forgets, and what the third 404 costs. |
 | [quorum-status](quorum-status.md) | Why a quorum is still experimental, and drains that look ahead. |
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
@@ -103,6 +104,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [overload](overload.md) | The collapse at 300 replicas, and load shedding. **Partly superseded** by [shedding](shedding.md). |
 | [throttling](throttling.md) | Backpressure when the store answers 503. **Partly superseded** by its own later sections, and [deadlines](deadlines.md). |
 | [shedding](shedding.md) | Bounded queues, and clients that hold calls back. |
+| [pushback](pushback.md) | Slowing the clients that never back off. |
 | [time-slices](time-slices.md) | Rounds of requests that are bounded by time, and cheap refusals of large writes. |
 | [deadlines](deadlines.md) | One table of priorities for throttling, and the missed deadlines by cause. |
 | [churn](churn.md) | Seals, strong reads and expiry while processes keep dying. |

@@ -156,3 +156,24 @@ HTTP/2 cost a replica about 2% more than HTTP/1.1 in these runs, and the load 13
 Replicas without randomised addresses (`setarch -R`) took 6.6% less, probably because the copies on one machine then
 share the processor's branch predictions. That says how much of the cost is cold code. It would do nothing for a
 replica with a machine of its own, so it is not used.
+
+## In a quorum, and in a pool
+
+Two changes aimed at wake-ups and system calls. **Both targets are missed by far:** 0.045 core for a replica of the fleet, and 40 µs a request for one of a pool.
+
+- **Answers leave together.** `h2` flushes after each request that it accepts. [Its small writes are now collected](../crates/http/src/outgoing.rs) until the connection's task waits.
+- **A busy replica wakes once in a millisecond,** as the load does. That would hold a client that waits for each answer to 1,000 requests a second, so it needs 128 requests in flight. Such a client still pays that beside heavy writes.
+
+A quorum on `cloud`, on 32 otherwise idle cores, with no link-time optimisation. The builds ran in turn. The figures are a replica's cores, over 10 s.
+
+| | Three replicas, 10,000 requests a second each | Their failed reads | Warm read, p50, ms | 60 replicas, 300 a second each |
+|---|---|---|---|---|
+| Before | 0.87, 0.85, 0.89 | 725, 7,659, 481 | 2.3, 3.2, 2.4 | 0.115, 0.120, 0.116 |
+| Collected answers, and [fewer requests](requests-for-a-tide.md) | 0.84, 0.83, 0.84 | 0, 1,124, 0 | 2.1, 2.4, 2.1 | |
+| And batched wake-ups | **0.78, 0.79, 0.78** | 0, 0, 0 | 2.6, 3.0, 2.7 | **0.110, 0.115, 0.112** |
+
+The later builds also have [pushback](pushback.md) and other work of that day, so the second row is an upper bound on its gain.
+
+**That most of the cost is wake-ups was a wrong guess.** On this machine a saturated replica takes 20 µs for a cached read and 37 for a write, with hardly a wake-up. That makes a floor of 26 µs for the mix, if every read is cached and no other replica writes.
+Batching leaves at most 1,000 wake-ups a second, and saved 5 µs of 84. The other 50 µs were not profiled; cold reads and the tides of three writers are the likely parts.
+A replica of the fleet had four fifths of its time outside the kernel, and no function over 4%. Work was not moved to further threads.
