@@ -7,7 +7,7 @@ use tidemark_sim::{Cut, Node, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::quorum_takeovers::{quorum, settle};
-use crate::{expect, key, millis, run_scenario, secs, set};
+use crate::{all_ready, expect, key, millis, run_scenario, secs, set};
 
 /// The term of each tide in London that is ahead of the newest that counts.
 fn terms_ahead(world: &World) -> Vec<Nonce> {
@@ -39,6 +39,7 @@ fn the_tides_of_a_term_that_is_never_chosen_are_swept_without_an_alarm() {
         assert!(world.verify().await.unwrap().is_empty());
         world.replicas.iter().for_each(Node::resume);
         old.start();
+        all_ready(world).await?;
         world.flows_within(secs(10)).await?;
         assert!(world.verify().await.unwrap().is_empty());
         let is_left = |key: &_| matches!(*key, ObjectKey::Tide(term, _) if term == unchosen);
