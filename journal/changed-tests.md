@@ -1567,6 +1567,7 @@ This has had no second reader yet. No limit, seed or workload has changed, excep
 | Three scenarios with a term without tides | A seal no longer begins a term. | The standby stops before its first tide. |
 | `the_last_tides_of_a_dead_gatherer…` | A quorum waited for `repair`. | Stricter: it must have the same bytes again, without an operator. |
 | `a_segment_that_returns_with_its_region…` | In 2 of 6 seeds a probe that was on its way at the cut found the segment, so it was gathered and not stranded. | The gatherer loses its link to Sydney 0.4 s before the others. |
+| `export_misses_a_segment_that_only_a_twin_has.py` | A log's last object is now an empty carrier. | It loses the one before, which has the write. |
 | Four tests of `admin` in `quorum.rs` | They named a segment's twin, or lost a segment without its carrier. | They lose both. `verify` no longer knows that a log's last segment was in two places, which its twin had shown. |
 | The oracle | With three voters, a segment counts only with its carrier, and a log needs two seals. | Stricter. It ignores `next_places` in a carried segment, and allows one seal in a run with damage. |
 ## The commands with one voter
@@ -1586,6 +1587,14 @@ This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in 
 | `interrupted_import_has_imported.py`, `promotion_takes_a_mirror_that_missed_the_import.py` | They stop at the PUT of the manifest's copy, and not at any under `copies/`, where the votes lie too. |
 | `lost_tide_and_copy_lower_the_age.py` | It loses the tide after the first that it sees, since slot and twin are sent at once. |
 | `upgrade/interrupter.py` | A request that is sent beside the last change now waits for the kill. Dropping it could end the command with an error first. |
+## Checked deletes, and a seal's twin
+
+This has had no second reader yet.
+
+| Test | Why | State |
+|---|---|---|
+| The oracles of the laws and of the simulator | They let an overruled write take out what it had seen, which was the bug. | Stricter: it has no effect. |
+| `paused_gatherer_passes_its_seals_twin.py` | The successor could rightly accept Ann's claim, and the set-up then failed. | As strict. A plain write creates the row before the takeover, and Bob tests its register `driver`. Either claim still makes the other false, and the faults and the verdict are the same. |
 ## Conflicts by field
 
 This has had no second reader yet. [The design](busy-rows.md) has the reasons.
@@ -1609,3 +1618,17 @@ This has had no second reader yet. [The journal](losing-a-region.md) has the cha
 | `a_region_that_returns…` and `us_east_returns_in_time…` | They demanded one takeover under load. | They demand none, with the same deadlines. The first then stops its writes, and demands that one. |
 | `the_only_compactor_moves_its_home…` and `a_gatherer_that_goes_home…` | A term no longer moves its home. | Replaced by `the_only_compactor_keeps_its_term…`, with both faults and both sets of deadlines. It allows 4 s for the loss, where they allowed 8, and no takeover. |
 | The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |
+
+## The manifest of one voter
+
+With one bucket's protocol, these tests inject what they did. None has had a second reading.
+
+| Test | What differs with one voter | Strictness |
+|---|---|---|
+| Those that pause at a swap or lose it, in `histories`, `rollbacks`, `changing_places` and `compactors` | A PUT of a vote is a swap too. The races pause at any of a swap's five PUTs, and `…just_before_either_swap…` at each of four. | The same fault, at more moments |
+| `World::put_back_old_manifest` | In half the runs the votes go back too. In `…an_old_manifest_and_an_old_pointer…` they always do, since it takes back every key that is overwritten. | Stricter |
+| `World::recover_from_old_manifest` | If a swap has published the newest manifest again from the votes, `verify` must find nothing. Otherwise it must notice the old one, as before. | Looser: processes may go on where they had to stop. The oracle still fails any second history. |
+| `a_standby_whose_writes_land_unanswered…` | Its promises are answered. Otherwise no claim would land, and the test would show nothing. | The same fault: a claim that lands unanswered |
+| `a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops` | The standby is paused after it has published its term, since a seal names none. | The same fault |
+| `compactors_that_cannot_swap_the_manifest…` | In half the runs the votes refuse the PUTs, and not the manifest's key. | Stricter |
+| The oracle: a sole voter gets no mark | An operator may store one, as a move to three voters does. | Looser, for that command |

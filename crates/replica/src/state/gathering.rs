@@ -81,6 +81,11 @@ impl Gathering {
         self.unacknowledged = None;
     }
 
+    /// When the last tide would have come without an unusual delay. This stands still in a takeover.
+    pub fn last_at(&self) -> Instant {
+        self.last_at
+    }
+
     /// The time since the last tide with the writes of every log.
     pub fn age(&self, now: Instant) -> Duration {
         now - self.last_at + self.unread

@@ -16,6 +16,7 @@ macro_rules! copies {
 
 mod absences;
 mod ages;
+mod backlog;
 mod changing_places;
 mod churn;
 mod clocks;
@@ -65,6 +66,7 @@ mod quorum_move_safety;
 mod quorum_moves;
 mod quorum_peak;
 mod quorum_repairs;
+mod quorum_requests;
 mod quorum_seals;
 mod quorum_segments;
 mod quorum_slow_links;
