@@ -1,6 +1,6 @@
-"""One replica is dead. A strong delete at a healthy one runs out of time, and is refused. Every write
-with `if_exists` to that row then failed, at every replica, until the dead one was retired. The
-waiting write named only the intent's log to the gatherer, but the dead log held the tidemark.
+"""One replica is dead. A strong delete at a healthy one runs out of time, and is refused. Every
+write with `if_exists` to that row then failed, at every replica, until the dead one was retired.
+The waiting write named only the intent's log to the gatherer, but the dead log held the tidemark.
 CONTROL=1 leaves out the delete."""
 
 import os

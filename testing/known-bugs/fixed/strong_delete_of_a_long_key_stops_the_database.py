@@ -1,5 +1,5 @@
-"""A strong checked delete, as `delete --prefix` sends, of a row with the longest table name and key.
-CONTROL=1 shortens the key by 2 bytes. TABLE and KEY set the lengths."""
+"""A strong checked delete, as `delete --prefix` sends, of a row with the longest table name and
+key. CONTROL=1 shortens the key by 2 bytes. TABLE and KEY set the lengths."""
 
 import os
 
