@@ -52,7 +52,7 @@ impl Row {
         }
         for (field, set) in self.sets.into_sorted() {
             for (member, state) in set.into_members() {
-                changes.note_member(&field, &member, state.exists());
+                changes.note_member(&field, &member, state.outlasts_removes());
             }
         }
         changes

@@ -223,7 +223,7 @@ fn can_split(row: &RowId, difference: &Difference) -> bool {
         && difference.changes().filter(changes_counter).nth(limits::OPS).is_none()
 }
 
-/// As [`write`], but other writes to the row matter only if they delete it or change those counters.
+/// As [`write()`], but other writes to the row matter only if they delete it or change those counters.
 async fn write_to_busy_row(
     client: &mut Client,
     row: &RowId,
