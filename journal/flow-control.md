@@ -34,12 +34,13 @@ Nobody needs to know the capacity, or what limits it. Three details were needed.
 | Refusing at once only after a second of old backlog | With a slow link in a quorum, every refusal came after a wait of 2.5 s. |
 | Refusing writes that were already waiting once the backlog became old | A burst of 32 MB on a slow link lost writes that had a minute to spare. |
 | Shares of up to 8 MiB, which grew in full while no tide came | A gatherer whose link carried 3 MB of tides a second was silent for seconds. Three replicas then filled their 32 MiB. |
+| Always allowing the bytes of two full tides in flight | On that link they took 4 s and ended together, and a standby took over. Four of four seeds broke P5. |
 | Stretching the gap for a shortage of CPU while tides are large | Tides fell to 4 a second and grew to 6 MB, which saved no CPU. |
 | Checking a late segment for loss only if the tides stand still in its log | It saves up to six requests a second for each late log, but a lost segment came back a second later. Taken out again. |
 
 ## The gatherer
 
-- It may have as many bytes in flight as it stored in the last second. On a slow link that leaves the two full tides of before, cut into smaller ones.
+- It may have as many bytes in flight as it stored in the last second. On a slow link that leaves the bytes of one full tide, cut into smaller ones.
 - Half of each tide is shared equally among the logs that have something. The rest goes to them in turn, one segment each.
 - A large tide is stored from a thread of normal priority. It shared the threads of the merges.
 
