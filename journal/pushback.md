@@ -36,5 +36,6 @@ The builds ran in turn, three times each. The figures are thousands served a sec
 Memory stayed under 310 MiB. In the third second after the flood, the p99 of reads was at most 5 ms. That of writes was under 210 ms with 8 connections, and 153, 491 and 1,035 ms with 300.
 
 **In the last two rows, reads got only 12 to 290 a second,** although they had been given a fifth of the turns. Writes filled `--max-requests` beyond the part that reads may use. A few reads may now pass that.
+That change ran only once, in a debug build on a starved machine. Reads were then about a third of what was served. There the clients' backlog took over 6 s to drain.
 
 HTTP/1.1 was not measured under a flood. The flood of new connections in [`whole_flood_closes_sent_requests`](bugs/whole_flood_closes_sent_requests.md) is untouched, since those have shown no token.

@@ -48,3 +48,10 @@ That fleet has about 20 tides a second, so a late reader now sends about 3.5 req
 
 It needs the slot and its twin, where one bucket's old protocol needs the slot alone. Sydney sends both twice. With 150 replicas that is 37, 37 and 69 requests a second, before and after.
 Racing only the GET, after 30 ms, took Sydney to 52, but the p99 from 643 to 681. **So one voter still sends about twice the old protocol's requests for tides.**
+
+## An age that a slow third place let drift
+
+`a_third_place_that_is_not_quite_late_makes_no_answer_stale_under_load` then failed in 2 of 100 seeds, with ages of 1,016 and 1,104 ms. In the one that was traced, each absence took 1.2 s to be answered,
+and the age had drifted to about 0.8 s. A 503 at the witness then held up the tides for a round trip. Whether the earlier probes failed as often was not measured: they passed 24 seeds.
+
+A reader now looks for a free slot sooner, by half of the time beyond 0.5 s that its last absence took. None of those 100 seeds fails, which is too few to show that none would. A healthy quorum's absences are quicker, so it sends nothing more.

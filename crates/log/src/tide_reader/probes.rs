@@ -13,6 +13,9 @@ use super::TideReader;
 
 /// The reader looks for a free slot when its age would come this close to stale.
 const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
+/// A quorum's absence usually comes sooner than this. Half of any further wait adds to that margin, since
+/// the age grows until a probe is answered, and a request that fails meanwhile stalls the tides.
+const MAX_USUAL_ABSENCE_WAIT: Duration = Duration::from_millis(500);
 /// While it limits its reads, it looks only when its age would come that close to this. Its answers
 /// may then be stale, but it goes on taking writes.
 const MAX_THROTTLED_AGE: Duration = Duration::from_secs(2);
@@ -32,7 +35,8 @@ impl TideReader {
             Some(_) => (self.freshness.cut_after(), self.freshness.current_at()),
             None => (in_quorum.cut_after(), in_quorum.confirmed_at()),
         };
-        let stays_fresh = cut_after.is_some_and(|at| oldest(at) <= max_age);
+        let extra = in_quorum.last_wait.saturating_sub(MAX_USUAL_ABSENCE_WAIT) / 2;
+        let stays_fresh = cut_after.is_some_and(|at| oldest(at) + extra <= max_age);
         // If the log skips ticks, the usual probes find a free slot between its tides.
         let since_ms = send_timing.at_ms.saturating_sub(self.progress.borrow().send_timing.at_ms);
         let is_quiet = !send_timing.steady && since_ms >= 2 * u64::from(send_timing.gap_ms);

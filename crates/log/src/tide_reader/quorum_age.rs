@@ -31,6 +31,8 @@ pub(super) struct QuorumAge {
     recent: VecDeque<(TideNo, u64)>,
     /// The last tide that a resync has skipped.
     skipped: TideNo,
+    /// How long the last absence took to be answered by every place.
+    pub last_wait: Duration,
 }
 
 impl QuorumAge {
@@ -44,6 +46,7 @@ impl QuorumAge {
     }
 
     pub fn on_absence(&mut self, absence: Absence) {
+        self.last_wait = absence.at.elapsed();
         if self.waiting.len() == MAX_WAITING {
             self.waiting.pop_front();
         }
