@@ -163,6 +163,8 @@ The oracle found no lost write and no wrong answer in any of them. Three of the 
 | Early tides | 1 | The slowest tenth shows just over the allowed 25 ms later than without a mirror. |
 | Others, in `waiting_writes`, `expiry`, `heavy_traffic` and `late_recovery` | 4 | In the first, a proposal is decided before the write that should overtake it arrives, and then wins their tie. The two overlap in time, so the test's premise seems to fail. The rest are not traced. |
 
+Two of CI's random runs with one voter also recover late, and [are expected to fail](../testing/sim/tests/scenarios/one_voter.rs). In one, each lost segment of a backlog holds the gatherer up for a second or two, until it seals the log as overdue. The other was not traced.
+
 These differences are by design, and need a decision:
 
 - **A takeover needs the votes.** It goes on while only the manifest's key refuses PUTs, but not while every compare-and-swap fails.
