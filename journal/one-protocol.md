@@ -75,7 +75,7 @@ With three voters, and with one bucket, nothing has changed: 15 runs of five kin
 | A replica stopped, and said that the bucket was rolled back (`loss`, 1 of 63 runs). | A tide's slot was lost, and its twin was garbled in transit twice. A damaged twin beside a free slot counted as free, since with three voters another place has the entry. A standby could have sealed that tide. | Fixed: in a sole place, only a twin of a seal's size counts so. |
 | An alarm named the twin of a file. | That twin had been lost. The oracle had allowed such an alarm only for the file itself. | The oracle now allows it for a twin that a sole place has lost. |
 | An alarm named a tide that never counted (`loss`, seed 28; `quorum-takeovers`, seeds 21, 57 and 58). | The term's seal was in that slot. A late standby had just listed or read the cuts, and `may_seal` takes those of the next term for a sign of a lost tide. | Fixed in stage 2: where the manifest lists the terms, only the same term's cuts count. |
-| A replica took no writes 10 s after the faults had ended (`loss`, seed 85). | It resynced after 3 s, and stored nothing in the log that it had been given. That was retired 6 s later, and it had just joined again. Why it waited was not traced. | **Open** |
+| A replica took no writes 10 s after the faults had ended (`loss`, seed 85). | It resynced after 3 s, and stored nothing in the log that it had been given. That was retired 6 s later, and it had just joined again. Why it waited was not traced. | Not traced. That seed is another run now, since `loss` has one bucket's faults. |
 
 ## Stage 2: matching one bucket
 

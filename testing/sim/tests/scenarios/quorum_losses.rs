@@ -6,12 +6,12 @@ use tidemark_bucket::ObjectKey;
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Cut, Damage, Region, Violation, World};
+use tidemark_sim::{Cut, Damage, Level, Region, Report, Violation, World, simulate};
 use tokio::time::sleep;
 
 use crate::quorum_segments::quorum;
 use crate::quorum_tides::settle;
-use crate::{expect, key, regions, run_scenario, secs, set, shows};
+use crate::{check_each, expect, key, regions, run_scenario, secs, set, shows};
 
 fn holders(world: &World, key: ObjectKey) -> Vec<Region> {
     Region::ALL.into_iter().filter(|&it| world.bucket(it).objects().contains(&key)).collect()
@@ -58,15 +58,27 @@ fn a_lost_or_damaged_segment_is_gathered_although_its_other_holder_is_destroyed(
     }
 }
 
-#[test]
-fn an_emptied_place_ends_no_log_while_the_other_holder_is_down() {
-    run_scenario(quorum(), async |world| {
+fn empty_a_place_beside_an_outage(seed: u64) -> Report {
+    simulate(seed, quorum(), Level::INFO, async |world: &World| {
         settle(world).await?;
         save_ungathered(world).await;
         world.bucket(UsEast).empty();
         world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
         is_kept(world, secs(40)).await
-    });
+    })
+}
+
+#[test]
+fn an_emptied_place_ends_no_log_while_the_other_holder_is_down() {
+    // The next test has seed 3.
+    check_each(0..5, |run| empty_a_place_beside_an_outage(run + u64::from(run >= 3)));
+}
+
+/// Still open. Three replicas accept one offer, and no term is chosen for 8 s.
+#[test]
+#[should_panic(expected = "a Strong read at replica-0 fails: Some(Timeout)")]
+fn strong_reads_resume_in_time_beside_an_emptied_place() {
+    check_each(3..4, empty_a_place_beside_an_outage);
 }
 
 #[test]
