@@ -49,7 +49,7 @@ All with one voter, on a busy machine, and on builds from different points of th
 |---|---|
 | `admin`, without `returning` and two slow tests | 261 of 270 passed. The other nine failed because a process now requires a known term to stay listed, which `repair` broke when it gave a term up. It now skips as many takeovers as it lists terms, and they pass. |
 | `testing/upgrade`, one bucket and mirrors | Each archive passed, and so did an upgrade that is killed again and again. |
-| 48 of the bug scripts about losses, mirrors and rollbacks | 44 gave their usual result. Two needed porting, and one found the delayed promotion. `one_lost_tide_resets_a_watch` failed. |
+| 49 of the bug scripts about losses, mirrors and rollbacks | 45 gave their usual result at once. Two needed porting, one found the delayed promotion, and one that a kept tide was not read from its twin. Those four pass since. |
 
 The program's own tests, the lab's scenarios, the claims, the promises' mixes, `check` and the console have not run with one voter.
 Tests that swap a manifest through a bare `Bucket` must use `Places` before the switch.

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
-use tidemark_admin::repair::{Remedy, repair};
+use tidemark_admin::repair::{Consent, Remedy, repair};
 use tidemark_bucket::format::{Manifest, PlaceInfo, Seal, TideId};
 use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Prefix};
 use tidemark_places::Places;
@@ -248,6 +248,26 @@ async fn the_votes_are_put_back_from_the_manifests_and_those_from_the_votes() {
             rig.goes_on_with(WHOLE).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_cuts_the_tides_off_gives_up_the_terms_after_them() {
+    let rig = Rig::new().await;
+    let (lost, before) = (rig.tides().await, rig.manifest().await);
+    let gatherer = rig.replica().await;
+    sleep(Duration::from_secs(2)).await;
+    drop(gatherer);
+    let taken_over = rig.manifest().await;
+    assert!(taken_over.terms != before.terms && taken_over.header == before.header);
+    for &key in &lost[1..] {
+        lose_all(&rig, key).await;
+    }
+    lose_cuts(&rig).await;
+
+    let findings = repair(&rig.connect(), Consent::EndHistory, Arc::new(())).await.unwrap();
+    assert!(findings[0].applied && matches!(findings[0].remedy, Remedy::Truncate { .. }));
+    assert_eq!(rig.manifest().await.terms.number_of(taken_over.terms.last_id()), None);
+    assert_eq!(rig.exported().await.unwrap(), WHOLE);
 }
 
 #[tokio::test(start_paused = true)]
