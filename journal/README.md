@@ -58,6 +58,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum](quorum.md) | How three places fit beneath the logs, and when one counts as silent. |
 | [quorum-manifest](quorum-manifest.md) | Consensus on the manifest of three places, a takeover in three round trips, and healing. |
 | [quorum-speed](quorum-speed.md) | A quorum's probes and push gaps, a throttled place, and the return of a region. |
+| [requests-for-a-tide](requests-for-a-tide.md) | What a reader of a quorum sends, when healthy and when late. |
 | [quorum-ages](quorum-ages.md) | An age that is right although one place forgets, and what the third 404 costs. |
 | [quorum-status](quorum-status.md) | Why a quorum is still experimental, and drains that look ahead. |
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
@@ -105,6 +106,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [flow-control](flow-control.md) | A window for each log, so that no more is saved than the tides can show. |
 | [million-rows](million-rows.md) | The walls on the way to a million row writes a second. |
 | [shedding](shedding.md) | Bounded queues, and clients that hold calls back. |
+| [pushback](pushback.md) | Slowing the clients that never back off. |
 | [time-slices](time-slices.md) | Rounds of requests that are bounded by time, and cheap refusals of large writes. |
 | [deadlines](deadlines.md) | One table of priorities for throttling, and the missed deadlines by cause. |
 | [churn](churn.md) | Seals, strong reads and expiry while processes keep dying. |
@@ -182,7 +184,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | Entry | Subject |
 |---|---|
 | [carriers](carriers.md) | One way to store a segment twice, for one voter and for three. |
-| [one-protocol](one-protocol.md) | One bucket as a quorum of one: what runs, what must still be matched, and an earlier attempt. |
+| [one-protocol](one-protocol.md) | One bucket as a quorum of one: what it stores, what passes, what stands before the switch, and an earlier attempt. |
 | [one-voter-commands](one-voter-commands.md) | Promotion, the upgrade, `verify` and `repair` of a database with one voter. |
 | [values-by-reference](values-by-reference.md) | Leaving long values out of the tides. It needs a new kind of garbage collection. |
 
