@@ -339,6 +339,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_ignores_mark_of_readmitted_log](repair_ignores_mark_of_readmitted_log.md) | `repair` ignored the mark of a log that only lost tides had admitted |
 | [repair_ignores_mark_of_reused_log_id](repair_ignores_mark_of_reused_log_id.md) | The mark of an emptied log shows no loss once its id has been given out again |
 | [repair_keeps_a_second_history_of_equal_generation](repair_keeps_a_second_history_of_equal_generation.md) | `repair` kept a second history that had reached the first one's generation |
+| [repair_leaves_a_lost_carrier_in_one_place](repair_leaves_a_lost_carrier_in_one_place.md) | `repair` left a log's last carrier in one place |
 | [repair_leaves_a_report_of_no_loss](repair_leaves_a_report_of_no_loss.md) | `repair` left a report of a loss that never happened |
 | [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_lets_an_add_outlive_its_remove](repair_lets_an_add_outlive_its_remove.md) | After `repair`, a removed member was back |
@@ -548,6 +549,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
+| [upgrade_leaves_old_segments_without_a_second_object](upgrade_leaves_old_segments_without_a_second_object.md) | After a quorum's upgrade, one lost object could cost saved writes |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
 | [upgrade_waits_for_processes_of_format_3](upgrade_waits_for_processes_of_format_3.md) | `upgrade` from format 3 failed because of replicas that could no longer run |
 | [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |

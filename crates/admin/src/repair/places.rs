@@ -155,8 +155,13 @@ pub(super) async fn restore_places(
         }
         Ok(finding(problem, applied))
     };
-    let mut weak = find_weak_slots(store, history).await?;
-    weak.retain(|it| it.is_certain);
+    let (weak, unproven): (Vec<_>, Vec<_>) =
+        find_weak_slots(store, history).await?.into_iter().partition(|it| it.is_certain);
+    // These may only be on their way, so they are no finding. But one may be the carrier of a saved write.
+    let unproven =
+        unproven.into_iter().filter(|it| matches!(it.problem.key, ObjectKey::Segment(_)));
+    let cures = stream::iter(Vec::from_iter(unproven)).map(mend).buffered(MAX_CONCURRENT_WRITES);
+    cures.try_collect::<Vec<_>>().await?;
     let cures = stream::iter(weak).map(mend);
     findings.extend(cures.buffered(MAX_CONCURRENT_WRITES).try_collect::<Vec<_>>().await?);
     Ok(findings)

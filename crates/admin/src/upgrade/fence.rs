@@ -23,7 +23,7 @@ use tidemark_places::Verdict;
 use tokio::time::timeout;
 
 use super::migrate::is_old;
-use super::old_twins::copy_old_twins;
+use super::old_twins::{copy_old_twins, spread_old_segments};
 use crate::Result;
 use crate::store::Store;
 use crate::walk::Walk;
@@ -68,7 +68,10 @@ pub(super) async fn examine_end(store: &Store, walk: &Walk) -> Result<End> {
 /// Once this has returned, no old process can store a tide or save a write.
 pub(super) async fn fence_old_processes(store: &Store) -> Result<()> {
     copy_old_twins(store).await?;
-    seal_old_logs(store, &seal_old_term(store).await?.head).await
+    let walk = seal_old_term(store).await?;
+    let sealed = seal_old_logs(store, &walk.head).await;
+    spread_old_segments(store, walk.decided()).await?;
+    sealed
 }
 
 /// Returns a walk after which no old gatherer can store a tide.

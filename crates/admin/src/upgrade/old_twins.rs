@@ -1,15 +1,17 @@
 //! The twins that a quorum of format 4 had of its slots. A tide's twin has another key now, and a
 //! segment has none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, TideHeader};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix, Result};
 use tidemark_places::{Kind, Place};
 
+use super::migrate::is_old;
 use crate::Store;
+use crate::store::Holding;
 
 const MAX_CONCURRENT_COPIES: usize = 32;
 
@@ -18,13 +20,43 @@ const MAX_CONCURRENT_COPIES: usize = 32;
 pub(super) async fn copy_old_twins(store: &Store) -> Result<()> {
     let Some(quorum) = store.places().several() else { return Ok(()) };
     let manifest = store.manifest().await?;
-    let list = |place: Place| async move {
-        let list = |folder| place.bucket().list(folder, usize::MAX);
-        Ok(try_join_all([Prefix::Copies, Prefix::Logs].map(list)).await?.concat())
-    };
-    let listings = store.ask(quorum, Kind::List, list).await?;
+    let listings = store.ask(quorum, Kind::List, list_logs_and_copies).await?;
     let copies = listings.iter().map(|(place, listed)| copy_in(place.bucket(), listed, &manifest));
     try_join_all(Vec::from_iter(copies)).await.map(drop)
+}
+
+/// Stores each segment of an old log that `gathered` does not include in every place that answers. Nothing
+/// carries it, so only a third copy outlasts a lost object while a place is down.
+pub(super) async fn spread_old_segments(store: &Store, gathered: &TideHeader) -> Result<()> {
+    let Some(quorum) = store.places().several() else { return Ok(()) };
+    let is_wanted = |key| match key {
+        ObjectKey::Segment(at) if !gathered.vector.includes(at) => {
+            gathered.owners.get(&at.log).is_some_and(|owner| is_old(owner.join.understands))
+        }
+        _ => false,
+    };
+    let listings = store.ask(quorum, Kind::List, list_logs_and_copies).await?;
+    let mut holders = BTreeMap::<_, usize>::new();
+    for object in listings.iter().flat_map(|(_, listed)| listed).filter(|it| is_wanted(it.key)) {
+        *holders.entry(object.key).or_default() += 1;
+    }
+    holders.retain(|_, count| *count < listings.len());
+    let spread = |key| async move {
+        let held = store.read_each(quorum, key).await?;
+        let entry = held.iter().flat_map(|(_, it)| it).find(|it| it.holding == Holding::Entry);
+        for (place, _) in held.iter().filter(|(_, it)| it.is_none()) {
+            let Some(entry) = entry else { break };
+            place.bucket().create(key, entry.stored.value.clone()).await?;
+        }
+        Ok(())
+    };
+    let copies = stream::iter(holders.into_keys()).map(spread);
+    copies.buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await
+}
+
+async fn list_logs_and_copies(place: Place) -> Result<Vec<Listed>> {
+    let list = |folder| place.bucket().list(folder, usize::MAX);
+    Ok(try_join_all([Prefix::Copies, Prefix::Logs].map(list)).await?.concat())
 }
 
 async fn copy_in(

@@ -390,6 +390,8 @@ async fn verify_names_a_last_segment_that_one_place_has_lost() {
     // No later segment says that the owner has stored this one twice.
     rig.lose(&[0], slot).await;
     assert_eq!(rig.verify().await.in_one_place, [slot].into());
+    repair(&rig.connect(), true, Arc::new(())).await.unwrap();
+    assert_eq!(rig.verify().await.in_one_place, [].into());
 }
 
 #[tokio::test(start_paused = true)]
