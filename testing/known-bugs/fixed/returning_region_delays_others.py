@@ -1,6 +1,6 @@
-"""When a quorum's first region returns, writes in the others take over a second to show.
+"""When a quorum's first region returned, writes in the others took over a second to show.
 
-Its compactor takes the gathering back, and no tide is cut during that takeover. See
+Its compactor took the gathering back, and no tide was cut during that takeover. See
 journal/quorum-speed.md. CONTROL=1 leaves the region away."""
 
 import os
