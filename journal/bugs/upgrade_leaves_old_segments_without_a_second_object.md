@@ -4,7 +4,7 @@
 
 **The cause.** A segment of format 4 had a twin, and one of format 5 has a carrier. The old segments had neither that anyone read.
 
-**The fix.** `upgrade` stores each old segment that no tide includes in every place that answers. A carrier was rejected, since a paused owner could put other bytes in the same slot of another place.
+**The fix.** `upgrade` stores each old segment that no tide includes in every place that answers, and puts an old twin over its damaged slot. A carrier was rejected, since a paused owner could put other bytes in the same slot of another place.
 
 **The test.** `testing/known-bugs/fixed/upgrade_leaves_old_segments_without_a_second_object.py`.
 

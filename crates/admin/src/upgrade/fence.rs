@@ -23,7 +23,7 @@ use tidemark_places::Verdict;
 use tokio::time::timeout;
 
 use super::migrate::is_old;
-use super::old_twins::{copy_old_twins, spread_old_segments};
+use super::old_twins::{copy_old_twins, mend_from_old_twins, spread_old_segments};
 use crate::Result;
 use crate::store::Store;
 use crate::walk::Walk;
@@ -69,6 +69,7 @@ pub(super) async fn examine_end(store: &Store, walk: &Walk) -> Result<End> {
 pub(super) async fn fence_old_processes(store: &Store) -> Result<()> {
     copy_old_twins(store).await?;
     let walk = seal_old_term(store).await?;
+    mend_from_old_twins(store, walk.decided()).await?;
     let sealed = seal_old_logs(store, &walk.head).await;
     spread_old_segments(store, walk.decided()).await?;
     sealed

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, TideHeader};
+use tidemark_bucket::format::{Entry, Manifest, Segment, TideHeader, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix, Result};
 use tidemark_places::{Kind, Place};
 
@@ -23,6 +23,32 @@ pub(super) async fn copy_old_twins(store: &Store) -> Result<()> {
     let listings = store.ask(quorum, Kind::List, list_logs_and_copies).await?;
     let copies = listings.iter().map(|(place, listed)| copy_in(place.bucket(), listed, &manifest));
     try_join_all(Vec::from_iter(copies)).await.map(drop)
+}
+
+/// Puts the old twin of each segment that `gathered` does not include over its slot, if that is damaged.
+pub(super) async fn mend_from_old_twins(store: &Store, gathered: &TideHeader) -> Result<()> {
+    let Some(quorum) = store.places().several() else { return Ok(()) };
+    let slots = store.list(Prefix::Copies).await?.into_iter().filter_map(|it| match it.key {
+        ObjectKey::OldSegmentTwin(at) if !gathered.vector.includes(at) => Some(at),
+        _ => None,
+    });
+    let mend = |at| async move {
+        let key = ObjectKey::Segment(at);
+        for (place, held) in store.read_each(quorum, key).await? {
+            // Smaller damage may have been a seal (rule Q21).
+            let damaged =
+                held.filter(|it| it.holding == Holding::Damage && !may_be_seal(it.size()));
+            if let Some(damaged) = damaged
+                && let Some(twin) = place.bucket().get(ObjectKey::OldSegmentTwin(at)).await?
+                && Segment::decode(key, twin.clone()).is_ok()
+            {
+                place.bucket().swap(key, twin, &damaged.stored.revision).await?;
+            }
+        }
+        Ok(())
+    };
+    let mends = stream::iter(Vec::from_iter(slots)).map(mend);
+    mends.buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await
 }
 
 /// Stores each segment of an old log that `gathered` does not include in every place that answers. Nothing
