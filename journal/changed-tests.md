@@ -1569,6 +1569,8 @@ This has had no second reader yet. No limit, seed or workload has changed, excep
 | `a_segment_that_returns_with_its_region…` | In 2 of 6 seeds a probe that was on its way at the cut found the segment, so it was gathered and not stranded. | The gatherer loses its link to Sydney 0.4 s before the others. |
 | `export_misses_a_segment_that_only_a_twin_has.py` | A log's last object is now an empty carrier. | It loses the one before, which has the write. |
 | `a_replica_returns_in_time_while_every_place…`, and seed 3 of `an_emptied_place_ends_no_log…` | [They fail](carriers.md#what-else-showed), and no fix was built. | Expected failures with the same limits. The other five seeds of the second are an ordinary test. |
+| Seed 1 of `a_quorum_survives_many_takeovers…`, and seed 7 of `random_moves_keep_every_promise` | Each misses a deadline of the recovery, by a late takeover. Neither had broken another promise by then. | **Open.** Each is an expected failure of its own. |
+| `metadata_is_dropped_in_time_after_random_moves` | Its seed 4 now passes, although nothing was fixed. | The seed is back in the ordinary test, and no test shows that bug. |
 | Four tests of `admin` in `quorum.rs` | They named a segment's twin, or lost a segment without its carrier. | They lose both. `verify` no longer knows that a log's last segment was in two places, which its twin had shown. |
 | The oracle | With three voters, a segment counts only with its carrier, and a log needs two seals. | Stricter. It ignores `next_places` in a carried segment, and allows one seal in a run with damage. |
 ## The commands with one voter
