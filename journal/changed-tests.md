@@ -11,6 +11,7 @@ The second readings here are by someone who wrote neither form.
 
 | Test | What was loose | State |
 |---|---|---|
+| `backlog.rs` and the model of the send window, while they were new | The link of one voter was 8 MB a second, and every late refusal had to come at once. The model allowed 7.5 s. | The link is 16 MB a second in all layouts, four fifths must come at once, and the model allows 9 s. No second reading yet. |
 | The check of the promises in CI | No quorum | **Restored:** the mix `short-quorum` |
 | Its needless errors | They counted from 15 s after a fault. | **Restored** to the promised 10 s |
 | Its timers | Each gets 1 s more. | That stays, since they are timed from outside on a busy machine. `timers.rs` now holds B5, D7, L5 and L10 exactly in the simulator, whose oracle already held D14. W4 has no exact test. |

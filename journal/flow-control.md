@@ -66,3 +66,27 @@ The guess was that hedges feed the shortage. A process cannot tell from a reques
 A third hedge replaced the first, which may have won. The others then met a conflict, and downloaded the whole tide. Now no hedge is cancelled.
 After a conflict, a large tide that was sent twice is compared by its size and its envelope. Doing that for small tides too saves nothing, and uses a colder connection.
 An upload to a far place is no longer begun again while slow start explains its delay.
+
+## Measurements
+
+These are real processes with the `cloud` store, and no link-time optimisation. No checked answer was wrong.
+They were taken before the last two changes, which halved the largest share and the least bytes in flight. Both slow the first seconds of a heavy load.
+
+On a quiet machine of 32 cores, six writers in three regions offered values of 64 KB for 20 s. Each row is one run, and gives its last 8 s.
+
+| Layout | Offered, MB a second | Carried | Visible p50 / p99, ms | Refused |
+|---|--:|--:|---|---|
+| One bucket | 64 | 64 | 954 / 1,210 | None. Some were in the first 12 s. |
+| A quorum | 64 | 64 | 867 / 2,170 | The same |
+| One bucket | 192 | About 90, which is 69 compressed | Not recorded | The rest. A few writes timed out, or found a replica not ready. A strong read succeeded 1.4 s after the end. |
+
+Old against new could be run only on a machine with no idle core, where `large_values_converge_late` gave these times until a strong read succeeded.
+
+| Build | Saved, MB | Seconds |
+|---|--:|--:|
+| Before | 375 | 10.9 |
+| The window, fair tides and more tides in flight | 389 | 0.8 |
+| With the later fixes | 342 | 0.8 |
+
+The changes were not measured one by one. An earlier trial of six tides in flight, and nothing else, took 330 such writes a second to 933.
+A model of the window alone leaves a backlog of 2.3 s for one log at 16 MB a second, and 8.4 s for 300. At 64 MB a second it is 3.6 s for 300 logs, and 7.0 s for 1,000.

@@ -28,8 +28,22 @@ The first two were measured on one thread, with 3 million writes in batches of 1
 Such a replica could download the compactor's files instead. But the compactor writes three times as many bytes as the tides have, and 300 replicas would each fetch them.
 So it acts as one with `--hold hot`, and its cold reads cost a round trip meanwhile.
 
+## Together
+
+Eighteen writers in three regions offered a million row writes a second, in keyed batches of 100 on 20 million rows. One more replica had `--hold auto`, and the writers `--hold hot`.
+The machine was quiet and had 32 cores, of which 9 stayed idle. The store was `cloud`, and each row is one run. No checked answer of the first was wrong.
+
+| Layout | Seconds | Saved a second | Visible p50 / p99, ms | The compactor's cores | Runs |
+|---|---|--:|---|--:|--:|
+| One bucket | 6 to 30 | 915,000 | 796 / 1,039 | 8.8 | 13 |
+| One bucket | 36 to 60 | 917,000 | 804 / 1,048 | 10.1 | 17 |
+| A quorum | 24 to 40 | 870,000 | 824 / 1,141 | 8.9 | 10 |
+
+**That misses a million, and a p99 of 1 s.** The rest were refused as `overloaded`. Ten minutes were not run, and the number of runs was still rising.
+An earlier build saved 623,000 to 666,000 with a p99 of about 6 s, on ten cores and with writers that copied their writes. So the two do not compare directly.
+
 ## The next walls
 
-1. **A writer's memory.** Writes that wait for a tide may take 32 MiB by default. A far writer therefore stops at about 45,000 a second.
+1. **A writer's memory.** Writes that wait for a tide may take 32 MiB by default. By arithmetic a far writer then stops at about 45,000 a second, which would explain the refusals. Twenty-four writers should fit.
 2. **One merge runs on one thread,** at about 500,000 rows a second. Several merges run at once, but runs pile up behind the largest. Its key ranges could be written side by side.
 3. **Cells are still joined as rows** wherever two layers have a key, and in the gatherer. That is most of the distance to the floors.
