@@ -67,6 +67,15 @@ A third hedge replaced the first, which may have won. The others then met a conf
 After a conflict, a large tide that was sent twice is compared by its size and its envelope. Doing that for small tides too saves nothing, and uses a colder connection.
 An upload to a far place is no longer begun again while slow start explains its delay.
 
+## What is left
+
+**A quorum whose gatherer has a link of 16 MB a second still misses P5 in two of six seeds.** That link carries under 3 MB of tides a second, since each is sent six times.
+Shares of 2 MiB did not help, and nor did stopping the growth of a full window. So the backlog's size is not the cause. The guess is that tides of under 1 MiB are hedged by time, and the hedges fill the link.
+The things to try are a higher floor for a tide's size, and hedging tides by their progress from 128 KiB on.
+
+Each log with room takes one write of any size. So 300 replicas that each take 4 MiB at once make a backlog of about 20 s.
+`huge_backlog_is_gathered_too_slowly` and `slow_reads_delay_writes` are bound by round trips, and not by bytes. Nothing here addresses them.
+
 ## Measurements
 
 These are real processes with the `cloud` store, and no link-time optimisation. No checked answer was wrong.
