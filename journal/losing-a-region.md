@@ -17,7 +17,40 @@ The stall was a chain of waits that ran one after another: the suspicion, the se
 | **Gathering returns to a better place only while no writes come.** | A region's return caused a takeover under load. |
 | **An awaited log is sealed once its next segment is a second overdue.** | The 2 s for a dead replica's answer began only when the tides flowed again. |
 
-RESULTS
+## What they gain
+
+The figures are the slowest write to show at every healthy replica, in ms, from [`region`](../experiments/region/main.rs): virtual time, `cloud`, 12 replicas, the peak's bytes. They were taken before segments had carriers.
+*Before* is the median of four seeds, and the others are the worse of two.
+
+| Fault | Before, with proposals | After, with proposals | After, without | Target |
+|---|--:|--:|--:|--:|
+| US-East fails | 9,220 | 4,583 | **3,813** | 3,000 |
+| It falls silent | 8,731 | 5,133 | **4,083** | 4,000 |
+| The gatherer dies | 5,038 | 3,743 | **2,964** | 2,000 |
+| US-East's bucket falls silent | 6,814 | 2,909 | **3,019** | 1,700 |
+| London falls silent | 1,597 | 1,549 | 1,619 | 1,700 |
+
+The second column lacks the last two changes, for awaited logs and for the marks. Writes were refused in three of those faults before, and in none afterwards.
+A write that is resent from a dead replica takes **8.3 s** when US-East is lost, where it took 13 to 15. When London is lost it takes **5.5 s**, where it took 6.2. The target is 5.
+
+With 30 replicas and carriers ([`quorum_peak`](../testing/sim/tests/scenarios/quorum_peak.rs), three seeds each), the slowest write of the two losses of US-East shows after 3.3 to 3.8 s. It took 7 and 8.
+
+The changes were measured in steps, on one or two seeds, and **none was switched off alone**:
+
+| Step | Fault | Before | After |
+|---|---|--:|--:|
+| Tides ahead, the early fence and promise, and readers in their own place | US-East fails | 9,220 | 6,459 |
+| The same | The gatherer dies | 5,038 | 3,653 |
+| Sealing beside the search, and tides 100 ms apart | US-East fails | 6,459 | 4,583 |
+| No home | US-East's bucket falls silent | 6,814 | 2,829 |
+| An overdue log is sealed | A resent write, when London falls silent | 6,194 | 5,529 |
+
+BENCH
+## An idle reader beside a silent place
+
+Up to 6% of its answers were stale. An absence takes a probe and then a check, 630 ms in all, and shows nothing if the next tide has meanwhile reached any place.
+Each extra probe now asks for the following slot too, and such an absence waits until the reader has proven the tide before it. The limits of 1% and of none hold again.
+While a place is silent, an idle reader sends six extra probes for each usual one, where it sent two.
 
 ## Why sending ahead is safe
 
@@ -30,7 +63,7 @@ The patient read of the votes and the later search for a lost tide are only reas
 
 ## What did not help, or was not built
 
-- **Six times the spare connections for compactors** changed the four faults by -260, +170, -180 and +10 ms, which is noise. It had gained 1.2 s before tides were sent ahead. So had a hot standby, which is no longer needed.
+- **Six times the spare connections for compactors** changed the first four faults by -260, +170, -180 and +10 ms, which is noise. It had gained 1.2 s before tides were sent ahead. So had a hot standby, which is no longer needed.
 - **Sending ahead at the usual gap** used up the 24 tides that may be in flight on nearly empty ones, and left one of 2 MB for afterwards. They are now 100 ms apart.
 - **Fencing as soon as the home fails and the own place lacks a tide** would gain 0.3 s. But a standby whose link to that region is cut sees the same, and would stop a healthy gatherer. So the third place must lack the tide too.
 - **A fence's first swap often met a conflict,** since checks read only the mark and never its twin. That took 950 ms and not 340. Both are now read beside the suspicion.
@@ -41,4 +74,20 @@ The patient read of the votes and the later search for a lost tide are only reas
 
 With US-East gone, the chain has five round trips of 330 ms between London and Sydney, and the fence's 1.1 s. A write may be 0.4 s old when the region fails, and the manifest needs half a round trip more. That is 3.4 s, against a target of 3.
 
-A proposal from before the takeover holds up the rest of its log until the new term has read every other log (K10). With five proposals a second that added 0.8 s.
+When only the gatherer dies, its successor is chosen after 1.4 s, and Sydney then waits for uploads in slow start. When only its bucket falls silent, the tides land in time, but readers take a second longer to prove them.
+A resent write waits for the end of its home's log, which takes about six round trips after the place counts as down. Nobody claims the lost region's epoch before the usual 24 s.
+
+A proposal from before the takeover holds up the rest of its log until the new term has read every other log (K10). With five proposals a second that added about 0.8 s.
+
+## With one voter
+
+Of 72 scenarios on takeovers, gathering and ages, 63 passed with one voter, on two seeds each. `throttled_recovery` and `half_working` were not run.
+
+| Scenario | What shows |
+|---|---|
+| `sydney_follows_a_takeover…` | A write takes 2.4 s to show, against 2. |
+| `a_write_shows_within_ten_seconds…`, `far_replicas_take_writes…` | They miss their deadlines. Not traced. |
+| `a_replica_that_is_stuck_at_a_lost_tide…` | The replica goes on taking writes. Not traced. |
+| `a_far_replica_tells_its_true_age…` | A takeover put a seal in the slot of a tide that only its twin had. A sole place now gets the tide, but the scenario was not run again. |
+| `an_idle_gatherer_that_dies_between…`, `of_two_standbys_that_seal…` | They wait for a tide's copy, which one voter does not store. |
+| Two expected failures | They pass on those two seeds. |
