@@ -1,6 +1,6 @@
-"""On S3 Express, a process went on sending a session that the store rejected, for up to four minutes.
+"""On S3 Express, a process went on sending a rejected session for up to four minutes.
 
-The variable that chose S3 Express also applied to every bucket, so no backup could go to an ordinary one.
+The variable that chose S3 Express applied to every bucket, so a backup to an ordinary one failed.
 """
 
 import re
@@ -18,7 +18,9 @@ def serve(request, forward):
     target = urlsplit(request.path)
     token = request.headers.get("x-amz-s3session-token")
     is_directory = target.path.split("/")[1].endswith("--x-s3")
-    if ("/s3express/" in request.headers["authorization"]) != is_directory or (token and not is_directory):
+    if ("/s3express/" in request.headers["authorization"]) != is_directory or (
+        token and not is_directory
+    ):
         wrong.append(f"{request.path} is signed for the wrong kind of bucket")
     if target.query == "session":
         answer = forward()
