@@ -45,11 +45,13 @@ The changes were measured in steps, on one or two seeds, and **none was switched
 | No home | US-East's bucket falls silent | 6,814 | 2,829 |
 | An overdue log is sealed | A resent write, when London falls silent | 6,194 | 5,529 |
 
-BENCH
+On real processes, [the return of US-East](../testing/known-bugs/fixed/returning_region_delays_others.py) under a light load left the slowest write at 0.63 to 0.70 s in seven runs, against 0.61 before it. It had taken over a second.
+**The loss itself has not been measured on real processes,** nor with more than 30 replicas.
+
 ## An idle reader beside a silent place
 
 Up to 6% of its answers were stale. An absence takes a probe and then a check, 630 ms in all, and shows nothing if the next tide has meanwhile reached any place.
-Each extra probe now asks for the following slot too, and such an absence waits until the reader has proven the tide before it. The limits of 1% and of none hold again.
+Each extra probe now asks for the following slot too, and such an absence waits until the reader has proven the tide before it. The limit of 1% holds again. On `cloud`, where no answer may be stale, one or two of 3,000 still are in 2 of 24 seeds.
 While a place is silent, an idle reader sends six extra probes for each usual one, where it sent two.
 
 ## Why sending ahead is safe
@@ -67,6 +69,7 @@ The patient read of the votes and the later search for a lost tide are only reas
 - **Sending ahead at the usual gap** used up the 24 tides that may be in flight on nearly empty ones, and left one of 2 MB for afterwards. They are now 100 ms apart.
 - **Fencing as soon as the home fails and the own place lacks a tide** would gain 0.3 s. But a standby whose link to that region is cut sees the same, and would stop a healthy gatherer. So the third place must lack the tide too.
 - **A fence's first swap often met a conflict,** since checks read only the mark and never its twin. That took 950 ms and not 340. Both are now read beside the suspicion.
+- **Counting a read of any place as a sign of life** hid an outage of the other two. The gatherer then blamed itself for its late tides, and offered its place just when the outage had ended. Tides are now excused while no majority answers.
 - **The acceptance's check could stand for the fence's,** and save a round trip to Sydney. But a rival may adopt a value whose check has failed, so every promise would need a new rule. It was not built.
 - **Ranking the successors in each tide** was not built. With one voter, the quorum's takeover now uses the distances and staggers of one bucket, so there is one way to take over, but the rules for whose turn it is remain.
 

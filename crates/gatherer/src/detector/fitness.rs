@@ -59,6 +59,8 @@ pub(crate) struct Measurements {
     /// When any part of an answer to a read last came, and when a write was last answered.
     pub last_read: Option<Instant>,
     pub last_write: Option<Instant>,
+    /// Whether so many places of a quorum are silent or unsound that no tide can be stored.
+    pub lacks_majority: bool,
     pub are_writes_throttled: bool,
     pub are_many_writes_throttled: bool,
     pub are_reads_limited: bool,
@@ -316,7 +318,7 @@ impl Fitness {
     }
 
     fn note_late_tide(&mut self, seen: &Measurements) {
-        if self.is_fleet_throttled() || self.read_silence(seen) > SLOW_READ {
+        if self.is_fleet_throttled() || self.read_silence(seen) > SLOW_READ || seen.lacks_majority {
             self.served_since = self.now;
         }
         let began = seen.oldest_put.map_or(self.now, |put| put.began);

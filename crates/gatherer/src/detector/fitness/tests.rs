@@ -9,6 +9,7 @@ fn healthy(now: Instant) -> Measurements {
         is_link_full: false,
         last_read: Some(now),
         last_write: Some(now),
+        lacks_majority: false,
         are_writes_throttled: false,
         are_many_writes_throttled: false,
         are_reads_limited: false,

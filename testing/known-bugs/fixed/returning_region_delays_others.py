@@ -1,7 +1,7 @@
-"""When a quorum's first region returns, writes in the others take over a second to show.
+"""When a quorum's first region returns, writes in the others still show within a second.
 
-Its compactor takes the gathering back, and no tide is cut during that takeover. See
-journal/quorum-speed.md. CONTROL=1 leaves the region away."""
+Its compactor once took the gathering back under load, and no tide was cut during that takeover. See
+journal/losing-a-region.md. CONTROL=1 leaves the region away."""
 
 import os
 import time
