@@ -1618,6 +1618,7 @@ This has had no second reader yet. [The journal](losing-a-region.md) has the cha
 | `a_region_that_returns…` and `us_east_returns_in_time…` | They demanded one takeover under load. | They demand none, with the same deadlines. The first then stops its writes, and demands that one. |
 | `the_only_compactor_moves_its_home…` and `a_gatherer_that_goes_home…` | A term no longer moves its home. | Replaced by `the_only_compactor_keeps_its_term…`, with both faults and both sets of deadlines. It allows 4 s for the loss, where they allowed 8, and no takeover. |
 | `a_replica_returns_in_time_while_every_place_loses_objects` | In seed 2 a move now begins, and two places then lose a vote every 125 ms or so. A vote that lacks its promise accepts nothing, so no term is chosen. The same seed fails with carriers alone. | **Looser.** The other five seeds run as before. Seed 2 is a test of its own, which is expected to fail. |
+| Seed 47 of `a_quorum_survives_each_fault…`, and seed 4 of `random_moves_keep_every_promise` | They pass again, probably by chance, so their known issues stay. | Back among their siblings. |
 | The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |
 
 ## The manifest of one voter

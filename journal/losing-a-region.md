@@ -82,6 +82,12 @@ A resent write waits for the end of its home's log, which takes about six round 
 
 A proposal from before the takeover holds up the rest of its log until the new term has read every other log (K10). With five proposals a second that added about 0.8 s.
 
+Three runs of the suite miss a deadline, and lose nothing:
+
+- `quorum-takeovers`, seed 1. A compactor relieves a replica beside a place that was rolled back, and the move that replaces this place outbids it. The tides stop for 8 s. A handover should probably wait for the replacement, as the return to a better place does.
+- `moves`, seed 7. Both compactors die after many faults, and a replica begins its takeover only after 8.6 s.
+- `commands_do_not_stall…`, seed 4. `snapshot create` takes 24 s, against 22. It was not traced.
+
 ## With one voter
 
 Of 72 scenarios on takeovers, gathering and ages, 63 passed with one voter, on two seeds each. `throttled_recovery` and `half_working` were not run.

@@ -192,15 +192,7 @@ fn replicas_that_slept_while_mirrors_became_a_quorum_follow_without_the_home() {
 
 #[test]
 fn random_moves_keep_every_promise() {
-    // The next test has seed 4.
-    check_each(0..7, |run| Kind::Moves.run(run + u64::from(run >= 4), Level::INFO));
-}
-
-/// Still open. After a move, compaction can be late to drop the rows' metadata.
-#[test]
-#[should_panic(expected = "still holds metadata")]
-fn metadata_is_dropped_in_time_after_random_moves() {
-    check_each(4..5, |seed| Kind::Moves.run(seed, Level::INFO));
+    check_each(0..8, |seed| Kind::Moves.run(seed, Level::INFO));
 }
 
 #[test]
