@@ -66,3 +66,36 @@ The guess was that hedges feed the shortage. A process cannot tell from a reques
 A third hedge replaced the first, which may have won. The others then met a conflict, and downloaded the whole tide. Now no hedge is cancelled.
 After a conflict, a large tide that was sent twice is compared by its size and its envelope. Doing that for small tides too saves nothing, and uses a colder connection.
 An upload to a far place is no longer begun again while slow start explains its delay.
+
+## What is left
+
+**A quorum whose gatherer has a link of 16 MB a second still misses P5 in two of six seeds.** That link carries under 3 MB of tides a second, since each is sent six times.
+Shares of 2 MiB did not help, and nor did stopping the growth of a full window. So the backlog's size is not the cause. The guess is that tides of under 1 MiB are hedged by time, and the hedges fill the link.
+The things to try are a higher floor for a tide's size, and hedging tides by their progress from 128 KiB on.
+
+Each log with room takes one write of any size. So 300 replicas that each take 4 MiB at once make a backlog of about 20 s.
+`huge_backlog_is_gathered_too_slowly` and `slow_reads_delay_writes` are bound by round trips, and not by bytes. Nothing here addresses them.
+
+## Measurements
+
+These are real processes with the `cloud` store, and no link-time optimisation. No checked answer was wrong.
+They were taken before the last two changes, which halved the largest share and the least bytes in flight. Both slow the first seconds of a heavy load.
+
+On a quiet machine of 32 cores, six writers in three regions offered values of 64 KB for 20 s. Each row is one run, and gives its last 8 s.
+
+| Layout | Offered, MB a second | Carried | Visible p50 / p99, ms | Refused |
+|---|--:|--:|---|---|
+| One bucket | 64 | 64 | 954 / 1,210 | None. Some were in the first 12 s. |
+| A quorum | 64 | 64 | 867 / 2,170 | The same |
+| One bucket | 192 | About 90, which is 69 compressed | Not recorded | The rest. A few writes timed out, or found a replica not ready. A strong read succeeded 1.4 s after the end. |
+
+Old against new could be run only on a machine with no idle core, where `large_values_converge_late` gave these times until a strong read succeeded.
+
+| Build | Saved, MB | Seconds |
+|---|--:|--:|
+| Before | 375 | 10.9 |
+| The window, fair tides and more tides in flight | 389 | 0.8 |
+| With the later fixes | 342 | 0.8 |
+
+The changes were not measured one by one. An earlier trial of six tides in flight, and nothing else, took 330 such writes a second to 933.
+A model of the window alone leaves a backlog of 2.3 s for one log at 16 MB a second, and 8.4 s for 300. At 64 MB a second it is 3.6 s for 300 logs, and 7.0 s for 1,000.

@@ -172,18 +172,8 @@ fn a_seed_replays_exactly_however_much_is_traced() {
 
 #[test]
 fn a_quorum_survives_each_fault_that_it_promises_to() {
-    // The next test has seed 47.
-    let mut total = tally_of(Kind::Quorum, 47);
-    total += tally_on(false, Kind::Quorum, 48..60);
-    let Tally { saved, terms, retired_logs, .. } = total;
+    let total @ Tally { saved, terms, retired_logs, .. } = tally_of(Kind::Quorum, 60);
     assert!(saved > 3_000 && terms > 80 && retired_logs > 40, "{total:?}");
-}
-
-/// Still open. A replica takes over after 8.5 s, which is too late for the other.
-#[test]
-#[should_panic(expected = "does not save a write: WriteError { outcome: Refused, error: NotReady")]
-fn a_quorum_takes_writes_in_time_after_a_rollback_and_the_death_of_its_compactors() {
-    tally_on(false, Kind::Quorum, 47..48);
 }
 
 #[test]
@@ -193,8 +183,23 @@ fn a_quorum_keeps_its_history() {
 
 #[test]
 fn a_quorum_survives_many_takeovers_while_a_place_forgets_or_is_missed() {
-    let total @ Tally { saved, terms, .. } = tally_of(Kind::QuorumTakeovers, 20);
+    let total = Mutex::new(Tally::default());
+    check_each(0..20, |seed| {
+        let mut report = Kind::QuorumTakeovers.run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        // The next test has this.
+        report.violation.take_if(|it| seed == 1 && it.detail.ends_with("fails: Some(Timeout)"));
+        report
+    });
+    let total @ Tally { saved, terms, .. } = total.into_inner();
     assert!(saved > 500 && terms > 50, "{total:?}");
+}
+
+/// Still open. An emptied place is replaced during a handover, and nobody gathers for 8 s.
+#[test]
+#[should_panic(expected = "fails: Some(Timeout)")]
+fn strong_reads_resume_in_time_after_a_handover_meets_a_replacement() {
+    check_each(1..2, |seed| Kind::QuorumTakeovers.run(seed, Level::INFO));
 }
 
 #[test]
