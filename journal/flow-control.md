@@ -34,12 +34,13 @@ Nobody needs to know the capacity, or what limits it. Three details were needed.
 | Refusing at once only after a second of old backlog | With a slow link in a quorum, every refusal came after a wait of 2.5 s. |
 | Refusing writes that were already waiting once the backlog became old | A burst of 32 MB on a slow link lost writes that had a minute to spare. |
 | Shares of up to 8 MiB, which grew in full while no tide came | A gatherer whose link carried 3 MB of tides a second was silent for seconds. Three replicas then filled their 32 MiB. |
+| Always allowing the bytes of two full tides in flight | On that link they took 4 s and ended together, and a standby took over. Four of four seeds broke P5. |
 | Stretching the gap for a shortage of CPU while tides are large | Tides fell to 4 a second and grew to 6 MB, which saved no CPU. |
 | Checking a late segment for loss only if the tides stand still in its log | It saves up to six requests a second for each late log, but a lost segment came back a second later. Taken out again. |
 
 ## The gatherer
 
-- It may have as many bytes in flight as it stored in the last second. On a slow link that leaves the two full tides of before, cut into smaller ones.
+- It may have as many bytes in flight as it stored in the last second. On a slow link that leaves the bytes of one full tide, cut into smaller ones.
 - Half of each tide is shared equally among the logs that have something. The rest goes to them in turn, one segment each.
 - A large tide is stored from a thread of normal priority. It shared the threads of the merges.
 
@@ -65,3 +66,36 @@ The guess was that hedges feed the shortage. A process cannot tell from a reques
 A third hedge replaced the first, which may have won. The others then met a conflict, and downloaded the whole tide. Now no hedge is cancelled.
 After a conflict, a large tide that was sent twice is compared by its size and its envelope. Doing that for small tides too saves nothing, and uses a colder connection.
 An upload to a far place is no longer begun again while slow start explains its delay.
+
+## What is left
+
+**A quorum whose gatherer has a link of 16 MB a second still misses P5 in two of six seeds.** That link carries under 3 MB of tides a second, since each is sent six times.
+Shares of 2 MiB did not help, and nor did stopping the growth of a full window. So the backlog's size is not the cause. The guess is that tides of under 1 MiB are hedged by time, and the hedges fill the link.
+The things to try are a higher floor for a tide's size, and hedging tides by their progress from 128 KiB on.
+
+Each log with room takes one write of any size. So 300 replicas that each take 4 MiB at once make a backlog of about 20 s.
+`huge_backlog_is_gathered_too_slowly` and `slow_reads_delay_writes` are bound by round trips, and not by bytes. Nothing here addresses them.
+
+## Measurements
+
+These are real processes with the `cloud` store, and no link-time optimisation. No checked answer was wrong.
+They were taken before the last two changes, which halved the largest share and the least bytes in flight. Both slow the first seconds of a heavy load.
+
+On a quiet machine of 32 cores, six writers in three regions offered values of 64 KB for 20 s. Each row is one run, and gives its last 8 s.
+
+| Layout | Offered, MB a second | Carried | Visible p50 / p99, ms | Refused |
+|---|--:|--:|---|---|
+| One bucket | 64 | 64 | 954 / 1,210 | None. Some were in the first 12 s. |
+| A quorum | 64 | 64 | 867 / 2,170 | The same |
+| One bucket | 192 | About 90, which is 69 compressed | Not recorded | The rest. A few writes timed out, or found a replica not ready. A strong read succeeded 1.4 s after the end. |
+
+Old against new could be run only on a machine with no idle core, where `large_values_converge_late` gave these times until a strong read succeeded.
+
+| Build | Saved, MB | Seconds |
+|---|--:|--:|
+| Before | 375 | 10.9 |
+| The window, fair tides and more tides in flight | 389 | 0.8 |
+| With the later fixes | 342 | 0.8 |
+
+The changes were not measured one by one. An earlier trial of six tides in flight, and nothing else, took 330 such writes a second to 933.
+A model of the window alone leaves a backlog of 2.3 s for one log at 16 MB a second, and 8.4 s for 300. At 64 MB a second it is 3.6 s for 300 logs, and 7.0 s for 1,000.
