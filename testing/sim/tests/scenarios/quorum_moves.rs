@@ -192,15 +192,7 @@ fn replicas_that_slept_while_mirrors_became_a_quorum_follow_without_the_home() {
 
 #[test]
 fn random_moves_keep_every_promise() {
-    // The next test has seed 7.
-    check_each(0..7, |seed| Kind::Moves.run(seed, Level::INFO));
-}
-
-/// Still open. With no compactor left, a replica begins its takeover only 9 s after the faults have ended.
-#[test]
-#[should_panic(expected = "takes no writes")]
-fn writes_resume_in_time_after_random_moves() {
-    check_each(7..8, |seed| Kind::Moves.run(seed, Level::INFO));
+    check_each(0..8, |seed| Kind::Moves.run(seed, Level::INFO));
 }
 
 #[test]
