@@ -220,6 +220,7 @@ These stay, because they show why a design was given up.
 | [checking-format-4](checking-format-4.md) | Independent checks of the new rules, the upgrade, mirrors, queries and access. |
 | [checking-the-manual](checking-the-manual.md) | The manual's commands, run as a new user would. |
 | [checks-of-format-5-rows](checks-of-format-5-rows.md) | An independent check of format 5's rules for rows, keys and files. |
+| [checks-of-carriers-and-bounds](checks-of-carriers-and-bounds.md) | Independent tests of carriers, takeovers, bounds and strong deletes. |
 | [checks-of-format-5-quorum](checks-of-format-5-quorum.md) | An independent check of a quorum's marks, replacements, fences and upgrade. |
 | [reviews](reviews.md) | Defects found by reading the code. |
 | [changed-tests](changed-tests.md) | Each fault test that was changed, and whether it is still as strict. |
